@@ -140,14 +140,7 @@ def test_a_cancel_that_was_edited_away_unheard_is_found_before_the_landing(new_t
     assert team.api.endings(*ids) == ["withdrawn", "merged"]
 
 
-UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a webhook dates the edit")
-
-
-@pytest.mark.parametrize(
-    ("new_team", "is_heard"),
-    [("gitea", True), ("github", True), pytest.param("gitea", False, marks=UNHEARD)],
-    indirect=["new_team"],
-)
+@pytest.mark.parametrize("is_heard", [True, False])
 def test_an_older_comment_that_is_edited_into_a_cancel_withdraws(new_team, is_heard):
     team = new_team
     team.start(connected=True)
@@ -168,35 +161,58 @@ def test_an_older_comment_that_is_edited_into_a_cancel_withdraws(new_team, is_he
     pull.queued()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a comment's webhook dates the edit")
-def test_so_does_an_older_review_on_github(github_team):
+def test_on_github_a_reviews_text_counts_from_its_edit_and_an_edit_counts_as_its_editors(github_team):
     team = github_team
     team.start(connected=True)
     team.gate.hold()
-    pull = team.open("second-thoughts")
-    review = pull.review(event="COMMENT", body="Hm.")
-    seconds_pass()
-    pull.review()
-    id = pull.queued()["id"]
+    into, out_of, readers = pulls = [team.open(name) for name in ("into", "out-of", "readers")]
+    review = into.review(event="COMMENT", body="Hm.")
+    for pull in pulls:
+        pull.review()
+    ids = [pull.queued()["id"] for pull in pulls]
+    team.lose_webhooks()
     with team.repo.lock:
-        review |= {"body": "/cancel", "lastEditedAt": team.repo.clock.stamp()}
-        news = {"review": {"state": "commented", "body": "/cancel"}, "changes": {"body": {"from": "Hm."}}}
-        team.repo._changed(pull.model, "rob", "edited", "pull_request_review", **news)
+        team.repo.edit_review(out_of.model, out_of.review(event="COMMENT", body="/cancel"), "rob", "Hm.")
+        # Not even the log of failed deliveries tells of the rest.
+        team.repo.events.clear()
+        team.repo.edit_review(into.model, review, "rob", "/cancel")
+        readers.reword(readers.say("Is this safe?", team.reader), "/cancel")
     team.gate.release()
-    assert team.api.endings(id) == ["withdrawn"]
+    assert [team.api.verdict(id)["note"] for id in ids] == [
+        f"{by} cancelled it" for by in ("rob", "rob", "ann")
+    ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as the reader's")
-def test_so_does_a_readers_comment_that_the_author_edits(github_team):
-    team = github_team
-    team.start(connected=True)
-    team.gate.hold()
-    pull = team.open("second-thoughts")
+def test_a_readers_comment_that_the_author_edits_into_a_cancel_withdraws(team):
+    pull = linted(team, "lent-words")
     pull.review()
     id = pull.queued()["id"]
     pull.reword(pull.say("Is this safe?", team.reader), "/cancel")
-    team.gate.release()
-    assert team.api.endings(id) == ["withdrawn"]
+    assert team.api.verdict(id)["note"] == "ann cancelled it"
+
+
+def test_a_command_between_a_cancel_and_its_withdrawal_is_answered(team):
+    pull = linted(team, "too-soon")
+    pull.review()
+    id = pull.queued()["id"]
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        pull.say("/cancel")
+        pull.say("/merge")
+        seconds_pass(3)
+        team.gate.cli("withdraw", id)
+    pull.is_told(f"it was asked for before change {id} ended: ask again")
+    pull.say("/merge")
+    pull.queued()
+
+
+def test_a_faulty_command_on_a_queued_pull_request_is_not_told_that_it_is_not_queued(team):
+    pull = linted(team, "in-a-hurry")
+    pull.review()
+    id = pull.queued()["id"]
+    pull.say("/merge urgent")
+    answer = pull.is_told("on a line of its own")
+    assert "Not queued" not in answer and f"still queued as [change {id}]" in answer
 
 
 def test_a_command_that_was_refused_does_not_come_alive(team):

@@ -23,8 +23,8 @@ class Hearsay:
         self._since = self._saved = 0.0
 
     async def note(self, hint: Hint) -> None:
-        for number, cancel in hint.cancels.items():
-            await self._spent.note_objections(number, [cancel])
+        for number, cancels in hint.cancels.items():
+            await self._spent.note_objections(number, cancels)
         await self._claims.note_heads(hint.heads)
 
     async def catch_up(self) -> None:

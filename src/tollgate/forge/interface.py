@@ -167,7 +167,7 @@ class Hint(NamedTuple):
     # Those that were opened or pushed to.
     moved: Sequence[int] = ()
     # By pull request, a `/cancel` that may be edited away or deleted before the gate looks.
-    cancels: Mapping[int, Event] = {}
+    cancels: Mapping[int, Sequence[Event]] = {}
     # By pull request, a commit that has been its head, of which the forge may show no trace.
     heads: Mapping[int, str] = {}
 

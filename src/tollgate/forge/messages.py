@@ -23,7 +23,8 @@ PHASES = {
     "landing": "Landing",
 }
 _VOIDING = re.compile(
-    r"<!-- tollgate: (answer (?P<refused>\S+) -->\s+\*\*Not queued|cancelled (?P<cancelled>[^>]+) -->)"
+    r"<!-- tollgate: (answer (?P<refused>\S+) -->\s+\*\*(Not queued|This command does not count)"
+    r"|cancelled (?P<cancelled>[^>]+) -->)"
 )
 _TERMINAL_CODES = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]|[\x00-\x08\x0b-\x1f\x7f]")
 
@@ -108,8 +109,12 @@ class Messages:
             f"**Queued** as {self.name(change)}." if change else waiting
         )
 
-    def refusal(self, command: Event, why: str) -> str:
-        return f"{answer_marker(command)}\n\n**Not queued.**\n\n{_block(why)}"
+    def refusal(self, command: Event, why: str, queued: ChangeView | None) -> str:
+        verdict = "**Not queued.**"
+        if queued:
+            still = f"The pull request is still queued as {self.name(queued)}, and `/cancel` withdraws it."
+            verdict = f"**This command does not count.** {still}"
+        return f"{answer_marker(command)}\n\n{verdict}\n\n{_block(why)}"
 
     def cancellation(self, requests: Sequence[Event]) -> str:
         ids = " ".join(each.id for each in requests)

@@ -117,12 +117,16 @@ class Reporter:
         pull, event, change = outcome.pull, signal.event, outcome.signals[signal]
         if not (is_command(event) and outcome.answers_commands) or time.time() - event.at > ANSWER_SECONDS:
             return
+        if change and change.state == "withdrawn" and not change.key.endswith(f"/{pull.number}/{event.id}"):
+            # It may have been meant to undo what caused the withdrawal.
+            change = None
         if self._said(pull, answer_marker(event)) or (change and change.state != "queued"):
             return
         if not change and (
             why := outcome.elsewhere or signal.void or ("" if outcome.obstacle else "it landed")
         ):
-            text = self._messages.refusal(event, why)
+            queued = next((each for each in outcome.changes if each.state == "queued"), None)
+            text = self._messages.refusal(event, why, queued)
             await self._forge.comment(pull.number, text, minor=event.by not in outcome.mergers)
         # A terse forge has the status for an answer.
         elif not self._forge.terse:

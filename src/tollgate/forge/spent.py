@@ -79,7 +79,8 @@ class Spent:
     async def with_objections(self, pull: Pull) -> Pull:
         events = [*pull.events]
         for noted in (await self._read(pull.number)).objections.values():
-            if not any(each.id.removesuffix(IN_REVIEW) == noted.id and is_cancel(each) for each in events):
+            shown = {(each.id.replace(IN_REVIEW, ""), each.by) for each in events if is_cancel(each)}
+            if (noted.id, noted.by) not in shown:
                 events.insert(sum(not _is_later(each, noted) for each in events), noted)
         return replace(pull, events=tuple(events))
 
@@ -94,7 +95,7 @@ class Spent:
                 timeline = self._terms.timeline(_with(seen, pull))
                 seen = replace(
                     seen,
-                    void=timeline.lasting_voids(mergers) | self._told_void(pull) | row.void,
+                    void=timeline.lasting_voids(mergers) | self._told_void(pull, row) | row.void,
                     last_reset=max(
                         filter(None, (timeline.last_reset(mergers), row.last_reset)), default=None
                     ),
@@ -127,7 +128,7 @@ class Spent:
                 await self._write(pull.number, row)
         return _with(row, pull)
 
-    def _told_void(self, pull: Pull) -> dict[str, str]:
+    def _told_void(self, pull: Pull, row: _Row) -> dict[str, str]:
         """A restore loses the rows, and leaves the gate's own answers."""
         own = (
             each for each in pull.events if each.kind == "comment" and each.by == self._forge.standing.account
@@ -136,6 +137,7 @@ class Spent:
             id: "it was refused or cancelled earlier: ask again"
             for each in own
             for id in voided_by(each.text)
+            if id not in row.ended
         }
 
     async def _read(self, number: int) -> _Row:

@@ -2,7 +2,8 @@
 
 import itertools
 import re
-from collections.abc import Iterator, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
+from typing import NamedTuple
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -26,6 +27,12 @@ class Signal(Struct, frozen=True):
     void: str
     # Nothing is wrong with it, but that the head's change has ended since.
     is_only_ended: bool = False
+
+
+class LastEdit(NamedTuple):
+    at: float
+    # Empty where the forge does not say.
+    by: str = ""
 
 
 def is_command(event: Event) -> bool:
@@ -53,6 +60,23 @@ def addresses_the_gate(comment: str) -> bool:
 def commands_in_review(text: Event) -> list[Event]:
     """A review's text counts as a comment that follows it."""
     return [replace(text, id=text.id + IN_REVIEW)] if addresses_the_gate(text.text) else []
+
+
+def as_edited(cancel: Event, edit: LastEdit) -> list[Event]:
+    """The edit may have made it a `/cancel`, so it counts from then, as its editor's and as its writer's."""
+    people = dict.fromkeys([edit.by or cancel.by, cancel.by])
+    return [replace(cancel, id=f"{cancel.id}-edit", at=edit.at, by=each) for each in people]
+
+
+def with_cancels_as_edited(events: Sequence[Event], edits: Mapping[str, LastEdit]) -> list[Event]:
+    """`edits` is by the id of a comment or a review."""
+    found = [*events]
+    for cancel in filter(is_cancel, events):
+        if edit := edits.get(cancel.id.removesuffix(IN_REVIEW)):
+            found.remove(cancel)
+            place = sum(each.at <= edit.at for each in found)
+            found[place:place] = as_edited(cancel, edit)
+    return found
 
 
 def hidden_after(earlier: Sequence[Event]) -> Event:

@@ -4,10 +4,9 @@ import hmac
 from datetime import datetime
 
 from msgspec import Struct, field
-from msgspec.structs import replace
 
 from tollgate.forge.interface import Event
-from tollgate.forge.timeline import is_cancel
+from tollgate.forge.timeline import LastEdit, as_edited, is_cancel
 from tollgate.runtime.tokens import Tokens, Unauthorized
 
 
@@ -37,7 +36,9 @@ def texts_of(comment: Comment, edit: Edit | None) -> list[str]:
     return [each for each in (comment.body, edit and edit.body and edit.body.text) if each]
 
 
-def cancels_in(number: int, comment: Comment | None, edit: Edit | None) -> dict[int, Event]:
+def cancels_in(
+    number: int, comment: Comment | None, edit: Edit | None, sender: Writer | None = None
+) -> dict[int, list[Event]]:
     # Gitea tells of a comment on a line of the diff in the same way, and that is no command.
     if not (comment and comment.user) or "/files#" in comment.html_url:
         return {}
@@ -45,10 +46,12 @@ def cancels_in(number: int, comment: Comment | None, edit: Edit | None) -> dict[
     versions = [
         Event(id=str(comment.id), kind="comment", at=at, by=by, text=text) for text in texts_of(comment, edit)
     ]
-    if comment.updated_at and list(map(is_cancel, versions)) == [True, False]:
-        # An edit made it one. The timeline shows it where it was first written, perhaps before the request.
-        return {number: replace(versions[0], id=f"{comment.id}-edit", at=comment.updated_at.timestamp())}
-    return next(({number: each} for each in versions if is_cancel(each)), {})
+    if not (cancel := next(filter(is_cancel, versions), None)):
+        return {}
+    if edit and comment.updated_at and cancel.text == comment.body:
+        last_edit = LastEdit(comment.updated_at.timestamp(), sender.login if sender else "")
+        return {number: as_edited(cancel, last_edit)}
+    return {number: [cancel]}
 
 
 def secret_file(forge: str) -> str:

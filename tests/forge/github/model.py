@@ -102,6 +102,8 @@ class Repository:
         # The classic rule's flags, as GraphQL has them, with `checks`, `pushers` and `bypassers` as lists.
         self.classic: dict | None = None
         self.lists_pulls = True
+        # Of a longer page of pull requests, the rest are null, with an error each.
+        self.most_listed = 100
         self.has_merge_queue = self.is_on_free_plan = False
         # GraphQL gives an error of this type for these fields: by pull request, then by path.
         self.faults: dict[int, dict[tuple, str]] = {}
@@ -180,8 +182,20 @@ class Repository:
                 for entry in pull.timeline:
                     if entry.get("fullDatabaseId") == id:
                         changes = {"body": {"from": entry["body"]}}
-                        entry |= {"body": body, "lastEditedAt": self.clock.stamp()}
+                        entry |= {"body": body, "lastEditedAt": self.clock.stamp(), "editor": actor(by)}
                         self._commented(pull, by, "edited", entry, changes=changes)
+
+    def edit_review(self, pull: PullRequest, review: dict, by: str, body: str) -> None:
+        with self.lock:
+            changes = {"body": {"from": review["body"]}}
+            review |= {"body": body, "lastEditedAt": self.clock.stamp(), "editor": actor(by)}
+            shown = {
+                "state": review["state"].lower(),
+                "body": body,
+                "submitted_at": review["submittedAt"],
+                "user": {"login": review["author"]["login"]},
+            }
+            self._changed(pull, by, "edited", "pull_request_review", review=shown, changes=changes)
 
     def delete_comment(self, pull: PullRequest, id: str, by: str) -> None:
         with self.lock:
@@ -387,7 +401,8 @@ class Repository:
     ) -> None:
         pull.updated_at = self.clock.stamp()
         ends = {"head": {"ref": pull.branch, "sha": pull.head}, "base": {"ref": pull.base}}
-        facts = {"number": pull.number, "state": "open" if pull.state == "open" else "closed", **ends}
+        state = "open" if pull.state == "open" else "closed"
+        facts = {"number": pull.number, "state": state, "updated_at": pull.updated_at, **ends}
         self._tell(event, by, {"action": action, "pull_request": facts, **more})
 
     def _commented(self, pull: PullRequest, by: str, action: str, entry: dict, **more: dict) -> None:

@@ -102,7 +102,7 @@ class GiteaForge:
         if not (subject := delivery.pull_request or (delivery.issue if delivery.is_pull else None)):
             return Hint()
         moved = [subject.number] if delivery.action in ("opened", "synchronized") else []
-        cancels = cancels_in(subject.number, delivery.comment, delivery.changes)
+        cancels = cancels_in(subject.number, delivery.comment, delivery.changes, delivery.sender)
         return Hint(
             [subject.number], moved, cancels, dict.fromkeys(moved, subject.head.sha) if subject.head else {}
         )

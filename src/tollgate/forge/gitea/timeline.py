@@ -11,7 +11,7 @@ import msgspec
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import EMPTY_PAGES, GiteaApi
 from tollgate.forge.interface import Event, ForgeError
-from tollgate.forge.timeline import commands_in_review, hidden_after
+from tollgate.forge.timeline import LastEdit, commands_in_review, hidden_after, with_cancels_as_edited
 
 OPENING_SECONDS = 2
 OPINIONS = ("APPROVED", "REQUEST_CHANGES")
@@ -82,7 +82,9 @@ def events(pull: wire.PullRequest, entries: Entries, reviews: Sequence[wire.Revi
         and first.at - pull.created_at.timestamp() <= OPENING_SECONDS
     ):
         found.insert(0, found.pop(found.index(first)))
-    return tuple(found)
+    edited = (each for each in entries if each and each.updated_at != each.created_at)
+    edits = {str(each.id): LastEdit(each.updated_at.timestamp()) for each in edited}
+    return tuple(with_cancels_as_edited(found, edits))
 
 
 def _only_replaced(entries: Entries, reviews: Sequence[wire.Review]) -> set[int]:

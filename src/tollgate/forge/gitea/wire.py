@@ -226,3 +226,4 @@ class Delivery(Struct):
     is_pull: bool = False
     comment: webhooks.Comment | None = None
     changes: webhooks.Edit | None = None
+    sender: webhooks.Writer | None = None

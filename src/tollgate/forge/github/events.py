@@ -9,7 +9,13 @@ from msgspec.structs import replace
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import Event, Push
-from tollgate.forge.timeline import commands_in_review, hidden_after, may_ask
+from tollgate.forge.timeline import (
+    LastEdit,
+    commands_in_review,
+    hidden_after,
+    may_ask,
+    with_cancels_as_edited,
+)
 
 
 async def read_events(api: GitHubApi, pull: wire.PullRequest) -> list[Event]:
@@ -43,7 +49,12 @@ def listed_events(pull: wire.PullRequest) -> list[Event]:
     events: list[Event] = []
     for entry in pull.events.nodes:
         events += _events_of(entry, dismissals) if entry else [hidden_after(events)]
-    return sorted(events, key=lambda event: event.at)
+    edits = {
+        each.event_id: LastEdit(each.last_edited_at.timestamp(), each.editor.name if each.editor else "")
+        for each in pull.events.shown
+        if each.last_edited_at
+    }
+    return with_cancels_as_edited(sorted(events, key=lambda event: event.at), edits)
 
 
 async def pushed_at(api: GitHubApi, pull: wire.PullRequest) -> float | None:
@@ -73,7 +84,7 @@ def _events_of(entry: wire.Entry, dismissals: Mapping[str, str]) -> Iterator[Eve
     dismissed = entry.state == "DISMISSED"
     event = functools.partial(
         Event,
-        id=entry.full_database_id or entry.id.replace("/", "_"),
+        id=entry.event_id,
         at=at.timestamp(),
         by=entry.actor.name if entry.actor else "",
         commit=entry.commit.oid if entry.commit else "",

@@ -4,6 +4,7 @@ LATEST_EVENTS = 10
 
 _MORE = "pageInfo { hasNextPage endCursor }"
 _WHO = "{ __typename login }"
+_TEXT = f"body lastEditedAt actor: author {_WHO} editor {_WHO}"
 _EVENTS = """itemTypes: [PULL_REQUEST_REVIEW, ISSUE_COMMENT, LABELED_EVENT, UNLABELED_EVENT, CLOSED_EVENT,
   HEAD_REF_FORCE_PUSHED_EVENT, BASE_REF_CHANGED_EVENT, AUTOMATIC_BASE_CHANGE_SUCCEEDED_EVENT,
   REVIEW_DISMISSED_EVENT]"""
@@ -13,8 +14,8 @@ _SUMMARY = f"""
 fragment Summary on PullRequest {{
   number state isDraft updatedAt headRefOid baseRefName reviewDecision
   latest: timelineItems(last: {LATEST_EVENTS}, {_EVENTS}) {{ nodes {{
-    __typename ... on Node {{ id }} ... on PullRequestReview {{ state body }}
-    ... on IssueComment {{ body lastEditedAt }}
+    __typename ... on Node {{ id }} ... on PullRequestReview {{ state }}
+    ... on Comment {{ body lastEditedAt }}
     ... on LabeledEvent {{ label {{ name }} }} ... on UnlabeledEvent {{ label {{ name }} }}
   }} }}
 }}"""
@@ -25,8 +26,8 @@ fragment Whole on PullRequest {{
   headRepository {{ nameWithOwner }} mergeCommit {{ oid }}
   events: timelineItems(first: 100, after: $events, {_EVENTS}) {{ {_MORE} nodes {{
     __typename ... on Node {{ id }}
-    ... on PullRequestReview {{ submittedAt state body lastEditedAt actor: author {_WHO} commit {{ oid }} }}
-    ... on IssueComment {{ createdAt fullDatabaseId body lastEditedAt actor: author {_WHO} }}
+    ... on PullRequestReview {{ submittedAt state commit {{ oid }} {_TEXT} }}
+    ... on IssueComment {{ createdAt fullDatabaseId {_TEXT} }}
     ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
     ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
     ... on ClosedEvent {{ createdAt actor {_WHO} }}

@@ -91,6 +91,10 @@ class Ruleset(Struct):
     current_user_can_bypass: str = ""
 
 
+class Ref(Struct):
+    ref: str
+
+
 class Activity(Struct):
     before: str
     after: str
@@ -132,6 +136,10 @@ class Subject(Struct):
     name: str = ""
     head_sha: str = ""
     conclusion: str | None = None
+    id: int = 0
+    user: webhooks.Writer | None = None
+    submitted_at: datetime | None = None
+    updated_at: datetime | None = None
 
 
 class Named(Struct):
@@ -150,6 +158,7 @@ class Delivery(Struct):
     check_run: Subject | None = None
     label: "Label | None" = None
     changes: webhooks.Edit | None = None
+    sender: webhooks.Writer | None = None
     sha: str = ""
     context: str = ""
     state: str = ""
@@ -168,6 +177,7 @@ class Attempt(Struct):
     delivered_at: datetime
     event: str
     action: str | None
+    status_code: int
     request: Sent = field(default_factory=Sent)
 
 
@@ -235,6 +245,7 @@ class Entry(Node):
     last_edited_at: datetime | None = None
     full_database_id: str | None = None
     actor: Actor | None = None
+    editor: Actor | None = None
     state: str = ""
     body: str = ""
     commit: Commit | None = None
@@ -244,6 +255,10 @@ class Entry(Node):
     current_ref_name: str = ""
     previous_review_state: str = ""
     review: Identified | None = None
+
+    @property
+    def event_id(self) -> str:
+        return self.full_database_id or self.id.replace("/", "_")
 
 
 class Suite(Node):
