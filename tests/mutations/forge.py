@@ -4,6 +4,7 @@ from tests.mutations.mutation import Mutation
 
 APPROVERS = "tests/forge/test_approvers.py"
 GITHUB = "tests/forge/github/test_github.py::test_"
+ADAPTER = "tests/forge/github/test_adapter.py"
 CLEARANCE = "tests/forge/test_clearance.py::test_"
 RULES = "tests/forge/github/test_rules.py::test_"
 STACKS = "tests/forge/test_stacks.py::test_"
@@ -63,6 +64,41 @@ LISTED = (
         "(rules.reviewed or reading.review_decision)",
         "reading.review_decision",
         f"{GITHUB}a_review_decision_that_is_not_a_yes_queues_nothing",
+    ),
+    (
+        "forge/github/news.py",
+        "a partial list is not whole",
+        "if page and None not in page.nodes and all(",
+        "if page or all(",
+        ADAPTER,
+    ),
+    (
+        "forge/github/forge.py",
+        "a partial history is not whole",
+        "if None in pull.commits.nodes:",
+        "if False:",
+        ADAPTER,
+    ),
+    (
+        "forge/github/deliveries.py",
+        "a late failure is read",
+        "LAG_SECONDS = 1800",
+        "LAG_SECONDS = 60",
+        ADAPTER,
+    ),
+    (
+        "forge/github/client.py",
+        "a waiting call obeys retry-after",
+        "self.limits.require_welcome(resource)",
+        "pass",
+        ADAPTER,
+    ),
+    (
+        "forge/timeline.py",
+        "an edited /cancel counts from its edit",
+        "if edit := edits.get(",
+        "if edit := {}.get(",
+        f"{SPENT}an_older_comment_that_is_edited_into_a_cancel_withdraws[gitea-False]",
     ),
     (
         "forge/github/checks.py",
@@ -298,7 +334,7 @@ LISTED = (
     (
         "forge/spent.py",
         "a void request stays void",
-        "timeline.lasting_voids(mergers) | self._told_void(pull) | row.void",
+        "timeline.lasting_voids(mergers) | self._told_void(pull, row) | row.void",
         "{}",
         f"{SPENT}a_command_that_was_refused_does_not_come_alive[github]",
     ),
@@ -319,7 +355,7 @@ LISTED = (
     (
         "forge/hearsay.py",
         "a webhook's /cancel is kept",
-        "await self._spent.note_objections(number, [cancel])",
+        "await self._spent.note_objections(number, cancels)",
         "pass",
         f"{SPENT}a_cancel_that_is_gone_before_the_gate_can_look_still_counts[github-deleted]",
     ),

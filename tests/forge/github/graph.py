@@ -44,6 +44,8 @@ class Query:
         if kind := self._repo.faults.get(self._variables.get(name), {}).get(tuple(path[:-1])):
             self._repo.faults_met.add(tuple(path[:-1]))
             raise Failure(kind)
+        if name == "pullRequests" and path[2:3] == ["latest"] and path[1] >= self._repo.most_listed:
+            raise Failure("RESOURCE_LIMITS_EXCEEDED")
         return resolve(parent, info, **arguments)
 
     def _list(

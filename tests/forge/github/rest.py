@@ -111,6 +111,12 @@ def membership(repo: Repository, _: None, org: str, team_slug: str, username: st
     return _found(username in repo.teams.get(team_slug, ())) and {"state": "active"}
 
 
+@endpoint("GET ~/git/matching-refs/{ref}", "contents:read")
+def matching_refs(repo: Repository, _: None, ref: str) -> list:
+    found = [each for each in repo.git.references.objects if each.name.startswith(f"refs/{ref}")]
+    return [{"ref": each.name, "object": {"sha": str(each.target)}} for each in found]
+
+
 @endpoint("GET ~/activity", "contents:read")
 def activity(repo: Repository, _: None, ref: str) -> list:
     return [each | {"ref": ref} for each in reversed(repo.activity.get(ref.removeprefix("refs/heads/"), []))]

@@ -60,7 +60,7 @@ class GitHubServer:
         self.lfs = Lfs(self._git_login)
         self.hook: dict[str, str] = {}
         # Until the webhook is next set, each delivery fails.
-        self.loses_webhooks = False
+        self.loses_webhooks, self.failure_code = False, 502
         # Those that failed, oldest first.
         self._failed: list[dict] = []
         self.calls: Counter[str] = Counter()
@@ -144,19 +144,21 @@ class GitHubServer:
         self.hook, self.loses_webhooks = body, False
         return body | {"secret": "********"}
 
-    def _list_failed(self, _: Repository, body: None, status: str) -> list:
-        assert status == "failure"
+    def _list_failed(self, _: Repository, body: None, status: str = "") -> list:
+        """It logs no success. Its filter leaves out a failed connection, which has no code."""
         if not self.hook:
             raise Refusal(404, "Not Found")
-        return [{key: each[key] for key in each if key != "request"} for each in reversed(self._failed)]
+        listed = [each for each in reversed(self._failed) if not status or each["status_code"] >= 400]
+        return [{key: each[key] for key in each if key != "request"} for each in listed]
 
     def _show_failed(self, _: Repository, body: None, delivery_id: str) -> dict:
         return self._failed[int(delivery_id)]
 
-    def _note_failure(self, event: str, payload: dict) -> None:
+    def _note_failure(self, event: str, payload: dict, code: int) -> None:
         with self.repo.lock:
             facts = {"event": event, "action": payload.get("action"), "delivered_at": self.clock.stamp()}
-            self._failed.append(facts | {"id": len(self._failed), "request": {"payload": payload}})
+            facts |= {"id": len(self._failed), "status_code": code, "request": {"payload": payload}}
+            self._failed.append(facts)
 
     def _admit(self, request: web.Request, resource: str, endpoint: str, needs: str = "") -> None:
         shown = request.headers.get("Authorization", "").partition(" ")[2]
@@ -277,7 +279,7 @@ class GitHubServer:
     def _announce(self, event: str, payload: dict) -> None:
         whole = schemas.webhook(event, payload.get("action", "")).complete(payload)
         if self.loses_webhooks:
-            self._note_failure(event, whole)
+            self._note_failure(event, whole, self.failure_code)
         elif self.hook:
             self._loop.call_soon_threadsafe(self._deliveries.put_nowait, (self.hook, event, whole))
 
@@ -298,7 +300,7 @@ class GitHubServer:
                     async with session.post(hook["url"], data=body, headers=headers) as reply:
                         self.violations += [f"{event} got {reply.status}"] * (reply.status not in (202, 503))
                         if not reply.ok:
-                            self._note_failure(event, payload)
+                            self._note_failure(event, payload, reply.status)
                 except (aiohttp.ClientError, TimeoutError):
                     self.calls["webhooks lost"] += 1
-                    self._note_failure(event, payload)
+                    self._note_failure(event, payload, 0)

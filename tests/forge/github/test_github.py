@@ -33,10 +33,7 @@ def findings(team, status):
     return {each["name"]: each["detail"] for each in json.loads(done.stdout) if not each["ok"]}
 
 
-BY_PREFIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate is known by its prefix")
-
-
-@pytest.mark.parametrize("label", ["tollgate/land", pytest.param("tollgate/urgent", marks=BY_PREFIX)])
+@pytest.mark.parametrize("label", ["tollgate/land", "tollgate/urgent"])
 def test_a_label_of_the_teams_own_is_no_other_gate(github_team, label):
     team = github_team
     team.repo.labels[label] = team.repo.clock.stamp()

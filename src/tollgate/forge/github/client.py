@@ -59,10 +59,12 @@ class Client(gidgethub.abc.GitHubAPI):
     async def _request(
         self, method: str, url: str, headers: Mapping[str, str], body: bytes = b""
     ) -> tuple[int, Mapping[str, str], bytes]:
-        resource: Resource = "graphql" if url == self.graphql_url else "core"
+        as_app = headers.get("authorization", "").startswith("bearer ")
+        resource: Resource | None = "graphql" if url == self.graphql_url else None if as_app else "core"
         async with self._landing_slots if _is_for_landing.get() else self._slots:
             if resource == "graphql":
                 await asyncio.sleep(self.limits.query_delay())
+            self.limits.require_welcome(resource)
             sent_at = time.time()
             async with self._session.request(
                 method,
@@ -76,8 +78,9 @@ class Client(gidgethub.abc.GitHubAPI):
             ) as response:
                 reply = await response.read()
         self.clock.note(response.headers, sent_at)
-        as_app = headers.get("authorization", "").startswith("bearer ")
-        self.limits.note(None if as_app else resource, response.status, response.headers, reply)
+        if resource == "graphql":
+            self.limits.note_query_time(time.time() - sent_at)
+        self.limits.note(resource, response.status, response.headers, reply)
         return response.status, response.headers, reply
 
     async def sleep(self, seconds: float) -> None:

@@ -1,39 +1,79 @@
 """The webhooks that GitHub failed to deliver. It never sends one again, but lists them for three days."""
 
 import contextlib
+import math
+import time
 
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.interface import ForgeRefused
+from tollgate.runtime.tasks import both
 
 PATH = "/app/hook/deliveries"
+PAGE = 100
+# GitHub says that a delivery may take a few minutes to be listed.
+LAG_SECONDS = 1800
 # What the others tell of can still be read from the pull request.
-_ERASING = {("issue_comment", "edited"), ("issue_comment", "deleted"), ("pull_request", "synchronize")}
+_ERASING = {
+    ("issue_comment", "edited"),
+    ("issue_comment", "deleted"),
+    ("pull_request_review", "edited"),
+    ("pull_request", "synchronize"),
+}
 
 
 class Deliveries:
     def __init__(self, api: GitHubApi) -> None:
         self._api = api
-        # By id, so that neither the next listing nor one that was cut short has them read again.
-        self._read: dict[int, wire.Delivery | None] = {}
+        # By id, when each recent failure happened, so that it is read once.
+        self._seen: dict[int, float] = {}
+        # With the time of its reading. A later call's `since` shows that the caller has taken it.
+        self._untaken: dict[int, tuple[float, wire.Delivery | None]] = {}
 
     async def failed(self, since: float) -> list[wire.Delivery]:
-        ids = []
+        """Those that were not yet listed at that moment."""
+        self._seen = {id: at for id, at in self._seen.items() if at >= since - LAG_SECONDS}
+        self._untaken = {id: each for id, each in self._untaken.items() if each[0] >= since - 1}
         try:
-            listing = self._api.list_as_app(f"{PATH}?status=failure&per_page=100", wire.Attempt)
-            async with contextlib.aclosing(listing):
-                async for attempt in listing:
-                    if attempt.delivered_at.timestamp() < since:
-                        break
-                    if (attempt.event, attempt.action) in _ERASING:
-                        ids.append(attempt.id)
-            for id in ids:
-                if id not in self._read:
-                    self._read[id] = (await self._api.as_app(f"{PATH}/{id}", wire.Attempt)).request.payload
+            # The filter takes codes from 400 to 599, and GitHub does not say which a failed connection gets.
+            filtered, latest = await both(
+                self._unseen("status=failure&", since), self._unseen("", since, PAGE)
+            )
+            # Oldest first, so that an error leaves none unread behind those that have been seen.
+            for attempt in reversed((latest | filtered).values()):
+                if (attempt.event, attempt.action) in _ERASING:
+                    payload = await self._payload(attempt.id)
+                    self._untaken[attempt.id] = self._api.clock.latest(time.time()), payload
+                self._seen[attempt.id] = attempt.delivered_at.timestamp()
         except ForgeRefused as error:
-            # The App has no webhook, or the oldest has just expired.
-            if error.code != 404:
-                raise
-            await self._api.get(self._api.repo, wire.Numbered)
-        self._read = {id: self._read[id] for id in ids if id in self._read}
-        return [*filter(None, self._read.values())]
+            await self._require_gone(error)
+        return [payload for _, payload in self._untaken.values() if payload]
+
+    async def _payload(self, id: int) -> wire.Delivery | None:
+        try:
+            return (await self._api.as_app(f"{PATH}/{id}", wire.Attempt)).request.payload
+        except ForgeRefused as error:
+            await self._require_gone(error)
+            return None
+
+    async def _require_gone(self, error: ForgeRefused) -> None:
+        """The App has no webhook, or a delivery has just expired. A proxy may answer 404 to everything."""
+        if error.code != 404:
+            raise error
+        await self._api.get(self._api.repo, wire.Numbered)
+
+    async def _unseen(self, query: str, since: float, most: float = math.inf) -> dict[int, wire.Attempt]:
+        """Latest first. It stops at a page's worth of known ones, for a gate that no webhook reaches."""
+        found, listed, known = dict[int, wire.Attempt](), 0, 0
+        listing = self._api.list_as_app(f"{PATH}?{query}per_page={PAGE}", wire.Attempt)
+        async with contextlib.aclosing(listing):
+            async for attempt in listing:
+                if attempt.delivered_at.timestamp() < since - LAG_SECONDS:
+                    break
+                is_new = attempt.id not in self._seen and not 200 <= attempt.status_code < 300
+                if is_new:
+                    found[attempt.id] = attempt
+                listed, known = listed + 1, 0 if is_new else known + 1
+                if listed == most or known == PAGE:
+                    break
+        return found

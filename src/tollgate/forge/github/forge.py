@@ -119,13 +119,14 @@ class GitHubForge:
         return self._news.in_webhook(msgspec.json.decode(body, type=wire.Delivery))
 
     async def missed(self, since: float) -> list[Hint]:
-        return [*map(self._news.in_webhook, await self._deliveries.failed(since - LOG_LAG_SECONDS))]
+        return [*map(self._news.in_webhook, await self._deliveries.failed(since))]
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         return await self._news.since(since, most)
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
-        (pull,) = await read_pulls(self._api, self._repo.branch, [number])
+        async with self._api.limits.turn_for_a_look():
+            (pull,) = await read_pulls(self._api, self._repo.branch, [number])
         return await self._describe(number, pull, glance=glance)
 
     async def _describe(self, number: int, pull: wire.PullRequest | None, *, glance: bool) -> Pull:
@@ -195,6 +196,8 @@ class GitHubForge:
         ):
             if pull:
                 self._news.note_head(pull)
+                if None in pull.commits.nodes:
+                    raise ForgeError(f"GitHub does not show every commit of pull request #{number}")
                 commits = [each.commit.oid for each in pull.commits.shown]
                 found.append(History(self._pull(pull, listed_events(pull)), commits))
             else:

@@ -1,8 +1,10 @@
 """Keeps the gate's calls within GitHub's limits. Every time is by GitHub's own clock."""
 
+import asyncio
+import contextlib
 import time
 from collections import deque
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from email.utils import parsedate_to_datetime
 from enum import IntEnum
 from typing import Literal
@@ -12,6 +14,7 @@ from gidgethub.sansio import RateLimit
 from tollgate.forge.interface import Deferred, ForgeError
 
 HOUR = 3600
+LIMITED = "the gate has reached one of GitHub's limits, so pull requests are served late"
 Resource = Literal["core", "graphql"]
 
 
@@ -32,6 +35,11 @@ SECONDS_A_QUERY, QUERY_BURST_SECONDS = 60 / 750, 3
 # Minor calls may bring the use of a quota up to this share, evenly over its hour, from a small head start.
 MINOR_SHARE, HEAD_START = 0.45, 0.1
 PROGRESS_SHARE = 0.5
+# Looks at single pull requests leave the rest of the points to landings, and to the listings that those need.
+LOOK_SHARE = 0.85
+# GitHub allows 60 s of query time a minute, and gives up on a query after 10 s.
+BUSY_SHARE, BUSY_BURST_SECONDS, LONGEST_QUERY_SECONDS = 0.7, 10, 10
+MOST_LOOKS_AT_ONCE = 4
 
 
 class Limits:
@@ -41,7 +49,8 @@ class Limits:
         self._quotas: dict[Resource, RateLimit] = {}
         self._created: deque[float] = deque()
         self._written: deque[float] = deque()
-        self._quiet_until = self._next_query = 0.0
+        self._quiet_until = self._next_query = self._busy_until = 0.0
+        self._looks = asyncio.Semaphore(MOST_LOOKS_AT_ONCE)
 
     @property
     def now(self) -> float:
@@ -52,17 +61,31 @@ class Limits:
         return 0 if quota is None else quota.limit - quota.remaining
 
     def has_room(self, resource: Resource, need: Need) -> bool:
-        if (quota := self._quotas.get(resource)) is None:
-            return True
-        if (left := quota.reset_datetime.timestamp() - self.now) <= 0:
-            return True
-        evenly = MINOR_SHARE * min(1, HEAD_START + 1 - left / HOUR)
-        return self.used(resource) < quota.limit * (evenly, PROGRESS_SHARE, 1)[need]
+        evenly = MINOR_SHARE * min(1, HEAD_START + 1 - self._seconds_left(resource) / HOUR)
+        return self._is_under(resource, (evenly, PROGRESS_SHARE, 1)[need])
+
+    def require_welcome(self, resource: Resource | None) -> None:
+        """Just before each request, as a refusal may have come while it waited for its turn."""
+        if self.now < self._quiet_until:
+            raise ForgeError("GitHub has asked the gate to slow down, so it waits before it calls again")
+        if resource and not self._is_under(resource, 1):
+            raise ForgeError(LIMITED)
+
+    @contextlib.asynccontextmanager
+    async def turn_for_a_look(self) -> AsyncIterator[None]:
+        """Anyone can cause looks, and a new leader has hundreds. So they alone wait, and give way."""
+        async with self._looks:
+            while self._quotas and (seconds := self._busy_until - time.monotonic()) > 0:
+                await asyncio.sleep(seconds)
+            if not self._is_under("graphql", LOOK_SHARE):
+                raise ForgeError(
+                    "the rest of GitHub's quota is kept for landings, so pull requests are served late"
+                )
+            yield
 
     def admit(self, resource: Resource, need: Need, *, writes: bool, creates: bool) -> None:
         """Raises unless the call may be made now."""
-        if self.now < self._quiet_until:
-            raise ForgeError("GitHub has asked the gate to slow down, so it waits before it calls again")
+        self.require_welcome(None)
         counts = [
             (writes, self._written, 60, WRITES_A_MINUTE),
             (creates, self._created, 60, CREATED_A_MINUTE),
@@ -70,8 +93,7 @@ class Limits:
         ]
         crowded = any(adds and self._within(times, span) >= most[need] for adds, times, span, most in counts)
         if not self.has_room(resource, need) or (self._quotas and crowded):
-            error = ForgeError if need == Need.VITAL else Deferred
-            raise error("the gate has reached one of GitHub's limits, so pull requests are served late")
+            raise (ForgeError if need == Need.VITAL else Deferred)(LIMITED)
         self._written.extend([self.now] * writes)
         self._created.extend([self.now] * creates)
 
@@ -80,6 +102,10 @@ class Limits:
         now = time.monotonic()
         self._next_query = max(self._next_query, now - QUERY_BURST_SECONDS) + SECONDS_A_QUERY
         return max(0, self._next_query - now) if self._quotas else 0
+
+    def note_query_time(self, seconds: float) -> None:
+        now, cost = time.monotonic(), min(seconds, LONGEST_QUERY_SECONDS) / BUSY_SHARE
+        self._busy_until = min(max(self._busy_until, now - BUSY_BURST_SECONDS) + cost, now + 60)
 
     def note(self, resource: Resource | None, status: int, headers: Mapping[str, str], body: bytes) -> None:
         """`resource` is None for a call of the App itself, which has a quota of its own."""
@@ -95,6 +121,13 @@ class Limits:
             self._quiet_until = self.now + int(wait) + 1
         elif refused and (status == 429 or b"rate limit" in opening) and (quota is None or quota.remaining):
             self._quiet_until = self.now + 61
+
+    def _seconds_left(self, resource: Resource) -> float:
+        quota = self._quotas.get(resource)
+        return 0 if quota is None else quota.reset_datetime.timestamp() - self.now
+
+    def _is_under(self, resource: Resource, share: float) -> bool:
+        return self._seconds_left(resource) <= 0 or self.used(resource) < self._quotas[resource].limit * share
 
     def _within(self, times: deque[float], seconds: float) -> int:
         while times and times[0] < self.now - HOUR - 2:

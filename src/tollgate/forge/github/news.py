@@ -6,9 +6,10 @@ from tollgate.base.config import GitHub
 from tollgate.forge.github import queries, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.checks import PASSED, UNDECIDED
+from tollgate.forge.github.limits import Need
 from tollgate.forge.interface import ForgeError, Hint, Listing, Ruling
 from tollgate.forge.timeline import addresses_the_gate, is_the_label
-from tollgate.forge.webhooks import cancels_in, texts_of
+from tollgate.forge.webhooks import Comment, cancels_in, texts_of
 
 # GitHub's lists may lag behind its writes.
 OVERLAP_SECONDS = 60
@@ -21,11 +22,21 @@ _ACTIONS = (
 )
 
 
-async def list_pulls(api: GitHubApi, **variables: object) -> wire.Page:
-    """The most recently updated come first."""
-    if not (page := (await api.first_page(queries.UPDATED, **variables)).part("pullRequests", wire.Page)):
-        raise ForgeError("GitHub does not list the pull requests")
-    return page
+async def list_pulls(api: GitHubApi, size: int, **variables: object) -> wire.Page:
+    """The most recently updated come first. A page that GitHub cuts short as too costly is halved."""
+    reply = await api.first_page(queries.UPDATED, size=size, **variables)
+    page = reply.part("pullRequests", wire.Page)
+    if page and None not in page.nodes and all(each.is_withheld for each in reply.faults):
+        return page
+    if size > 1:
+        return await list_pulls(api, size // 2, **variables)
+    why = next((each.message for each in reply.faults), "one is null")
+    raise ForgeError(f"GitHub does not list the pull requests: {why}")
+
+
+def _about_text(number: int, text: Comment, news: wire.Delivery) -> Hint:
+    speaks = any(map(addresses_the_gate, texts_of(text, news.changes)))
+    return Hint([number] * speaks, cancels=cancels_in(number, text, news.changes, news.sender))
 
 
 class News:
@@ -43,10 +54,16 @@ class News:
         if not news.repository or not self._api.is_own(news.repository.full_name):
             return Hint()
         if (issue := news.issue) and issue.pull_request and news.comment:
-            speaks = any(map(addresses_the_gate, texts_of(news.comment, news.changes)))
-            return Hint([issue.number] * speaks, cancels=cancels_in(issue.number, news.comment, news.changes))
+            return _about_text(issue.number, news.comment, news)
+        if (pull := news.pull_request) and (review := news.review) and review.submitted_at and news.changes:
+            edited_at = review.updated_at or pull.updated_at
+            text = Comment(review.id, review.submitted_at, review.body, review.user, updated_at=edited_at)
+            return _about_text(pull.number, text, news)
         moved = news.pull_request if news.action in ("opened", "synchronize") else None
         heads = {moved.number: news.before} if moved and news.before else {}
+        if moved and not self._api.limits.has_room("graphql", Need.MINOR):
+            # Anyone can push at any rate. The next listing reads all that have moved, twenty in a query.
+            return Hint(heads=heads)
         return Hint(self._worth_a_look(news), [moved.number] if moved else [], heads=heads)
 
     def _worth_a_look(self, news: wire.Delivery) -> list[int]:
@@ -70,9 +87,8 @@ class News:
     async def since(self, since: float | None, most: int | None) -> Listing:
         found, heads, began, after = [], {}, time.time(), None
         detours = dict[int, object]()
-        variables = {"size": PAGE, "states": ["OPEN"] if since is None else None}
         while True:
-            page = await list_pulls(self._api, after=after, **variables)
+            page = await list_pulls(self._api, PAGE, after=after, states=["OPEN"] if since is None else None)
             recent = [each for each in page.shown if each.updated_at.timestamp() >= (since or 0)]
             for pull in recent:
                 self.note_head(pull)
@@ -107,10 +123,11 @@ class News:
         return review in ("APPROVED", "CHANGES_REQUESTED") or addresses_the_gate(comment) or labels
 
     def _requests(self, pull: wire.Summary) -> list[object]:
-        """Among the latest events. If talk has crowded all of them out, any update may have been one."""
+        """Among the latest events. If one is hidden, or talk fills them, any update may have been one."""
         latest = pull.latest.shown
         found: list[object] = [each for each in latest if self._is_request(each.state, each.body, each.label)]
-        return [pull.updated_at] if len(pull.latest.nodes) == queries.LATEST_EVENTS and not found else found
+        is_crowded = len(pull.latest.nodes) == queries.LATEST_EVENTS and not found
+        return [pull.updated_at] if is_crowded or None in pull.latest.nodes else found
 
     def _fingerprint(self, pull: wire.Summary) -> tuple[object, ...]:
         resets = [each.id for each in pull.latest.shown if each.kind.endswith("Event") and not each.label]

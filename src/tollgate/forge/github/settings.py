@@ -1,6 +1,7 @@
 """What the gate needs of the App's and the repository's settings: how to check it, and how to set it."""
 
 from typing import Any, NamedTuple
+from urllib.parse import quote
 
 from tollgate.base.config import GitHub, Repo
 from tollgate.forge.github import queries, rules, wire
@@ -46,17 +47,31 @@ async def read_branch(api: GitHubApi, branch: str, merge_label: str | None = Non
     own = connection_label(branch)
     asked = {"branch": f"refs/heads/{branch}", "short": branch, "label": own, "prefix": LABEL_PREFIX}
     reply = await api.all_pages(queries.STANDING, **asked)
+    protection = classic_rule(reply, branch)
+    reply.require_whole("the repository's settings")
     label, found = reply.part("label", wire.Label), reply.part("labels", wire.Nodes[wire.Label])
-    names = [each.name for each in found.shown] if found else []
-    others = [name for name in names if name != own and name.casefold() != (merge_label or "").casefold()]
+    gated = {branch}
+    for name in (each.name for each in found.shown) if found else ():
+        if (
+            name.startswith(LABEL_PREFIX)
+            and name != own
+            and name.casefold() != (merge_label or "").casefold()
+        ):
+            gated.update(await _branches_with_label(api, name))
     return BranchSettings(
-        protection=classic_rule(reply, branch),
+        protection=protection,
         has_merge_queue=bool(reply.data["mergeQueue"]),
         connected_at=label.created_at.timestamp() if label and label.created_at else None,
-        gated=frozenset(
-            {branch, *(each.removeprefix(LABEL_PREFIX) for each in others if each.startswith(LABEL_PREFIX))}
-        ),
+        gated=frozenset(gated),
     )
+
+
+async def _branches_with_label(api: GitHubApi, label: str) -> list[str]:
+    """A team's own label names none. The label of a long name has only its start."""
+    start = quote(f"heads/{label.removeprefix(LABEL_PREFIX)}", safe="")
+    refs = await api.get(f"{api.repo}/git/matching-refs/{start}", list[wire.Ref])
+    branches = (each.ref.removeprefix("refs/heads/") for each in refs)
+    return [each for each in branches if connection_label(each) == label]
 
 
 def lacking(installation: wire.Installation) -> list[str]:

@@ -1,0 +1,129 @@
+"""The adapter by itself, against the stand-in: replies that are partial or late, and GitHub's limits."""
+
+import asyncio
+import time
+
+import msgspec
+import pytest
+
+from tests.forge.github import model
+from tollgate.base.config import parse_config
+from tollgate.forge.github import wire
+from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.forge import GitHubForge
+from tollgate.forge.github.limits import BUSY_BURST_SECONDS, Limits
+from tollgate.forge.github.settings import connection_label
+from tollgate.forge.interface import ForgeError
+from tollgate.runtime.net import client_session
+from tollgate.runtime.tokens import Tokens
+
+
+@pytest.fixture
+def team(github_team):
+    github_team.repo.labels["tollgate/main"] = github_team.repo.clock.stamp()
+    return github_team
+
+
+@pytest.fixture
+async def forge(team, tmp_path):
+    (tmp_path / "github.pem").write_bytes(team.server.private_key)
+    text = f'repo.url = "x"\njobs = [{{command = "x"}}]\nsecurity.tokens_dir = "{tmp_path}"\n'
+    text += f'github = {{url = "{team.server.url}", repo = "{model.REPO}", app_id = {model.APP_ID}}}'
+    config = parse_config(text, "test")
+    async with client_session() as session:
+        api = GitHubApi(config.github, config.security, session)
+        forge = GitHubForge(config, config.github, Tokens(str(tmp_path)), api)
+        await forge.check()
+        yield forge
+
+
+async def test_a_list_that_is_cut_short_is_read_in_smaller_pages_or_not_at_all(team, forge):
+    heads = {pull.number: pull.commit for pull in map(team.open, "abcd")}
+    team.repo.most_listed = 1
+    assert (await forge.updated(None)).heads == heads
+    team.repo.most_listed = 0
+    with pytest.raises(ForgeError, match="RESOURCE_LIMITS_EXCEEDED"):
+        await forge.updated(None)
+
+
+async def test_a_history_with_a_hidden_commit_is_not_taken_as_whole(team, forge):
+    number = team.open("hidden").number
+    team.repo.faults[number] = {("commits", "nodes", 0, "commit"): "FORBIDDEN"}
+    with pytest.raises(ForgeError, match="every commit"):
+        await forge.histories([number])
+
+
+async def test_a_label_stands_for_a_gate_only_if_it_names_a_branch(team, forge):
+    long = f"release-{'1.' * 30}0"
+    team.project.git("push", "origin", f"HEAD:refs/heads/{long}")
+    for branch in (long, "rel", "urgent"):
+        team.repo.labels[connection_label(branch)] = team.repo.clock.stamp()
+    assert (await forge.check()).gated == {"main", long}
+
+
+@pytest.mark.parametrize("code", [502, 0])
+async def test_a_failed_delivery_is_found_though_it_is_listed_minutes_late(team, forge, code):
+    pull, server = team.open("late"), team.server
+    server.hook, server.loses_webhooks, server.failure_code = {"url": "unused"}, True, code
+    since = time.time() + 600
+    assert await forge.missed(since) == []
+    pull.delete(pull.say("/cancel"))
+    (hint,) = await forge.missed(since)
+    assert [(each.by, each.text) for each in hint.cancels[pull.number]] == [("rob", "/cancel")]
+    assert await forge.missed(since) == []
+    assert server.calls["GET /app/hook/deliveries/{delivery_id}"] == 1
+
+
+async def test_a_failed_delivery_is_given_again_until_the_caller_has_moved_on(team, forge):
+    pull, server, since = team.open("again"), team.server, time.time() - 10
+    server.hook, server.loses_webhooks = {"url": "unused"}, True
+    pull.delete(pull.say("/cancel"))
+    assert [len(await forge.missed(since)) for _ in range(2)] == [1, 1]
+
+
+async def test_a_short_quota_leaves_pushes_to_the_listing_and_its_end_to_landings(team, forge):
+    pull, limits = team.open("noisy"), team.server.limits
+    push = {"action": "synchronize", "repository": {"full_name": model.REPO}, "before": "old"}
+    push = msgspec.convert(push | {"pull_request": {"number": pull.number}}, wire.Delivery)
+    await forge.pull(pull.number)
+    assert forge._news.in_webhook(push).moved == [pull.number]
+    limits.spend("graphql", int(limits.quota * 0.9))
+    await forge.updated(None)
+    hint = forge._news.in_webhook(push)
+    assert not (hint.news or hint.moved) and hint.heads == {pull.number: "old"}
+    with pytest.raises(ForgeError, match="kept for landings"):
+        await forge.pull(pull.number)
+    assert [each.pull.head for each in await forge.judge([pull.number])] == [pull.commit]
+
+
+async def test_calls_that_were_waiting_for_their_turn_obey_retry_after(team, forge):
+    team.server.hook = {"url": "unused"}
+    team.server.calls.clear()
+    team.server.limits.slow_down(300)
+    replies = await asyncio.gather(*(forge.may_write("ann") for _ in range(40)), return_exceptions=True)
+    assert all(isinstance(each, ForgeError) for each in replies)
+    with pytest.raises(ForgeError, match="slow down"):
+        await forge.missed(0)
+    assert team.server.calls.total() <= 4
+    # Under load, the four that were on their way may arrive over a second apart.
+    team.server.limits.breaches.clear()
+
+
+async def test_looks_keep_to_githubs_minute_of_query_time(monkeypatch):
+    now, limits, began = [1000.0], Limits(), []
+
+    async def sleep(seconds):
+        now[0] += seconds + 1e-6
+
+    quota = {"x-ratelimit-limit": "5000", "x-ratelimit-remaining": "5000", "x-ratelimit-reset": "0"}
+    limits.note("graphql", 200, quota, b"")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "monotonic", lambda: now[0])
+        patch.setattr(asyncio, "sleep", sleep)
+        for _ in range(400):
+            async with limits.turn_for_a_look():
+                began.append(now[0])
+                limits.note_query_time(0.5)
+    most = max(sum(start <= each < start + 60 for each in began) for start in began)
+    assert 40 < most * 0.5 < 60
+    assert began[BUSY_BURST_SECONDS] == began[0]
