@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.cluster.harness import until
+from tests.cluster.harness import ENVIRONMENT, until
 
 
 def test_an_approving_review_shows_progress_and_ends_as_merged(team):
@@ -40,6 +40,21 @@ def test_a_failure_quotes_the_log_as_text(team):
     assert f"/#/builds/{broken.changes()[0]['build']}?shard=0" in comment
     assert broken.shows("Failed")["status"] == "failure"
     assert broken.state() == "open"
+
+
+def test_a_failure_shows_none_of_the_jobs_own_secrets(gitea_team, monkeypatch):
+    team, secrets = gitea_team, {"NPM_TOKEN": "made-up-token", "LICENCE": "made-up-licence"}
+    for name, value in secrets.items():
+        monkeypatch.setitem(ENVIRONMENT, name, value)
+    team.gate.job = "set -x; test ! -e broken || ! echo FAILED $NPM_TOKEN $LICENCE"
+    team.start(job="secrets = ['LICENCE']\ntest_pattern = '^FAILED (?P<test>.*)'", connected=True)
+    broken = team.open("leaky", {"broken": ""})
+    broken.review()
+    assert "+ echo FAILED *** ***" in broken.is_told("**Failed.**")
+    (change,) = broken.changes()
+    told = [broken.texts(), broken.status(), team.api.get("/v1/events"), change]
+    told += [team.api.get(f"/v1/builds/{change['build']}"), team.gate.cli("logs", change["id"]).stdout]
+    assert "made-up" not in str(told)
 
 
 def test_a_failed_commit_is_queued_again_only_by_a_new_approval(team):

@@ -1,15 +1,19 @@
 """No credential is in a job's log, however its output is split."""
 
 import base64
+import json
+import subprocess
 import time
+from urllib.parse import quote
 
 import pytest
 
+from tollgate.base.config import Job
 from tollgate.worker.job_log import JobLog
 from tollgate.worker.masking import Mask
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
-SECRETS = ["made-up-token", "two words"]
+SECRETS = ["made-up-token", "two words", "two words more", "test-secret"]
 
 
 def masked(chunks, secrets=SECRETS):
@@ -22,6 +26,12 @@ def masked(chunks, secrets=SECRETS):
     [
         (b"Bearer made-up-token\n", b"Bearer ***\n"),
         (b"mmade-made-up-token, two words", b"mmade-***, ***"),
+        (b"two words more, test-secret", b"***, ***"),
+        (
+            b"+ x\n++ export NPM_TOKEN=from-a-file\nit is from-a-file",
+            b"+ x\n++ export NPM_TOKEN=***\nit is ***",
+        ),
+        (b"+ DB_PASS='from a file' CC=clang-19 make", b"+ DB_PASS='***' CC=clang-19 make"),
         (b"get https://ci:SECRET@host/x failed", b"get https://***@host/x failed"),
         (b"https://ann@corp:SE/C#R@T@host", b"https://***@host"),
         (b"https://ci:123456@host/@scope", b"https://***@host/@scope"),
@@ -37,11 +47,50 @@ def test_a_credential_is_masked_wherever_the_chunks_end(printed, shown):
         assert masked(chunks) == (shown or printed), chunks
 
 
+def shown_by_job(printed, variables, command="true", listed=()):
+    mask = Mask()
+    mask.cover(Job(command=command, secrets=listed), variables)
+    return mask.feed(printed) + mask.end()
+
+
+SECRET_NAMES = """NPM_TOKEN PGPASSWORD AWS_SECRET_ACCESS_KEY npm_config__authToken API_KEY APIKEY DB_PASS
+    MYSQL_PWD GH_PAT TOKEN_PROD SLACK_WEBHOOK_URL"""
+PLAIN_NAMES = "PATH PWD OLDPWD TOKENIZERS_PARALLELISM GIT_AUTHOR_EMAIL KEYBOARD TOKEN_FILE MONKEY BYPASS"
+
+
+@pytest.mark.parametrize("name", [*SECRET_NAMES.split(), *PLAIN_NAMES.split()])
+def test_a_variables_name_says_whether_it_is_secret(name):
+    wanted = b"***" if name in SECRET_NAMES.split() else b"its-value"
+    assert shown_by_job(b"its-value", {name: "its-value"}) == wanted
+    assert shown_by_job(b"its-value", {}, f'export {name}="its-value"; make') == wanted
+
+
+def test_a_short_value_is_masked_only_if_the_operator_lists_it():
+    variables = {"USE_TOKEN": "true", "PIN": "1234", "UNSET": ""}
+    assert shown_by_job(b"true 1234", variables, listed=("PIN", "UNSET", "MISSING")) == b"true ***"
+
+
+def test_a_secret_is_masked_in_the_forms_that_programs_print():
+    secret = """begin'and"then/é+end-of-it"""
+    trace = subprocess.run(["bash", "-xc", ': "$0"', secret.replace("é", "")], capture_output=True).stderr
+    assert b"begin" not in shown_by_job(trace, {"A_TOKEN": secret.replace("é", "")})
+    for printed in (json.dumps(secret), quote(secret, safe="")):
+        assert shown_by_job(printed.encode(), {"A_TOKEN": secret}).strip(b'"') == b"***"
+    for user in ("", "a:", "ab:", "abc:"):
+        header = base64.b64encode(f"{user}{secret}".encode())
+        assert len(shown_by_job(header, {"A_TOKEN": secret})) <= len(b"YWJjOmJl***aXQ=")
+
+
+def test_each_line_of_a_key_is_masked():
+    variables = {"DEPLOY_KEY": "{\nfirst-line\r\nsecond-line\n}\n"}
+    assert shown_by_job(b"{ first-line second-line }", variables) == b"{ *** *** }"
+
+
 def test_an_unfinished_line_shows_at_once():
     assert Mask(SECRETS).feed(b"tests/test_a.py: ....") == b"tests/test_a.py: ...."
 
 
-@pytest.mark.parametrize("word", [b"://a:", b"://", b"?a", b"m", b"@", b"a:"])
+@pytest.mark.parametrize("word", [b"+", b"+ ", b"://a:", b"://", b"?a", b"m", b"@", b"a:"])
 def test_an_endless_word_is_neither_held_back_nor_slow(word):
     mask, began = Mask(SECRETS), time.thread_time()
     assert len(mask.feed(word * 2**18)) > len(word) * 2**17

@@ -80,6 +80,10 @@ class Job(Section, frozen=True, kw_only=True):
     test_pattern: str | None = None
     # A glob, relative to the checkout, of JUnit XML reports that name the failed test.
     junit: str | None = None
+    # Variables whose values are masked in its output, besides those whose names say that they are secret.
+    secrets: tuple[
+        Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")], ...
+    ] = ()
     runner: Name = "shell"
     # Every build runs every test, with no selection and no cached results. If all jobs say so, no base is
     # made and no change owes tests. It is off since a job that does select could then land a broken change.

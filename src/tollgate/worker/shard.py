@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import time
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -73,6 +74,7 @@ class Shard:
     ) -> None:
         """`report` takes the fields of `Held` that have changed."""
         self._mask = Mask(host.sandbox.secrets(order.job.command))
+        self._mask.cover(order.job, os.environ)
         self.log = JobLog(order.log_bytes, self._mask)
         self.watchdog = Watchdog(order)
         self._order = order

@@ -1,0 +1,49 @@
+"""Tells which of a job's variables are secret, and the forms in which a job may print their values."""
+
+import base64
+import json
+import os
+import re
+from collections.abc import Collection, Iterator, Mapping
+from urllib.parse import quote
+
+# Masking a shorter password would garble ordinary words. In a URL it is masked all the same.
+SHORTEST_SECRET = 6
+_SECRET_NAME = re.compile(
+    r"""(?:TOKEN|SECRETS?|PASSWORD|PASSWD|PASSPHRASE|CREDENTIALS?|WEBHOOK|(?:API|ACCESS|PRIVATE|SECRET)KEY
+        | (?<![a-z])(?:KEY|PASS|PAT|PW|AUTH|AUTHORIZATION|CREDS|DSN) | _PWD)(?![a-z])""",
+    re.VERBOSE | re.IGNORECASE,
+)
+# These say where a secret is, or how it is used.
+_ABOUT_A_SECRET = re.compile(r"_(?:FILE|PATH|DIR|SOCK|NAME|USER|USERNAME|TYPE|METHOD|MODE)$", re.IGNORECASE)
+_ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;&|()]+))""")
+
+
+def is_secret(name: str, listed: Collection[str]) -> bool:
+    return name in listed or bool(_SECRET_NAME.search(name) and not _ABOUT_A_SECRET.search(name))
+
+
+def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iterator[str]:
+    for name, value in variables.items():
+        if is_secret(name, listed):
+            # A program may indent a value's lines, or end them differently.
+            for line in filter(None, map(str.strip, value.splitlines())):
+                if len(line) >= SHORTEST_SECRET or (name in listed and line == value.strip()):
+                    yield from _forms(line)
+
+
+def secrets_set_by(command: str, listed: Collection[str]) -> Iterator[str]:
+    """The values that a shell command, or the shell's trace of one, spells out."""
+    for name, *value in _ASSIGNMENT.findall(command):
+        yield from secrets_among({name: "".join(value)}, listed)
+
+
+def _forms(secret: str) -> Iterator[str]:
+    """As it is, and as the trace of bash, JSON and a URL have it."""
+    raw = os.fsencode(secret)
+    yield from (secret, secret.replace("'", r"'\''"), json.dumps(secret)[1:-1], quote(raw, safe=""))
+    # In base64, as in a login's header, a value has one of three forms, by the length of what precedes it.
+    for skipped in range(3):
+        whole_groups = raw[skipped : len(raw) - (len(raw) - skipped) % 3]
+        if len(whole_groups) >= SHORTEST_SECRET:
+            yield base64.b64encode(whole_groups).decode()
