@@ -60,6 +60,12 @@ install_from_debian() {
         DEBIAN_FRONTEND=noninteractive apt-get -qq install --yes --no-install-recommends "$1" >/dev/null
 }
 
+# from_npm PROGRAM PACKAGE
+from_npm() {
+    npm install --silent --prefix "$PWD/.tools/$1" "$2" &&
+        ln -sf "../$1/node_modules/.bin/$1" ".tools/bin/$1"
+}
+
 # GitHub's published schemas, for the stand-in that the tests run. Only the files in use are unpacked.
 unpack_github_schemas() {
     local folder=.tools/github-schemas package name version
@@ -104,6 +110,8 @@ install_test_tools() {
     for tool in ssh:openssh-client cc:build-essential make:make pkill:procps; do
         have "${tool%:*}" || install_from_debian "${tool#*:}" || missing "${tool%:*}" "the tests that use it can't run"
     done
+    have go || from_conda_forge go 'go-nocgo=1.26' || missing go "the tests of cached results are skipped"
+    have turbo || from_npm turbo turbo@2.11.20 || missing turbo "the test of Turborepo's cache is skipped"
     have promtool || unpack_from_debian promtool prometheus || missing promtool "the test of the alerts is skipped"
     have git-lfs || unpack_from_debian git-lfs git-lfs || from_conda_forge git-lfs git-lfs ||
         missing git-lfs "the test of a job's own git-lfs is skipped"

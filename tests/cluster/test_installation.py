@@ -23,8 +23,6 @@ def test_an_installed_package_plays_the_demo(tmp_path, source):
     demo = run([programs / "tollgate", "demo"], cwd=tmp_path)
 
     assert "violations" in demo.stdout and "A real shell job ran" in demo.stdout
-    assert list(
-        programs.parent.glob("lib/*/site-packages/tollgate/worker/shell/pytest_plugin/*/entry_points.txt")
-    )
+    assert list(programs.parent.glob("lib/*/site-packages/tollgate/worker/shell/pytest_plugin.py"))
     run([programs / "tollgate", "init", "--dir", "etc", "--repo", "repo.git", "--job", "true"], cwd=tmp_path)
     assert (tmp_path / "etc" / "tollgate.toml").exists()

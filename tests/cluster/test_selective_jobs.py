@@ -284,20 +284,13 @@ def test_on_a_new_gate_they_fail_if_a_recent_commit_has_one(gate, project):
 
 @pytest.mark.parametrize(
     "switch",
-    [
-        "-count=1",
-        pytest.param(
-            "--no-cache",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the gate can't know every tool"
-            ),
-        ),
-    ],
+    ['test -n "$TURBO_FORCE"', "test -e .git/tollgate-run-all-tests"],
+    ids=["a known tool", "the job's own switch"],
 )
 def test_a_cached_pass_of_main_does_not_hide_an_outage(gate, project, tmp_path, switch):
     """The tool replays a tree's pass, unless it finds its switch."""
     cached = f"{tmp_path}/passed-$TOLLGATE_TREE"
-    replay = f'case "$GOFLAGS" in *{switch}*) ;; *) test -e {cached} && exit 0;; esac'
+    replay = f"! {switch} && test -e {cached} && exit 0"
     gate.job = f"{replay}; test ! -e {tmp_path}/down && touch {cached}"
     api = gate.up()
     assert api.endings(api.approve(project.branch("warm"))) == ["merged"]

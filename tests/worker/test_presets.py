@@ -11,7 +11,7 @@ from tests.pool.rig import until
 from tests.worker.jobs import run, shell_runner
 from tollgate.base.config import Job
 from tollgate.worker.runner import Verdict
-from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
+from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.presets import PRESETS
 
 GO = {"TestSum", "TestTable", "TestPanics", "example.com/m/c"}
@@ -44,7 +44,8 @@ PYTEST = f"{sys.executable} -m pytest -p no:cacheprovider -p no:asyncio --basete
 def run_pytest(folder, command, suite=SUITE, test_output="pytest"):
     runner = shell_runner(folder, command, test_output=test_output, junit="report.xml")
     checkout, reported, output = runner.workspace.folder / "checkout", [], bytearray()
-    (checkout / "tests").mkdir(exist_ok=True)
+    for name in ("tests", ".git"):
+        (checkout / name).mkdir(exist_ok=True)
     (checkout / "pytest.ini").touch()
     (checkout / "tests/test_a.py").write_text(suite)
     runner.report_failure = reported.append
@@ -72,7 +73,7 @@ def test_a_tools_output_names_exactly_its_failed_tests(output, names):
     watch = FailureWatch(Job(command="x", test_output=output.partition("-")[0]), reported.append)
     watch.feed((Path(__file__).parent / f"outputs/{output}.txt").read_bytes())
     assert set(reported) == names
-    assert (watch.first_test, watch.failed) == (reported[0], False)
+    assert (watch.broken_test, watch.failed) == (reported[-1], False)
 
 
 @pytest.mark.parametrize(
@@ -89,7 +90,7 @@ def test_a_tools_output_names_exactly_its_failed_tests(output, names):
 def test_a_report_names_a_test_as_the_output_does(tmp_path, preset, report, classname, name, in_output):
     (tmp_path / report).parent.mkdir(parents=True, exist_ok=True)
     (tmp_path / report).write_text(f'<testcase classname="{classname}" name="{name}"><failure/></testcase>')
-    assert first_junit_failure(tmp_path, "**/*.xml", PRESETS[preset]()) == in_output
+    assert broken_test_in_reports(tmp_path, "**/*.xml", PRESETS[preset]()) == in_output
 
 
 @pytest.mark.parametrize(
@@ -111,7 +112,7 @@ async def test_pytest_reports_each_failure_while_it_goes_on(tmp_path, command):
     await until(lambda: len(reported) >= len(FAILED) or job.done())
     assert (reported, job.done()) == (FAILED, False), output
     (checkout / "go").touch()
-    assert await job == Verdict(False, FAILED[0])
+    assert await job == Verdict(False, FAILED[-1])
     assert b"1 failed" in output and b"1 passed" in output
 
 
@@ -121,13 +122,32 @@ async def test_pytest_reports_each_failure_while_it_goes_on(tmp_path, command):
     ids=["summary", "report"],
 )
 async def test_pytests_summary_and_its_report_give_the_same_name(tmp_path, command, preset):
-    job, *_ = run_pytest(tmp_path, f"touch go; {command}", test_output=preset)
+    job, *_ = run_pytest(tmp_path, f"touch go; {command} -k 'not set_up'", test_output=preset)
     assert await job == Verdict(False, FAILED[0])
 
 
 async def test_a_file_that_pytest_cannot_import_is_named(tmp_path):
     job, *_ = run_pytest(tmp_path, PYTEST, "import nothing_like_this")
     assert await job == Verdict(False, "tests/test_a.py")
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        f"{PYTEST} -k set_up || true; {PYTEST} -k adds",
+        f"{PYTEST} -k 'set_up or adds' || {PYTEST} -k adds",
+    ],
+    ids=["tolerated", "retried"],
+)
+async def test_the_verdict_names_the_failure_that_ended_the_job(tmp_path, command):
+    job, _, reported, _ = run_pytest(tmp_path, command)
+    assert (await job, set(reported)) == (Verdict(False, FAILED[0]), set(FAILED))
+
+
+async def test_pip_does_not_list_the_plugin(tmp_path):
+    job, _, _, output = run_pytest(tmp_path, f"{sys.executable} -m pip freeze --exclude-editable")
+    assert await job == Verdict(True)
+    assert b"pytest==" in output and b"failures" not in output
 
 
 async def test_only_the_exit_status_decides(tmp_path):

@@ -287,22 +287,11 @@ async def test_a_junit_pattern_that_names_no_file_leaves_the_failure_nameless(tm
     assert await start(tmp_path, "false", junit=".")[0] == Verdict(False)
 
 
-@pytest.mark.parametrize("is_isolated", [False, True])
-async def test_only_a_build_of_main_has_tools_ignore_their_cached_results(tmp_path, monkeypatch, is_isolated):
-    (tmp_path / "home/.config/go").mkdir(parents=True)
-    (tmp_path / "home/.config/go/env").write_text("GOFLAGS=-tags=mine\n")
-    (tmp_path / "worker/checkout/.git").mkdir(parents=True)
-    monkeypatch.setenv("HOME", str(tmp_path / "home"))
-    for name in ("GOFLAGS", "GOENV", "GRADLE_OPTS", "BAZELRC", "XDG_CONFIG_HOME"):
-        monkeypatch.delenv(name, raising=False)
-    command = "echo $GOFLAGS $GRADLE_OPTS $TURBO_FORCE $NX_SKIP_NX_CACHE $(cat $BAZELRC ~/.bazelrc 2>&-)"
-    said = {}
-    for kind in ("main", "chain"):
-        job, said[kind] = start(tmp_path, command, Isolation(enabled=is_isolated), kind=kind)
-        assert await job == Verdict(True)
-    flags = b"-tags=mine -count=1 -Dorg.gradle.caching=false true true test --nocache_test_results"
-    assert said["main"].startswith(flags) and (b"try-import" in said["main"]) == is_isolated
-    assert said["chain"] == b"\n"
+@pytest.mark.parametrize(("given", "seen"), [(None, b"true\n"), ("woodpecker", b"woodpecker\n")])
+async def test_a_job_is_told_that_it_is_ci(tmp_path, monkeypatch, given, seen):
+    monkeypatch.setenv("CI", given) if given else monkeypatch.delenv("CI", raising=False)
+    job, output = start(tmp_path, "echo $CI")
+    assert (await job, output) == (Verdict(True), seen)
 
 
 async def test_a_job_runs_under_a_python_that_was_built_for_an_old_c_library(tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ import shutil
 import stat
 import subprocess
 import tempfile
-from collections.abc import AsyncIterator, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 
 import psutil
@@ -73,6 +73,8 @@ class Launch(Struct, frozen=True):
     steps: list[Step]
     # What the job has its own copy of, by its name in the home.
     own_home: dict[str, str] = {}
+    # Whether what the job writes at a path ends with it.
+    is_own: Callable[[Path], bool] = lambda _: False
 
 
 class Sandbox:
@@ -189,7 +191,13 @@ class Sandbox:
             mounts.allow(Access.HIDDEN, slot.others)
             mounts.allow(Access.WRITE, [slot.folder])
             steps = mounts.steps()
-            yield Launch(self._launcher(slot.checkout), slot.checkout, steps, own_places(mounts, self.user))
+            yield Launch(
+                self._launcher(slot.checkout),
+                slot.checkout,
+                steps,
+                own_places(mounts, self.user),
+                lambda path: mounts.is_own(Path(os.path.realpath(path))),
+            )
         finally:
             await to_the_end(leave)
 

@@ -3,7 +3,7 @@
 import contextlib
 import re
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import regex
@@ -19,6 +19,8 @@ LINE_SECONDS, SLOW_LINE_SECONDS, ALLOWANCE_SECONDS = 0.25, 0.001, 1.0
 # Colours, the choice of a character set, and links.
 COLOUR = re.compile(r"\x1b(\[[0-9;:]*m|\(B|\][^\x07\x1b]*(\x07|\x1b\\))")
 CURSOR_MOVE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
+# As TAP marks a test that may fail.
+TOLERATED = re.compile(r"\s# TODO\b", re.IGNORECASE)
 
 
 class LimitedPattern:
@@ -47,7 +49,9 @@ class FailureWatch:
 
     def __init__(self, job: Job, report: Callable[[str], None]) -> None:
         self.preset = PRESETS[job.test_output]() if job.test_output else None
-        self.first_test: str | None = None
+        # The last that was named. A job goes on after a failure that it tolerates or retries, and ends with
+        # one that counts.
+        self.broken_test: str | None = None
         # Whether `failure_pattern` has matched.
         self.failed = False
         self._failure_pattern = LimitedPattern(job.failure_pattern) if job.failure_pattern else None
@@ -75,15 +79,15 @@ class FailureWatch:
             # A tool's own words may follow a test's output that had no newline.
             names = list(map(self.preset.name_in_line, _drawings(_plain(line[-LONGEST_LINE_BYTES:]))))
         for test in filter(None, names):
-            self.first_test = self.first_test or test
+            self.broken_test = self.broken_test if self.failed else test
             self._report(test)
         if self._failure_pattern and not self.failed and (match := self._failure_pattern.search(start)):
             self.failed = True
-            self.first_test = self.first_test or match.groupdict().get("test")
+            self.broken_test = match.groupdict().get("test") or self.broken_test
 
     def _test_in(self, line: str) -> str | None:
         if self._test_pattern and (match := self._test_pattern.search(line)):
-            return match["test"]
+            return None if TOLERATED.search(line) else match["test"]
         return self.preset.name_in_line(line) if self.preset else None
 
 
@@ -96,15 +100,36 @@ def _drawings(line: str) -> list[str]:
     return CURSOR_MOVE.sub("", line).split("\r")
 
 
-def first_junit_failure(
+def broken_test_in_reports(
     checkout: Path, pattern: str, preset: Preset | None = None, since: float = 0
 ) -> str | None:
+    """The first failed test that never passed. Reports list each attempt of a retried test."""
+    failed: dict[tuple[str, str], str] = {}
+    passed: set[tuple[str, str]] = set()
+    for path, root in _reports(checkout, pattern, since):
+        by_pytest = any(suite.get("name") == "pytest" for suite in root.iter("{*}testsuite"))
+        naming = preset or (Pytest() if by_pytest else None)
+        for case in root.iter("{*}testcase"):
+            # Node also gives a test that is marked "to do" its failure.
+            if case.findall("{*}skipped"):
+                continue
+            names = case.get("classname", ""), case.get("name", "")
+            if case.findall("{*}failure") or case.findall("{*}error"):
+                name = naming.name_in_report(path, *names) if naming else ".".join(filter(None, names))
+                failed.setdefault(names, name)
+            else:
+                passed.add(names)
+    # What passed may only be a namesake.
+    return failed[min(failed, key=passed.__contains__)] or None if failed else None
+
+
+def _reports(checkout: Path, pattern: str, since: float) -> Iterator[tuple[Path, etree._Element]]:
     """A report that is older than `since` came with the tree, perhaps as a test's input."""
     try:
         reports = sorted(checkout.glob(pattern))
     except (OSError, ValueError, IndexError, NotImplementedError):
         # The job has failed all the same, and only its test's name is missing.
-        return None
+        return
     for path in reports:
         with contextlib.suppress(OSError, etree.LxmlError, ValueError, LookupError):
             # A job may leave a link to a file that only the worker can read, or a pipe that never ends.
@@ -115,13 +140,5 @@ def first_junit_failure(
                 continue
             # Real reports hold raw control characters and stray bytes, or were cut short by a crash.
             parser = etree.XMLParser(recover=True, huge_tree=True, resolve_entities=False)
-            if (root := etree.fromstring(path.read_bytes(), parser)) is None:
-                continue
-            by_pytest = any(suite.get("name") == "pytest" for suite in root.iter("{*}testsuite"))
-            for case in root.iter("{*}testcase"):
-                if case.findall("{*}failure") or case.findall("{*}error"):
-                    names = case.get("classname", ""), case.get("name", "")
-                    if naming := preset or (Pytest() if by_pytest else None):
-                        return naming.name_in_report(path.relative_to(checkout), *names) or None
-                    return ".".join(filter(None, names)) or None
-    return None
+            if (root := etree.fromstring(path.read_bytes(), parser)) is not None:
+                yield path.relative_to(checkout), root

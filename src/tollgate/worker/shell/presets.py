@@ -5,6 +5,7 @@ Both give one test the same name, so a name has only the parts that both hold.
 
 import os
 import re
+import zipfile
 from abc import ABC, abstractmethod
 from pathlib import Path
 
@@ -18,14 +19,26 @@ class Preset(ABC):
     @abstractmethod
     def name_in_report(self, report: Path, classname: str, name: str) -> str: ...
 
-    def adapt(self, environment: dict[str, str]) -> dict[str, str]:
+    def adapt(self, environment: dict[str, str], checkout: Path) -> dict[str, str]:
         return environment
 
 
 class Pytest(Preset):
     """`tests/test_sum.py::TestSum::test_adds[1-2]`"""
 
-    _PLUGIN_FOLDER = Path(__file__).with_name("pytest_plugin")
+    # Pytest finds a plugin in a wheel on its path, and `pip freeze` does not list one.
+    _WHEEL = ".git/tollgate_failures-1.0-py3-none-any.whl"
+    _WHEEL_FILES = (
+        ("tollgate_failures.py", Path(__file__).with_name("pytest_plugin.py").read_text()),
+        (
+            "tollgate_failures-1.0.dist-info/METADATA",
+            "Metadata-Version: 2.1\nName: tollgate-failures\nVersion: 1.0\n",
+        ),
+        (
+            "tollgate_failures-1.0.dist-info/entry_points.txt",
+            "[pytest11]\ntollgate_failures = tollgate_failures\n",
+        ),
+    )
     _PLUGIN_LINE = "[tollgate] FAILED "
     _ID = r"(?P<test>[^\s:]+::[^\s\[]+(?:\[.*?\])?)"
     _LINES = (
@@ -55,8 +68,11 @@ class Pytest(Preset):
             names.insert(0, module.pop())
         return "::".join(["/".join(module) + ".py", *names])
 
-    def adapt(self, environment: dict[str, str]) -> dict[str, str]:
-        path = os.pathsep.join(filter(None, [environment.get("PYTHONPATH"), str(self._PLUGIN_FOLDER)]))
+    def adapt(self, environment: dict[str, str], checkout: Path) -> dict[str, str]:
+        with zipfile.ZipFile(wheel := checkout / self._WHEEL, "w") as archive:
+            for name, text in self._WHEEL_FILES:
+                archive.writestr(name, text)
+        path = os.pathsep.join(filter(None, [environment.get("PYTHONPATH"), str(wheel)]))
         # The plugin would take the job for a run inside a test.
         kept = {name: value for name, value in environment.items() if name != "PYTEST_CURRENT_TEST"}
         return kept | {"PYTHONPATH": path}

@@ -1,23 +1,71 @@
-"""Has tools run their tests, where they would replay a result that they have kept.
+"""Has tools run their tests in a build of main, where they would replay a result that they have kept.
 
-A build of main tests a tree that has often passed before. A replay would hide an outage, and a good change
-could then fail. These switches reach remote caches too, which emptying a folder would not.
+Such a build tests a tree that has often passed before. A replay would hide an outage, and a good change could
+then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
+tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
+See journal/same-job.md.
 """
 
-# Each runs in the job's own shell, before its command.
-_FOR_EVERY_JOB = r"""
-export TURBO_FORCE=true NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true
-export GRADLE_OPTS="${GRADLE_OPTS:+$GRADLE_OPTS }-Dorg.gradle.caching=false"
-# The variable hides what `go env -w` has set.
-: "${GOFLAGS:=$(sed -n 's/^GOFLAGS=//p' "${GOENV:-${XDG_CONFIG_HOME:-$HOME/.config}/go/env}" 2>/dev/null)}"
-export GOFLAGS="${GOFLAGS:+$GOFLAGS }-count=1"
-echo 'test --nocache_test_results' >.git/bazelrc && export BAZELRC="${BAZELRC:+$BAZELRC,}$PWD/.git/bazelrc"
-"""
-# Bazel reads that variable only from release 9.
-_IN_ITS_OWN_HOME = r"""
-printf '\ntry-import "%s"\n' "$PWD/.git/bazelrc" 2>/dev/null >>~/.bazelrc
-"""
+import shlex
+import time
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from tollgate.worker.sandbox.sandbox import Launch
+from tollgate.worker.sandbox.ssh_settings import account_homes
+
+# In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
+MARKER = ".git/tollgate-run-all-tests"
+# These tools read no such file, and their variables mean nothing else.
+_FORCE = "export TURBO_FORCE=true NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
+# Other jobs may be reading the file.
+_PUT = 'put() { mkdir -p "${1%/*}" && printf "%s\\n" "$2" >"$1.$$" && mv -f "$1.$$" "$1"; }'
+_BAZEL_LINE = "test --nocache_test_results"
+_GRADLE_SCRIPT = f"""// Written by Tollgate. It acts only in the gate's builds of main, and may be deleted.
+for (def folder = gradle.startParameter.currentDir; folder; folder = folder.parentFile) {{
+    if (new File(folder, '{MARKER}').exists()) gradle.startParameter.buildCacheEnabled = false
+}}"""
 
 
-def switches(*, own_home: bool) -> str:
-    return _FOR_EVERY_JOB + (_IN_ITS_OWN_HOME if own_home else "")
+def switches(launch: Launch, environment: Mapping[str, str], user: str | None) -> str:
+    """For the job's own shell, before its command. A file that can't be written fails nothing."""
+    home = Path(environment.get("HOME") or Path.home())
+    edits = [
+        *_go(launch, environment, home),
+        *_gradle(launch, environment, {home} if user else account_homes()),
+    ]
+    variables = [_FORCE]
+    if launch.is_own(settings := home / ".bazelrc"):
+        edits.append(f"printf '\\n{_BAZEL_LINE}\\n' >>{_quote(settings)}")
+    else:
+        # Bazel reads this variable only from release 9.
+        edits.append(f"echo {_BAZEL_LINE} >.git/bazelrc")
+        variables.append('export BAZELRC="${BAZELRC:+$BAZELRC,}$PWD/.git/bazelrc"')
+    return "\n".join(["(", _PUT, f"touch {MARKER}", *edits, ") 2>/dev/null", *variables, ""])
+
+
+def _go(launch: Launch, environment: Mapping[str, str], home: Path) -> Iterator[str]:
+    configs, caches = home / ".config", home / ".cache"
+    settings = Path(environment.get("GOENV") or Path(environment.get("XDG_CONFIG_HOME") or configs, "go/env"))
+    yield f'setting() {{ sed -n "s/^$1=//p" {_quote(settings)} | tail -n 1; }}'
+    # As `go clean -testcache` does. A wrapper may hide the variables, so each cache that Go could choose.
+    chosen = Path(environment.get("XDG_CACHE_HOME") or caches, "go-build")
+    yield f"""for cache in "$GOCACHE" "$(setting GOCACHE)" {_quote(chosen)} {_quote(caches / "go-build")}; do
+        test -d "$cache" && put "$cache/testexpire.txt" {time.time_ns()}
+    done"""
+    if settings.is_absolute() and launch.is_own(settings):
+        # For a cache that the job chooses itself. The team's flags come last, so that their -count wins.
+        yield f"""flags=$(setting GOFLAGS); mkdir -p {_quote(settings.parent)}
+        printf '\\nGOFLAGS=-count=1 %s\\n' "$flags" >>{_quote(settings)}"""
+
+
+def _gradle(launch: Launch, environment: Mapping[str, str], homes: set[Path]) -> Iterator[str]:
+    chosen = filter(None, [environment.get("GRADLE_USER_HOME")])
+    for folder in {*(home / ".gradle" for home in homes), *map(Path, chosen)}:
+        if folder.is_absolute():
+            write = f"put {_quote(folder / 'init.d/tollgate.gradle')} {shlex.quote(_GRADLE_SCRIPT)}"
+            yield write if launch.is_own(folder) else f"test -d {_quote(folder)} && {write}"
+
+
+def _quote(path: Path) -> str:
+    return shlex.quote(str(path))

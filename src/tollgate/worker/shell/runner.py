@@ -21,7 +21,7 @@ from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import reaper
-from tollgate.worker.shell.failures import FailureWatch, first_junit_failure
+from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import switches
 from tollgate.worker.shell.room import RoomWatch
@@ -137,10 +137,11 @@ class ShellRunner(Runner):
             log(SLOW_PATTERN)
         if passed:
             return Verdict(True)
-        if watch.first_test or not (reports := self.assignment.job.junit):
-            return Verdict(False, watch.first_test)
+        if watch.broken_test or not (reports := self.assignment.job.junit):
+            return Verdict(False, watch.broken_test)
         return Verdict(
-            False, await asyncio.to_thread(first_junit_failure, self._checkout, reports, watch.preset, began)
+            False,
+            await asyncio.to_thread(broken_test_in_reports, self._checkout, reports, watch.preset, began),
         )
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -150,10 +151,13 @@ class ShellRunner(Runner):
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         job = self._job
         assert job, "a job runs in its turn"
-        environment = self.sandbox.environment() | self._variables(launch.checkout)
+        # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
+        environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
+        if watch.preset:
+            environment = watch.preset.adapt(environment, launch.checkout)
         first = self._check
         if self.assignment.supply.ticket.kind == "main":
-            first = f"{switches(own_home='.' in launch.own_home)}{first or ':'}"
+            first = switches(launch, environment, self.sandbox.user) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
@@ -165,7 +169,6 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
-                environment = watch.preset.adapt(environment) if watch.preset else environment
                 await job.start(launch, first, given.job.command, environment, write_end)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)

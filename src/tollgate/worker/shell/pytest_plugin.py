@@ -1,6 +1,6 @@
 """A pytest plugin that prints each failed test's name at once. It runs in the job's Python, of any age.
 
-Its folder goes on the job's PYTHONPATH, where pytest finds it by the entry point beside it. Unlike an option
+It goes on the job's PYTHONPATH in a wheel, where pytest finds it by an entry point. Unlike an option
 in PYTEST_ADDOPTS, that breaks nothing when a job sets its own path, and adds nothing to `--collect-only`.
 """
 

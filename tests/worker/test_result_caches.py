@@ -1,0 +1,130 @@
+"""A build of main replays no result, and is otherwise the same job. Go, Make and Turborepo are real."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from tests.worker.jobs import run_to_the_end, shell_runner
+from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.shell.result_caches import MARKER
+
+# Go takes no notice of a file outside the module, as it takes none of a service.
+GO_TEST = """package a
+import ("os"; "testing")
+func TestIt(t *testing.T) {
+    t.Log("the test runs")
+    if _, err := os.Stat("%s"); err == nil { t.Fatal("the service is down") }
+}
+"""
+WORKSPACE = {"name": "all", "private": True, "packageManager": "npm@10.0.0", "workspaces": ["a"]}
+TURBO = {
+    "package.json": WORKSPACE,
+    "package-lock.json": {"lockfileVersion": 3, "packages": {"": WORKSPACE, "a": {}}},
+    "turbo.json": {"tasks": {"test": {}}, "cacheDir": ".git/turbo"},
+    "a/package.json": {"name": "a", "scripts": {"test": "go test ./..."}},
+}
+
+
+@pytest.fixture(params=[True, False], ids=["isolated", "not isolated"])
+def isolation(request):
+    return Isolation(enabled=request.param)
+
+
+@pytest.fixture
+def home(tmp_path, monkeypatch):
+    (folder := tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(folder))
+    for name in [name for name in os.environ if name.startswith(("GO", "GRADLE", "BAZEL", "XDG_"))]:
+        monkeypatch.delenv(name)
+    return folder
+
+
+@pytest.fixture(scope="session")
+def compiled(tmp_path_factory):
+    """A cache with Go's own packages, which take long to build."""
+    shutil.which("go") or pytest.skip("go is not on PATH")
+    cache = tmp_path_factory.mktemp("go-build")
+    packages = ["testing", "testing/internal/testdeps"]
+    subprocess.run(["go", "vet", *packages], env=os.environ | {"GOCACHE": str(cache)}, check=True)
+    return cache
+
+
+@pytest.fixture
+def module(tmp_path, home, compiled):
+    """A checkout with a Go module, whose test fails while the file `down` exists."""
+    shutil.copytree(compiled, home / ".cache/go-build")
+    (folder := tmp_path / "worker/checkout/a").mkdir(parents=True)
+    (folder / "go.mod").write_text("module a\ngo 1.19\n")
+    (folder / "a_test.go").write_text(GO_TEST % (tmp_path / "down"))
+    return folder
+
+
+async def build(folder, command, isolation, kind):
+    (folder / "worker/checkout/.git").mkdir(parents=True, exist_ok=True)
+    verdict, output = await run_to_the_end(shell_runner(folder, command, isolation, kind=kind))
+    return verdict.passed, output
+
+
+async def assert_only_main_sees_an_outage(folder, command, isolation):
+    assert (result := await build(folder, command, isolation, "chain"))[0], result
+    (folder / "down").touch()
+    assert (result := await build(folder, command, isolation, "chain"))[0], result
+    assert "the service is down" in (await build(folder, command, isolation, "main"))[1]
+
+
+@pytest.mark.parametrize("wrapper", ["", "GOFLAGS=-tags=own", 'env -i "HOME=$HOME" "PATH=$PATH"'])
+async def test_go_runs_its_tests_anew(tmp_path, module, isolation, wrapper):
+    await assert_only_main_sees_an_outage(tmp_path, f"cd a; {wrapper} go test ./...", isolation)
+
+
+async def test_also_with_a_cache_that_the_worker_names(tmp_path, home, module, isolation, monkeypatch):
+    monkeypatch.setenv("GOCACHE", str((home / ".cache/go-build").rename(tmp_path / "elsewhere")))
+    monkeypatch.setenv("GOFLAGS", "-tags=own")
+    await assert_only_main_sees_an_outage(tmp_path, "cd a; go test ./...", isolation)
+
+
+async def test_or_that_an_isolated_job_names(tmp_path, home, module):
+    (home / ".cache/go-build").rename(tmp_path / "elsewhere")
+    command = "cd a; GOCACHE=$OUTSIDE/elsewhere go test ./..."
+    await assert_only_main_sees_an_outage(tmp_path, command, Isolation())
+
+
+async def test_turborepo_runs_its_task_anew_and_go_inside_it(tmp_path, module, isolation):
+    shutil.which("turbo") or pytest.skip("turbo is not on PATH")
+    for name, content in TURBO.items():
+        (module.parent / name).write_text(json.dumps(content))
+    command = "DO_NOT_TRACK=1 TURBO_NO_UPDATE_NOTIFIER=1 npm_config_update_notifier=false turbo run test"
+    await assert_only_main_sees_an_outage(tmp_path, command, isolation)
+
+
+async def test_a_makefile_may_pass_its_flags_to_go_build(tmp_path, module, isolation):
+    (module / "Makefile").write_text("GOFLAGS ?=\nall:\n\tgo build $(GOFLAGS) ./...\n")
+    assert (result := await build(tmp_path, "make -C a", isolation, "main"))[0], result
+
+
+@pytest.mark.parametrize("is_variable", [True, False])
+async def test_a_teams_own_count_holds(tmp_path, home, module, isolation, monkeypatch, is_variable):
+    (settings := home / ".config/go/env").parent.mkdir(parents=True)
+    settings.write_text(written := "" if is_variable else "GOFLAGS=-count=2")
+    monkeypatch.setenv("GOFLAGS", "-count=2" if is_variable else "")
+    _, output = await build(tmp_path, "cd a; go test -v ./...", isolation, "main")
+    assert (output.count("the test runs"), settings.read_text()) == (2, written)
+
+
+async def test_main_gets_only_variables_that_mean_nothing_else(tmp_path, home):
+    chain, main = [(await build(tmp_path, "env", Isolation(), kind))[1] for kind in ("chain", "main")]
+    differing = {line.partition("=")[0] for line in {*chain.splitlines()} ^ {*main.splitlines()}}
+    assert differing == {"TOLLGATE_KIND", "TURBO_FORCE", "NX_SKIP_NX_CACHE", "PANTS_TEST_FORCE"}
+
+
+async def test_only_main_has_the_files_for_bazel_and_gradle(tmp_path, home, isolation):
+    (home / ".gradle").mkdir()
+    (home / ".bazelrc").write_text("build --mine")
+    command = f"cat ~/.bazelrc $BAZELRC ~/.gradle/init.d/* 2>&-; test -e {MARKER}"
+    assert await build(tmp_path, command, isolation, "chain") == (False, "build --mine")
+    is_marked, said = await build(tmp_path, command, isolation, "main")
+    assert is_marked and "test --nocache_test_results\n" in said and "buildCacheEnabled = false" in said
+    assert (home / ".bazelrc").read_text() == "build --mine"
