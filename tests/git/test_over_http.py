@@ -113,6 +113,34 @@ async def test_a_password_reaches_the_host_and_no_command_line(host, leaders, tm
     assert not [line for line in (*command_lines, (copy.folder / "config").read_text()) if "s3cret" in line]
 
 
+@pytest.mark.parametrize("written", ["as it is", "with the user", "through insteadOf"])
+@pytest.mark.parametrize("scope", ["", ' "{url}/"'])
+async def test_a_refused_login_stays_in_the_accounts_store(
+    host, leaders, tmp_path, monkeypatch, written, scope
+):
+    accounts, store, settings = [b"gate:s3cret"], tmp_path / "logins", tmp_path / "settings"
+    monkeypatch.setenv("GIT_CONFIG_GLOBAL", str(settings))
+    async with serving_to(host, accounts) as (url, _):
+        store.write_text(url.replace("://", "://gate:s3cret@") + "\n")
+        settings.write_text(
+            f"[credential{scope.format(url=url)}]\nhelper = store --file={store}\n"
+            f'[url "{url}"]\ninsteadOf = shop:\n'
+        )
+        given = {
+            "as it is": url,
+            "with the user": url.replace("://", "://gate@"),
+            "through insteadOf": "shop:",
+        }
+        leader = await leaders.next(url=given[written])
+        accounts[:] = [b"gate:for-a-while"]
+        with pytest.raises(OriginDown, match="Authentication failed"):
+            await leader.origin.read_main()
+        with pytest.raises(TollgateError, match="Authentication failed"):
+            await asyncio.to_thread(copy_origin, given[written], tmp_path / "audit")
+        accounts[:] = [b"gate:s3cret"]
+        assert (await leader.land(host.change("a"))).commit == host.main
+
+
 async def test_each_command_signs_in_with_the_providers_token_of_that_moment(host, tmp_path):
     accounts = [b"app:first"]
 
