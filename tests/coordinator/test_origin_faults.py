@@ -122,7 +122,7 @@ async def test_paced_approvals_share_pushes_and_a_waiting_landing_holds_up_no_wi
     talk, pushes = Remote._talk, []
 
     async def counting(self, git_dir, command, *more):
-        if command[0] == "push":
+        if command[0] == "push" and "--dry-run" not in command:
             pushes.append(time.monotonic())
         return await talk(self, git_dir, command, *more)
 

@@ -13,6 +13,7 @@ from tollgate.git.objects import Objects
 MOST_BODY = 64_000
 _CHANGE = re.compile(r"^Tollgate-Change: (\d{1,18}) ([0-9a-f]{40}) (\S*)$", re.M | re.A)
 _FIXUP = re.compile(r"^(?:(?:fixup|squash|amend)! )+")
+_GATE = re.compile(r"^Tollgate-Gate: (\S+)$", re.M)
 _BUILD = re.compile(r"\nTollgate-Build: (\d{1,18})\n\Z", re.A)
 
 
@@ -22,6 +23,7 @@ class LandingStep(Struct, frozen=True):
     build: int
     tree: str
     changes: Sequence[Approval]
+    gate: str = ""
 
 
 class LandedChange(Struct, frozen=True):
@@ -35,6 +37,8 @@ class Landed(Struct, frozen=True):
     tree: str
     build: int
     changes: tuple[LandedChange, ...]
+    # Empty in a landing from before release 0.5.0.
+    gate: str = ""
 
 
 def write_merge(objects: Objects, parent: str, step: LandingStep) -> str:
@@ -52,8 +56,8 @@ def parse_landed(commit: str, tree: str, message: str) -> Landed | None:
     """None for a commit that the gate did not make."""
     block = message.rpartition("\n\n")[2]
     changes = [LandedChange(int(number), oid, unquote(key)) for number, oid, key in _CHANGE.findall(block)]
-    build = _BUILD.search(block)
-    return Landed(commit, tree, int(build[1]), tuple(changes)) if build and changes else None
+    build, gate = _BUILD.search(block), "".join(_GATE.findall(block)[-1:])
+    return Landed(commit, tree, int(build[1]), tuple(changes), gate) if build and changes else None
 
 
 async def read_landings(git: Run, commits: Collection[str], *walk: str) -> list[Landed]:
@@ -71,6 +75,7 @@ def trailers(step: LandingStep) -> str:
     lines = [
         f"Tollgate-Change: {each.id} {each.commit} {quote(each.key, safe='')}\n" for each in step.changes
     ]
+    lines += [f"Tollgate-Gate: {step.gate}\n"] if step.gate else []
     return "".join([*lines, f"Tollgate-Build: {step.build}\n"])
 
 

@@ -174,6 +174,11 @@ class Objects:
         """`author` is a whole header's value. It and `message` are written as they are."""
         return self._write_commit(tree, [parent], author, self._signature(), message)
 
+    def reword(self, commit: str, message: bytes) -> str:
+        """A copy of one of the gate's own commits, with another message."""
+        old = self.commit(commit)
+        return self._write_commit(old.tree, old.parents, old.author, old.committer, message)
+
     def write_speculative(self, tree: str, parents: Sequence[str]) -> str:
         """A commit that never leaves this mirror. Nothing that it names is looked up."""
         signature = b"Tollgate <tollgate@localhost> %d +0000" % time.time()

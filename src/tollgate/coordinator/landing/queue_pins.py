@@ -83,7 +83,7 @@ class QueuePins:
         if self._dry_run:
             await self._kept.drop_ended()
             await self._kept.add_missing()
-        elif (now := time.monotonic()) >= self._sweep_at:
+        elif (now := time.monotonic()) >= self._sweep_at and not self._origin.lags:
             self._sweep_at = now
             await self._origin.read_pins()
             await self._replace_missing()

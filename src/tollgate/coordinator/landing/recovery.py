@@ -38,6 +38,7 @@ EVENT_INDEX_GAP = 10**9
 # Anyone can write a trailer. One whose id is further ahead than so many gaps is not believed.
 MOST_GAPS = 20
 ENDINGS_AT_ONCE = 500
+MOST_UNNAMED_SHOWN = 10
 
 
 class Trace(NamedTuple):
@@ -48,6 +49,8 @@ class Trace(NamedTuple):
     landings: Sequence[Landed] = ()
     endings: Sequence[Ending] = ()
     refs: Literal["current", "stale", "gone"] = "current"
+    # Landings that may be this gate's, or another's.
+    unnamed: Sequence[Landed] = ()
 
 
 class Recovery:
@@ -127,6 +130,8 @@ class Recovery:
         landed = trace.landings[-1].commit if trace.landings else None
         main_now = await self._mirror.refresh(pins=False)
         main = state.main or landed or main_now.commit
+        explained = {ending.change.merged_as for ending in trace.endings}
+        unnamed = [each for each in trace.unnamed if each.commit not in explained]
         left = diffs.spans([*trace.endings, *withdrawals], trace.landings, main, main_now.commit)
         forced_off = await self._lost_meanwhile(trace.fence, main_now)
         # What follows then goes in one append. Half of the orders would pass for all.
@@ -142,7 +147,7 @@ class Recovery:
             self._engine.submit(Gate.forced_off, forced_off)
         # A new gate on a branch that an earlier one left in order has nothing to ask.
         if state.main or state.queue:
-            self._write(r.Paused(self._now(), _pause_reason(state.queue, unknown), restored=True))
+            self._write(r.Paused(self._now(), _pause_reason(state.queue, unknown, unnamed), restored=True))
         log.warning("caught up from the origin", queued=listed(state.queue), unknown=listed(unknown))
         self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main, diffs.of_each(told, main)))
         is_told = not state.took_over and any(isinstance(each, r.ForcedOff) for each in records)
@@ -283,11 +288,18 @@ def _beyond(ids: Iterable[int], next_id: int, gap: int) -> int:
     return max([next_id, *(id + 1 for id in ids if id < next_id + MOST_GAPS * gap)])
 
 
-def _pause_reason(queued: Sequence[int], unknown: Sequence[int]) -> str:
+def _pause_reason(queued: Sequence[int], unknown: Sequence[int], unnamed: Sequence[Landed]) -> str:
     parts = ["the store was restored, or took over from another gate, and has caught up from the origin."]
     if queued:
         parts.append(f"These are queued: {listed(queued)}.")
     if unknown:
         parts.append(f"These ids did not land, and nothing more is known of them: {listed(unknown)}.")
-    parts.append("Check them, then resume." if queued or unknown else "Resume when you are ready.")
+    if unnamed:
+        ids = sorted({change.id for each in unnamed for change in each.changes})
+        commits = ", ".join(each.commit[:12] for each in unnamed[-MOST_UNNAMED_SHOWN:])
+        parts.append(
+            f"Behind a merge, main has landings that name no gate. If they are this gate's, changes"
+            f" {listed(ids)} have landed after all. The latest are: {commits}."
+        )
+    parts.append("Check them, then resume." if queued or unknown or unnamed else "Resume when you are ready.")
     return " ".join(parts)

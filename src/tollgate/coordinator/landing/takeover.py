@@ -21,10 +21,13 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.model import Landing, Pause
 from tollgate.core.pauses import MAIN_IN_DOUBT
+from tollgate.git.commits import LandedChange
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner
+from tollgate.git.origin.landings import Landings, landings_since
 from tollgate.git.origin.origin import Fenced, FenceLost, Landed, Origin
 from tollgate.git.origin.pins import Pin
+from tollgate.git.origin.replicas import Lagging
 from tollgate.runtime.notifier import Notifier
 from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
 
@@ -52,6 +55,7 @@ class Takeover:
     ) -> None:
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
+        self._mirror = mirror
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
         archive = Archive(store, engine.state)
         self._lineage = Lineage(engine.state, archive, mirror, origin, identity)
@@ -60,6 +64,7 @@ class Takeover:
         self._branch = BranchState.COMPARING
         self._changed = Notifier()
         self._asked_to_take_over = self._fence_was_missing = False
+        self._must_move_fence = True
         # Whose fence this leader may replace, besides its own.
         self._replacing: Owner | None = None
         # Why even a take-over is refused.
@@ -108,11 +113,13 @@ class Takeover:
 
     def origin_failed(self, error: Unavailable) -> None:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
+        self._must_move_fence |= not isinstance(error, Lagging)
         if isinstance(error, FenceLost):
             self.retake()
         self._changed.notify()
 
     def retake(self) -> None:
+        self._must_move_fence = True
         if self._branch is BranchState.HOLDING:
             self._move_to(BranchState.RETAKING)
 
@@ -130,7 +137,9 @@ class Takeover:
             return
         compared = None
         if not self._repo.dry_run:
-            await self._take_fence()
+            if self._must_move_fence:
+                await self._take_fence()
+                self._must_move_fence = False
             compared = await self._adopt()
         elif await self._is_copy_of_live_gate():
             self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
@@ -280,11 +289,20 @@ class Takeover:
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
 
     async def _landings(self) -> list[Landed]:
+        return (await self._all_landings()).own
+
+    async def _all_landings(self) -> Landings:
         """Those that the record lacks. A dry run may have read main long after the other gate began."""
         state, mark = self._state, await self._read_mark()
         took_over = mark.took_over if mark else state.took_over
         base = None if took_over else state.main or None
-        return await self._origin.landed_since(base, await self._origin.read_main())
+        main = await self._origin.read_main()
+        approvals = [
+            *map(state.changes.__getitem__, state.queue),
+            *(pin.approval for pin in self._origin.pins),
+        ]
+        queued = {LandedChange(each.id, each.commit, each.key) for each in approvals}
+        return await landings_since(self._mirror, self._identity.owner.gate, base, main.commit, queued)
 
     async def _settle(self, landing: Landing, fence: Fence) -> None:
         commits = fence.commits if fence.landing == landing.id else await self._found_on_main(landing)
@@ -313,7 +331,8 @@ class Takeover:
             # Another copy may have given ids that an earlier restore of this one took for lost.
             lost = (first for first, end in state.lost_ids if first < end)
             endings = await origin.read_endings(min([state.known_below, *state.queue, *lost]))
-            trace = Trace(fence, pins, await self._landings(), endings)
+            landings = await self._all_landings()
+            trace = Trace(fence, pins, landings.own, endings, unnamed=landings.unnamed)
             compared = await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
         elif self._branch is BranchState.TAKING:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.

@@ -27,6 +27,7 @@ from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, Origi
 # Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
 FENCE = "refs/tollgate/branches/{}/@fence"
 PINS = "refs/tollgate/branches/{}/@pins/"
+LOST = "refs/tollgate/branches/{}/@lost/"
 # After this many failures of one fetch that are the mirror's own fault, it is rebuilt.
 LOCAL_FAULTS_TO_REBUILD = 3
 # After this many failed fetches in a row, whatever git said, the mirror is checked for damage.
@@ -58,7 +59,7 @@ class Mirror:
         self.squashes = history.Squashes(self.ancestry, self.objects)
         self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
         self._remote = Remote(repo, maintenance, credentials)
-        self.pace = self._remote.pace
+        self.pace, self.rehearse_push = self._remote.pace, self._remote.rehearse_push
         self._fetcher = Fetcher(self._remote, maintenance, self._check_after)
         self.next_unfetched = self._fetcher.next_unfetched
         self._refs_lock = asyncio.Lock()
@@ -306,9 +307,11 @@ class Mirror:
             await git(self._fetched, "update-ref", "--stdin", stdin=updates, env=environment(DURABLE_REFS))
 
     async def _current_main(self) -> Main:
-        commit, fence = self.ref(self.branch), self.ref(self.fence_ref)
-        if not commit:
+        if not (commit := self.ref(self.branch)):
             raise GitFailed("the mirror is being rebuilt")
+        return await self.main_at(commit, self.ref(self.fence_ref))
+
+    async def main_at(self, commit: str, fence: str | None) -> Main:
         key = (commit, fence, self.generation)
         if not self._main or self._main[0] != key:
             recorded = fence and history.recorded(self.objects, fence)

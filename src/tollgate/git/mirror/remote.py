@@ -99,6 +99,12 @@ class Remote:
         except GitFailed as error:
             raise OriginDown(f"can't fetch from the origin: {error}") from None
 
+    async def rehearse_push(self, *refspecs: str) -> str:
+        """Git's report of what a forced push would do. Nothing is sent, so it takes no turn of the pace."""
+        command = ("push", "--dry-run", "--force", "--porcelain", "--no-verify", _NAME, *refspecs)
+        report = await self._talk(self._maintenance.git_dir, command, {"push.negotiate": "false"})
+        return report.decode(errors="replace")
+
     async def push(self, *arguments: str) -> None:
         # A URL with no colon before its first slash is a path.
         local = self._repo.url.startswith("file://") or ":" not in self._repo.url.partition("/")[0]

@@ -13,18 +13,20 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 
 from msgspec.structs import replace
 
-from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.errors import Unavailable
 from tollgate.core.model import Approval, Change, Ending
 from tollgate.git.command import GitFailed
-from tollgate.git.commits import Landed, LandingStep, read_landings, write_merge
+from tollgate.git.commits import Landed, LandingStep
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
 from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Orders, Owner, read_fence, write_fence
+from tollgate.git.origin.landing_commits import write_landing
+from tollgate.git.origin.landings import landings_since
 from tollgate.git.origin.pins import Edits, OtherKey, Pin, Pins
 from tollgate.git.origin.push import PushRefused, push
-from tollgate.git.origin.squash import write_squash
+from tollgate.git.origin.replicas import Replicas, until_shown
 
 __all__ = [
     "Fence",
@@ -75,6 +77,9 @@ class Origin:
         self._main: Main | None = None
         # The fence that the origin last took from this leader, and those that it may have taken since.
         self._own_fences: set[str | None] = set()
+        # In those. Zero until the origin has taken one.
+        self._own_epoch = 0
+        self._replicas = Replicas(mirror, self._is_set_back)
         # The endings under the last of those that it was seen to have.
         self.newest_endings: str | None = None
         # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
@@ -82,6 +87,11 @@ class Origin:
         self._generation = mirror.generation
         # In a row, of those that were meant to succeed.
         self.failed_pushes = 0
+
+    @property
+    def lags(self) -> bool:
+        """Whether the last fetch was older than this leader's last push."""
+        return self._replicas.lag
 
     async def read_main(self, holder: Mark | None = None) -> Main:
         """With `holder`, it raises unless the fence is still that leader's."""
@@ -137,6 +147,15 @@ class Origin:
                     return seen.fence
             raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
 
+    async def put_back(self, mark: Mark, found: str, tip: str, vouch: Vouch) -> None:
+        """Moves main from `found` to `tip`, where it was before the host lost pushes."""
+        async with self._lock:
+            seen = (await self._recall())[1]
+            self._require_holding(mark, seen)
+            kept = await self._relink(mark, await self._mirror.main_at(tip, seen.commit), seen, vouch)
+            await self._push_fenced(seen, replace(seen.fence, mark=mark), kept, {}, (found, tip))
+            self._main = None
+
     async def land(
         self,
         mark: Mark,
@@ -153,6 +172,7 @@ class Origin:
         The endings of the landing's own changes get their commits here.
         """
         await self._mirror.require(change.commit for step in steps for change in step.changes)
+        steps = [replace(step, gate=self._owner().gate) for step in steps]
         async with self._lock:
             main, seen = await self._recall()
             if main.commit != base or not self._mirror.has(main.history):
@@ -163,7 +183,7 @@ class Origin:
                     return seen.fence.commits, main
                 if main.commit != base:
                     raise MainMoved(f"someone else has moved {self._mirror.repo.branch} to {main.commit}")
-                commits, landed = await self._write_landing(main, steps)
+                commits, landed = await write_landing(self._mirror, main, steps)
                 kept = landed.history if landed.history != landed.commit else seen.history
                 fence = replace(seen.fence, mark=mark, landing=landing_id, commits=commits)
                 fence = self._carrying(fence, _with_commits(endings, steps, commits), orders)
@@ -249,21 +269,17 @@ class Origin:
         return await read_endings(self._mirror.git, newest, lowest_id) if newest else []
 
     async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
-        """The gate's commits on main after `base`, oldest first. All of them, if `base` is gone."""
-        mirror = self._mirror
-        if base and mirror.has(base):
-            return await read_landings(mirror.git, await mirror.ancestry.line(main.commit, base))
-        return await read_landings(mirror.git, [main.commit], "--first-parent", "--reverse")
+        return (await landings_since(self._mirror, self._owner().gate, base, main.commit)).own
 
     async def check(self) -> None:
         """Raises PushRefused unless the host takes and shows custom refs, atomic pushes, and ours to main."""
         name, probe = self._probe()
         await self._push_probe(f"{probe}:{name}")
         try:
-            if await self._mirror.peek(name) != probe:
+            if not await until_shown(self._mirror, name, probe):
                 raise PushRefused(
                     "the origin takes pushes to refs/tollgate/*, but hides those refs from fetches:"
-                    " see its uploadpack.hideRefs"
+                    " see its uploadpack.hideRefs, or how far its replicas lag"
                 )
         finally:
             await self._push_probe(f":{name}")
@@ -336,24 +352,24 @@ class Origin:
     async def _read(self) -> tuple[Main, FenceCommit]:
         """Pins are dropped and gathered only with a move of the fence, so only that has them read again."""
         if self._seen:
-            main = await self._mirror.refresh(pins=False)
-            if (self._mirror.ref(self._mirror.fence_ref), self._mirror.generation) == (
-                self._seen.commit,
-                self._generation,
-            ):
-                self._main = main
-                return main, self._seen
+            tips = await self._replicas.refresh(pins=False)
+            if (tips.fence, self._mirror.generation) == (self._seen.commit, self._generation):
+                self._main = await self._mirror.main_at(*tips)
+                return self._main, self._seen
             self._seen = None
         # A pin that is pushed during the read stays known.
         outdated = dict.fromkeys(self.pins.groups)
-        main = await self._mirror.refresh()
-        self._generation, seen = (
-            self._mirror.generation,
-            self._parse_fence(self._mirror.ref(self._mirror.fence_ref)),
-        )
+        tips = await self._replicas.refresh(pins=True)
+        self._generation, seen = self._mirror.generation, self._parse_fence(tips.fence)
+        main = await self._mirror.main_at(*tips)
         self.pins.apply({**outdated, **await self.pins.read()})
         self._main, self._seen = main, seen
         return main, seen
+
+    def _is_set_back(self, fence: str | None) -> bool:
+        if not self._own_epoch or fence in self._own_fences:
+            return False
+        return not fence or self._parse_fence(fence).fence.mark.epoch <= self._own_epoch
 
     def _parse_fence(self, commit: str | None) -> FenceCommit:
         mirror = self._mirror
@@ -414,24 +430,6 @@ class Origin:
             raise FenceLost(f"someone has deleted or replaced {self._mirror.fence_ref}: it is being put back")
         self.newest_endings = seen.fence.endings
 
-    async def _write_landing(self, main: Main, steps: Sequence[LandingStep]) -> tuple[tuple[str, ...], Main]:
-        commits = []
-        for step in steps:
-            if self._mirror.repo.merge_method == "merge":
-                commit = against = write_merge(self._objects, main.commit, step)
-                if main.history != main.commit:
-                    against = history.extend(self._objects, main.history, commit)
-            else:
-                *parents, approved = (each.commit for each in step.changes)
-                covers = await self._mirror.covers(main, approved)
-                if not set(parents).issubset(covers):
-                    raise TollgateError("a squashed commit holds one change, with at most its parents")
-                commit = await write_squash(self._mirror, main, step, covers)
-                against = history.extend(self._objects, main.history, commit, approved)
-            commits.append(commit)
-            main = Main(commit, step.tree, against)
-        return tuple(commits), main
-
     async def _push_fenced(
         self,
         seen: FenceCommit,
@@ -447,9 +445,12 @@ class Origin:
             refspecs.insert(0, f"{move[1]}:{self._mirror.branch}")
         self._seen = None
         self._own_fences.add(new.commit)
+        self._replicas.push_begins()
         await self._push([*refspecs, *self.pins.refspecs(edits)], leases)
         self.pins.apply(edits)
         self._seen, self._own_fences, self.newest_endings = new, {new.commit}, fence.endings
+        self._own_epoch = fence.mark.epoch
+        self._replicas.pushed(new.commit, move and move[1])
 
     async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
         try:

@@ -3,7 +3,7 @@
 import contextlib
 import re
 import secrets
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import AsyncIterator, Mapping, Sequence, Set
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.command import GitFailed
@@ -11,6 +11,8 @@ from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
 
 _AMBIGUOUS = re.compile(r"dst refspec (\S+) matches more than one")
+# A row of git's report on a ref that the origin has: `FLAG<tab>FROM:TO<tab>OLD...NEW`.
+_PRESENT = re.compile(r"^.\t[^:]+:(\S+)\t([0-9a-f]{40})\.\.", re.M)
 
 
 class PushRefused(Unavailable):
@@ -32,14 +34,26 @@ async def push(mirror: Mirror, refspecs: Sequence[str], leases: Mapping[str, str
             if not ((ambiguous := _AMBIGUOUS.findall(str(error))) or is_mistaken):
                 raise
             stuck = {f":{ref}" for ref in ambiguous}
-            await _push_past_namesake(mirror, conditions, [each for each in refspecs if each not in stuck])
+            async with _literally(mirror, [each for each in refspecs if each not in stuck]) as patterns:
+                await mirror.push("--atomic", *conditions, *patterns)
     except GitFailed as error:
         raise _explain(error) from None
     mirror.note_push(refspecs)
 
 
-async def _push_past_namesake(mirror: Mirror, conditions: Sequence[str], refspecs: Sequence[str]) -> None:
-    """A branch or tag is itself named `refs/heads/main`, or like a ref of the gate.
+async def values_for_a_push(mirror: Mirror, refs: Sequence[str]) -> dict[str, str]:
+    """What a push's leases would be compared with right now, for those of `refs` that exist."""
+    stranger = mirror.objects.write_commit(None, [], "Tollgate's question to the host\n")
+    try:
+        async with _literally(mirror, [f"{stranger}:{ref}" for ref in refs]) as patterns:
+            return dict(_PRESENT.findall(await mirror.rehearse_push(*patterns)))
+    except GitFailed as error:
+        raise OriginDown(f"can't push to the origin: {error}") from None
+
+
+@contextlib.asynccontextmanager
+async def _literally(mirror: Mirror, refspecs: Sequence[str]) -> AsyncIterator[list[str]]:
+    """A branch or tag may itself be named `refs/heads/main`, or like a ref of the gate.
 
     Only a pattern is taken literally, and that can't delete.
     """
@@ -56,7 +70,7 @@ async def _push_past_namesake(mirror: Mirror, conditions: Sequence[str], refspec
         raise PushRefused("git can't delete a ref of the gate while a branch or tag has its name")
     await mirror.git("update-ref", "--stdin", stdin=made.encode())
     try:
-        await mirror.push("--atomic", *conditions, *patterns)
+        yield patterns
     finally:
         with contextlib.suppress(GitFailed):
             await mirror.git("update-ref", "--stdin", stdin=deleted.encode())

@@ -1,0 +1,53 @@
+"""Writes the commits that one push puts on main."""
+
+from collections.abc import Sequence, Set
+
+from tollgate.base.errors import TollgateError
+from tollgate.git.commits import LandingStep, one_line, write_merge
+from tollgate.git.mirror import squash_history as history
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.objects import Objects
+from tollgate.git.origin.skip_tags import skipped_by, without_tags
+from tollgate.git.origin.squash import write_squash
+
+
+async def write_landing(
+    mirror: Mirror, main: Main, steps: Sequence[LandingStep]
+) -> tuple[tuple[str, ...], Main]:
+    """One for each step. They tell a service to skip the push only if every change in it does."""
+    commits, landed = await _write(mirror, main, steps, frozenset())
+    if mirror.repo.merge_method == "merge":
+        texts = [one_line(change.title).encode() for step in steps for change in step.changes]
+    else:
+        texts = [mirror.objects.commit(commit).message for commit in commits]
+    skips = list(map(skipped_by, texts))
+    if needed := set.union(*skips) - set.intersection(*skips):
+        return await _write(mirror, main, steps, needed)
+    return commits, landed
+
+
+async def _write(
+    mirror: Mirror, main: Main, steps: Sequence[LandingStep], needed: Set[bytes]
+) -> tuple[tuple[str, ...], Main]:
+    commits, objects = [], mirror.objects
+    for step in steps:
+        if mirror.repo.merge_method == "merge":
+            commit = against = _not_skipping(objects, write_merge(objects, main.commit, step), needed)
+            if main.history != main.commit:
+                against = history.extend(objects, main.history, commit)
+        else:
+            *parents, approved = (each.commit for each in step.changes)
+            covers = await mirror.covers(main, approved)
+            if not set(parents).issubset(covers):
+                raise TollgateError("a squashed commit holds one change, with at most its parents")
+            commit = _not_skipping(objects, await write_squash(mirror, main, step, covers), needed)
+            against = history.extend(objects, main.history, commit, approved)
+        commits.append(commit)
+        main = Main(commit, step.tree, against)
+    return tuple(commits), main
+
+
+def _not_skipping(objects: Objects, commit: str, services: Set[bytes]) -> str:
+    if not services:
+        return commit
+    return objects.reword(commit, without_tags(objects.commit(commit).message, services))
