@@ -6,6 +6,9 @@ import subprocess
 import pytest
 
 from tests.git.rig import LINES, Host, Leader, run_git
+from tollgate.audit.origin import Origin
+from tollgate.audit.shell import Git
+from tollgate.audit.squashed_work import SquashedWork
 from tollgate.git.merge.undone import UndoneWork
 
 Files = dict[str, str | None]
@@ -42,6 +45,12 @@ class Stack:
     async def land(self, commit: str) -> None:
         assert await self.objection(commit) is None
         await self.leader.land(commit)
+
+    def audit_accepts(self, commit: str) -> bool:
+        origin, main = Origin(Git(self.host.path)), self.host.main
+        squashes = [(each, each.changes[-1][-1]) for each in origin.line(main, None).values() if each.changes]
+        with origin.with_second_parents(squashes) as grafted:
+            return SquashedWork(origin, grafted).lands_whole(main, commit)
 
     def follow(self, advice: str, commit: str) -> str | None:
         """Runs the advised command in its author's clone. None if that stops at a conflict."""
@@ -158,6 +167,20 @@ async def test_the_advice_keeps_a_childs_undoing_of_its_parent(stack, host):
     await stack.land_as_advised(child)
     assert host.git("ls-tree", "--name-only", "main").split() == ["README", "f", "src"]
     assert stack.file("f") == edited(at3="b")
+
+
+@pytest.mark.parametrize("others", [0, 1])
+@pytest.mark.parametrize("is_undone", [False, True])
+async def test_a_parents_merge_of_main_does_not_hide_the_work_beneath_it(stack, host, is_undone, others):
+    bottom, middle, top = stack.on_main({}, {"bottom": "on\n"}, {"middle": "draft\n"}, {"top": ""})
+    await stack.land(bottom)
+    middle = host.commit(stack.merge_main(middle), {"middle": "final\n"})
+    host.set_main(host.commit(host.main, {"bottom": None} if is_undone else {}))
+    await stack.land(middle)
+    for _ in range(others):
+        await stack.land(host.change("other"))
+    assert bool(await stack.objection(top)) == is_undone
+    assert stack.audit_accepts(top) != is_undone
 
 
 # The file in the bottom, the middle and the top, and whether the top's merge of main has a conflict.

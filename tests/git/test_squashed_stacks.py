@@ -17,8 +17,9 @@ SEEDS = int(os.environ.get("STACK_SEEDS", "40"))
 AT_ONCE = 10
 PLACES = [(file, line) for file in "ab" for line in range(12)]
 
+Place = tuple[str, int]
 # A place that it lacks is a deleted line. A file's name is in the place of its line -1.
-Text = dict[tuple[str, int], str]
+Text = dict[Place, str]
 
 
 class Play:
@@ -69,10 +70,14 @@ class Play:
             await leader.merger.merge(leader.merger.start_from(history), commit, history), Conflicted
         )
 
-    def lacks(self, base: str, commit: str) -> list[tuple[str, int]]:
+    def edits(self, old: str, new: str) -> dict[Place, str | None]:
+        before, after = self.read(old), self.read(new)
+        return {place: after.get(place) for place in before | after if before.get(place) != after.get(place)}
+
+    def lacks(self, base: str, commit: str) -> set[Place]:
         """The edits between those two that main has not."""
-        old, new, main = map(self.read, (base, commit, self.host.main))
-        return [place for place in old | new if old.get(place) != new.get(place) != main.get(place)]
+        main = self.read(self.host.main)
+        return {place for place, word in self.edits(base, commit).items() if main.get(place) != word}
 
 
 @pytest.fixture
@@ -86,11 +91,16 @@ async def test_nothing_lands_with_work_missing_and_the_advice_loses_no_edit(stac
     for seed in range(first, first + AT_ONCE):
         play = Play(stack, seed)
         layers = play.layers(base := host.main)
-        await stack.land(layers[0])
+        # The bottom may have gone on since its child forked, and then counts as it was approved.
+        bottom = play.chance.choice((layers[0], layers[0], play.edit(layers[0])))
+        corrected = play.edits(layers[0], bottom).keys()
+        await stack.land(bottom)
         for parent, commit in itertools.pairwise(layers):
             for _ in range(play.chance.choice((0, 1, 2))):
                 host.set_main(play.edit(host.main))
-            if advice := await stack.objection(commit):
+            advice = await stack.objection(commit)
+            assert stack.audit_accepts(commit) == (not advice), seed
+            if advice:
                 seen["refused"] += 1
                 if moved := stack.follow(advice, commit):
                     await stack.land(moved)
@@ -100,7 +110,7 @@ async def test_nothing_lands_with_work_missing_and_the_advice_loses_no_edit(stac
                 break
             await stack.leader.land(commit)
             seen["landed"] += 1
-            assert not play.lacks(base, commit), seed
+            assert play.lacks(base, commit) <= corrected, seed
             assert not play.lacks(parent, commit), seed
     assert seen.keys() == {"landed", "refused"}
 

@@ -20,6 +20,9 @@ LISTED = {
         ("nothing has come after the parent", " and (queued or main.commit == squashes[changes[-1]])", ""),
         ("a long queue is gone through", "while heads[0] in graph:", "while False:"),
     ],
+    ("git/merge/undone.py", "tests/git/test_merges_of_main.py"): [
+        ("a parent's merge of main hides no work", "if bases.real != since:", "if False:"),
+    ],
     ("git/merge/undone.py", "tests/coordinator/test_squashed_work.py"): [
         (
             "a queued parent is to be squashed",

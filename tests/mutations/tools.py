@@ -24,7 +24,9 @@ MUTATIONS = {
         "state.format >= 4:\n        return",
         "True:\n        return",
     ): ["tests/upgrade/test_old_failures.py"],
-    Mutation("audit/squashed_work.py", "only the last landing is surely there", " == {main}:", ":"): AUDIT,
+    Mutation(
+        "audit/squashed_work.py", "only the last landing is surely there", " == {main} or", " or"
+    ): AUDIT,
     Mutation("audit/squashed_work.py", "git must give the same tree", " and by_git == by_gate", ""): AUDIT,
     Mutation("audit/merge_checks.py", "a commit lands once", "commit not in held", "True"): AUDIT,
     Mutation(

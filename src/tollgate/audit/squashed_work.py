@@ -22,13 +22,17 @@ class SquashedWork:
             return True
         # Each parent counts as it was approved, and is surely there if nothing has come after it.
         squashes = self._squashes_under(main, commit)
-        if squashes.keys() == {main}:
-            return True
-        return self.is_on(main, self._plain.commit_tree(commit, [commit, *squashes.values()]))
+        tip = self._plain.commit_tree(commit, [commit, *squashes.values()])
+        # If it has merged main, it no longer shows what had been squashed by then.
+        if not all(self.is_on(main, commit, each) for each in self._plain.merge_bases(main, tip)):
+            return False
+        return squashes.keys() == {main} or self.is_on(main, tip)
 
-    def is_on(self, main: str, commit: str) -> bool:
+    def is_on(self, main: str, commit: str, squashed_by: str | None = None) -> bool:
         """Whether merging the squashed work of `commit` into `main` again is clean, and changes nothing."""
-        real, grafted = (each.merge_bases(main, commit) for each in (self._plain, self._grafted))
+        real, grafted = (
+            each.merge_bases(squashed_by or main, commit) for each in (self._plain, self._grafted)
+        )
         if set(real) == set(grafted):
             return True
         work = self._plain.commit_tree(self._together(grafted), real)

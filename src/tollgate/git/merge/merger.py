@@ -1,6 +1,5 @@
 """Speculative merges. Most are trivial and made in memory, and only those that get built reach the disk."""
 
-import contextlib
 from collections.abc import Collection, Sequence, Set
 from dataclasses import dataclass, field
 from weakref import WeakSet
@@ -119,13 +118,11 @@ class Merger:
     async def from_base(self, base: str, onto: Merged, theirs: str) -> Attempt:
         """Git's merge of any commit into a future, as if `base` were their only merge base."""
         self.save(onto)
-        write, trees = self._objects.write_speculative, [*map(self._objects.tree_of, (base, theirs))]
-        with contextlib.suppress(NeedsGit):
-            old, new = map(bytes.fromhex, trees)
-            if self._trivial.merge(old, bytes.fromhex(onto.tree), new, {})[0].hex() == onto.tree:
-                return Attempt(True, onto.tree, ())
-        root = [write(trees[0], [])]
-        return await self._attempt(onto, write(onto.tree, root), write(trees[1], root))
+        write, tree_of = self._objects.write_speculative, self._objects.tree_of
+        if tree_of(theirs) == onto.tree:
+            return Attempt(True, onto.tree, ())
+        root = [write(tree_of(base), [])]
+        return await self._attempt(onto, write(onto.tree, root), write(tree_of(theirs), root))
 
     async def without_attributes(self, ours: str, theirs: str) -> Attempt:
         """For a question about edits, whose conflicts `merge=union` would hide."""

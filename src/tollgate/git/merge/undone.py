@@ -105,11 +105,17 @@ class UndoneWork:
         for fork in squashed:
             later = await self._mirror.ancestry.between(changes, [fork], "--ancestry-path")
             parents.add(next((each for each in changes if each == fork or each in later), fork))
+        tip = self._objects.write_speculative(self._objects.tree_of(commit), [commit, *sorted(parents)])
+        bases = await self._bases(tip, main, ahead | (parents & {*queued}))
+        # A parent that has merged main no longer shows the work that had been squashed by then.
+        if bases.real != since:
+            merged = await self._mirror.squashes.history_of(bases.real, main.history)
+            if await self._missing(_Bases(since, await self._merger.fork_of(commit, merged)), onto):
+                return False
         # Git's merge of the same work twice is not always clean, but nothing has come after this one.
         if changes and parents == {changes[-1]} and (queued or main.commit == squashes[changes[-1]]):
             return True
-        tip = self._objects.write_speculative(self._objects.tree_of(commit), [commit, *sorted(parents)])
-        return not await self._missing(await self._bases(tip, main, ahead | (parents & {*queued})), onto)
+        return not await self._missing(bases, onto)
 
     async def _queued(self, onto: Merged, main: Main) -> Collection[str]:
         """The approved commits that `onto` has and main has not, in order."""
