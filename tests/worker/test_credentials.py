@@ -11,9 +11,10 @@ import pytest
 from tests.worker.jobs import run, shell_runner
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
 from tollgate.base.config import parse_config
+from tollgate.base.errors import TollgateError
 from tollgate.local.preflight import check_isolation
 from tollgate.worker.sandbox.credentials import Credentials
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
 STORE = "[credential]\nhelper = store --file $HOME/keys/login\n"
@@ -175,23 +176,17 @@ def shared_home(monkeypatch):
         yield theirs
 
 
-MADE_AS_ROOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker makes it as root")
-
-
-@pytest.mark.parametrize(
-    "name", [".cache", *(pytest.param(name, marks=MADE_AS_ROOT) for name in (".config", ".local", ".ssh"))]
-)
-async def test_a_job_can_write_its_folders_though_the_worker_has_the_same_home(shared_home, name):
-    command = f"mkdir -p ~/{name}/new 2>&- && echo written || echo refused"
-    assert await output_of(shared_home.parent, command, isolation=Isolation(user="nobody")) == "written\n"
-
-
-@MADE_AS_ROOT
-async def test_and_its_cache_after_the_check_that_up_makes(shared_home):
+@pytest.mark.parametrize("enabled", [False, True])
+@pytest.mark.parametrize("name", ["HOME", "XDG_CONFIG_HOME"])
+def test_a_gate_refuses_to_start_in_the_home_of_the_jobs_account(shared_home, monkeypatch, name, enabled):
+    monkeypatch.setenv("HOME", str(shared_home.parent / "ours"))
+    monkeypatch.setenv(name, str(shared_home))
     text = 'repo.url = "x"\njobs = [{command = "x"}]\nsecurity.job_user = "nobody"\n'
-    check_isolation(parse_config(text, "test"))
-    command = "mkdir ~/.cache/new 2>&- && echo written || echo refused"
-    assert await output_of(shared_home.parent, command, isolation=Isolation(user="nobody")) == "written\n"
+    with pytest.raises(TollgateError, match=f"{name} is .* belongs to nobody.*root's own HOME"):
+        check_isolation(parse_config(text, "test"))
+    with pytest.raises(TollgateError, match="root's own HOME"):
+        Sandbox(Isolation(enabled=enabled, user="nobody"), shared_home.parent, shared_home.parent / "tokens")
+    assert not list(shared_home.iterdir())
 
 
 def test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is_cleared(shared_home):
@@ -199,12 +194,3 @@ def test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is
     shutil.rmtree(shared_home / ".cache")
     credentials.refresh()
     assert (shared_home / ".cache/git/credential").is_dir()
-
-
-async def test_it_cannot_replace_the_folder_of_the_workers_cached_passwords_there(shared_home):
-    (cache := shared_home / ".cache").mkdir()
-    shutil.chown(cache, "nobody")
-    command = "mv ~/.cache/git ~/.cache/moved; mkdir -p ~/.cache/git/credential; touch ~/.cache/new"
-    await output_of(shared_home.parent, command, isolation=Isolation(user="nobody"))
-    assert (cache / "new").exists()
-    assert (cache / "git/credential").stat().st_uid == 0

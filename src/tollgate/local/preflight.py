@@ -27,6 +27,7 @@ from tollgate.runtime.net import client_context, client_session, listen_host, se
 from tollgate.runtime.tokens import Right, Tokens
 from tollgate.store.guard.process import check_members, find_etcd
 from tollgate.worker.runner import runner_named
+from tollgate.worker.sandbox.home import require_separate_homes
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 # A running gate shares the host's limit on pushes, so a check that meets it waits a minute and starts over.
@@ -47,6 +48,7 @@ async def check_jobs(config: Config) -> str:
 
 def check_isolation(config: Config) -> None:
     """For workers on this machine."""
+    require_separate_homes(config.security.job_user)
     with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
         isolation = Isolation(enabled=config.security.isolate_jobs)
         Sandbox(isolation, Path(scratch), Path(scratch) / "tokens").check()

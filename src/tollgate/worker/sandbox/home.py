@@ -4,12 +4,14 @@ The gate's git, ssh and Python read that home, and so does the account's next lo
 they might read is ever complete. Later jobs read it too, and could pass on what an unmerged change installed.
 """
 
+import contextlib
 import os
 import pwd
 import subprocess
 import tempfile
 from pathlib import Path
 
+from tollgate.base.errors import TollgateError
 from tollgate.worker.sandbox.mounts import Mounts
 from tollgate.worker.sandbox.programs import links_to
 from tollgate.worker.sandbox.ssh_settings import account_homes
@@ -29,10 +31,27 @@ def home_of(user: str | None) -> Path:
     return (Path(pwd.getpwnam(user).pw_dir) if user else Path.home()).resolve()
 
 
+def require_separate_homes(user: str | None) -> None:
+    """The gate would make folders there that jobs can't write, and read settings that they can."""
+    # An account that is missing is reported elsewhere, and a home that is missing holds nothing.
+    with contextlib.suppress(KeyError, OSError):
+        if not user or (its_id := pwd.getpwnam(user).pw_uid) == os.geteuid():
+            return
+        # Many service accounts have a folder such as `/` or `/usr/sbin` for a home.
+        if (home := home_of(user)).stat().st_uid != its_id:
+            return
+        for name in ("HOME", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_STATE_HOME"):
+            if (value := os.environ.get(name)) and Path(value).resolve().is_relative_to(home):
+                raise TollgateError(
+                    f"{name} is {value}, which belongs to {user}, the account that jobs run as. Start"
+                    " Tollgate with root's own HOME and XDG variables, as `sudo -i` gives them"
+                )
+
+
 def give_own_home(mounts: Mounts, user: str | None) -> None:
     home = home_of(user)
     homes = {home} if user else {each.resolve() for each in account_homes()}
-    prepare_home(user)
+    _prepare_home(user)
     mounts.guard(homes)
     mounts.keep_on_disk(home)
     mounts.guard(_linked_settings(home))
@@ -65,7 +84,7 @@ def _linked_settings(home: Path) -> list[Path]:
     return [link for link in links if link.is_file() or link.is_dir()]
 
 
-def prepare_home(user: str | None) -> None:
+def _prepare_home(user: str | None) -> None:
     """As that account, since earlier releases let its jobs leave links there."""
     home = home_of(user)
     has_cargo = any(os.path.lexists(home / name) for name in CACHES if name.startswith(".cargo/"))

@@ -187,35 +187,50 @@ class _Mounter:
     def seal(self, mount_point: str) -> None:
         _make_read_only(mount_point)
 
+    def open_up(self, folder: str) -> None:
+        """A folder of the job's own, to all its accounts."""
+        Path(folder).chmod(0o755)
+
     def copy(self, path: str) -> None:
-        original = self._original(path)
-        if _is_easy_to_copy(original):
+        if _is_easy_to_copy(original := self._original(path)):
             _imitate(original, self._cover(path, original.read_bytes()))
-        elif not self._overlay(path, None):
-            # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
-            self.read(path)
+        else:
+            self._overlay(path, [None, self._disk])
 
     def copy_on_disk(self, path: str) -> None:
-        """Some file systems can't hold the changes, such as the overlay of a container."""
-        if not self._overlay(path, self._disk):
+        if _is_easy_to_copy(self._original(path)):
             self.copy(path)
+        else:
+            self._overlay(path, [self._disk, None])
 
-    def _overlay(self, folder: str, disk: Path | None) -> bool:
+    def _overlay(self, folder: str, places: list[Path | None]) -> None:
+        """Keeps the changes in the first of `places` that can hold them. None is memory."""
         original = self._original(folder)
-        # Only root may have an overlay rename a folder that was there before.
-        for option in (",userxattr",) if os.geteuid() else (",redirect_dir=on", ""):
-            upper, work = self._new_name(disk), self._new_name(disk)
+        ways = [(place, option) for place in places for option in self._options_in(place)]
+        # Such an overlay can't delete a folder that was there before, but it beats a read-only one.
+        for place, option in [*ways, (None, ",userxattr"), (None, "")]:
+            upper, work = self._new_name(place), self._new_name(place)
             # Without `volatile`, the end of each job would wait for the whole disk to be flushed.
-            options = (
-                f"lowerdir={original},upperdir={upper},workdir={work}{option}{',volatile' if disk else ''}"
-            )
+            options = f"lowerdir={original},upperdir={upper},workdir={work}{option}"
             with contextlib.suppress(OSError):
                 upper.mkdir()
                 work.mkdir()
                 _imitate(original, upper)
-                _mount("overlay", folder, "overlay", options=options)
-                return True
-        return False
+                _mount("overlay", folder, "overlay", options=options + (",volatile" if place else ""))
+                return
+        # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
+        self.read(folder)
+
+    def _options_in(self, place: Path | None) -> list[str]:
+        """An overlay marks folders with attributes, and is mounted even where it can't set them.
+
+        Only the machine's own root may set trusted ones. Before Linux 6.6, tmpfs has no others.
+        """
+        for kind, options in (("trusted", [",redirect_dir=on", ""]), ("user", [",userxattr"])):
+            with contextlib.suppress(OSError):
+                os.setxattr(place or ".", f"{kind}.tollgate", b"")
+                return options
+        return []
 
     def blank(self, file: str) -> None:
         self._cover(file, b"").chmod(0o600)

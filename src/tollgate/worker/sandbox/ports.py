@@ -3,7 +3,8 @@
 The kernel shows the reaper each address that a job binds, connects to or sends to. If another job has that
 address, the call never returns: the job is stopped, and runs again once it has the address to itself. So no
 result depends on what a program would have made of a refusal. A lock in a job's own copy of the home would
-exclude nobody, so a job that takes one needs the whole machine.
+exclude nobody, so a job that takes one needs the whole machine. A job that switches to another account is
+stopped too, if that account could not reach its checkout.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
@@ -29,6 +30,8 @@ from tollgate.worker.sandbox.own_locks import OwnLocks
 
 # A neighbour may bind an address between the look at it and the client's call, so it is looked at again.
 RECHECK_SECONDS = 0.25
+# In place of a name: the job needs a checkout that its other accounts can reach.
+OTHER_ACCOUNTS = -1
 
 
 class _Calls(NamedTuple):
@@ -40,16 +43,19 @@ class _Calls(NamedTuple):
     connect: int
     sendto: int
     flock: int
+    # `setuid`, `setreuid` and `setresuid`, which take one, two and three ids.
+    switches: tuple[int, ...]
 
 
 _BY_PROCESSOR = {
-    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 73),
-    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 32),
+    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 73, (105, 113, 117)),
+    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 32, (146, 145, 147)),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
 _LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 _LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
-_NUMBER, _PROCESSOR, _SIXTH_ARGUMENT = 0, 4, 56
+_NUMBER, _PROCESSOR, _FIRST_ARGUMENT, _SIXTH_ARGUMENT = 0, 4, 16, 56
+_ROOT, _UNCHANGED = 0, 2**32 - 1
 _NOTIFY, _ALLOW = 0x7FC00000, 0x7FFF0000
 _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
 _RECEIVE, _ANSWER, _CONTINUE = 0xC0502100, 0xC0182101, 1
@@ -97,9 +103,11 @@ class AddressWatch:
         # The filter stays on this thread, the job's parent, which makes the first and the last call.
         self._thread = ThreadPoolExecutor(1)
 
-    def start(self, launch: Callable[[], T], *, clients: bool) -> T:
-        """Without `clients`, only what the job binds or locks is watched."""
-        self.listeners = self._thread.submit(_listen_to_calls, clients).result()
+    def start(
+        self, launch: Callable[[], T], *, clients: bool, servers: bool = True, accounts: bool = False
+    ) -> T:
+        """Watches what the job calls, what it binds or locks, and whether it leaves root's account."""
+        self.listeners = self._thread.submit(_listen_to_calls, clients, servers, accounts).result()
         self._mark()
         return self._thread.submit(launch).result()
 
@@ -179,7 +187,10 @@ class AddressWatch:
 
     def _judge(self, thread: Path, number: int, descriptor: int, arguments: list[int]) -> None:
         assert _CALLS
-        if number == _CALLS.flock:
+        if number in _CALLS.switches:
+            why = "the job switches to another account, which needs a way into the checkout"
+            self.taken = self.taken or (OTHER_ACCOUNTS, why)
+        elif number == _CALLS.flock:
             if self._locks:
                 self._need_machine_for(self._locks.locked(thread / f"fd/{descriptor}"))
         elif address := _read_address(thread, *(arguments[3:] if number == _CALLS.sendto else arguments[:2])):
@@ -239,7 +250,7 @@ def _make_idle_call() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
 
 
-def _listen_to_calls(clients: bool) -> list[int]:
+def _listen_to_calls(clients: bool, servers: bool, accounts: bool) -> list[int]:
     """Has this thread and what it starts wait for an answer at each address. Empty if the kernel can't."""
     if not _CALLS or _LINUX < (5, 5):
         return []
@@ -250,8 +261,14 @@ def _listen_to_calls(clients: bool) -> list[int]:
         allow,
         (_LOAD, 0, 0, _NUMBER),
     ]
-    for number in (_CALLS.bind, _CALLS.flock, *([_CALLS.connect] if clients else [])):
+    for number in [_CALLS.bind, _CALLS.flock] * servers + [_CALLS.connect] * clients:
         program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
+    checks = []
+    for argument, number in enumerate(_CALLS.switches if accounts else ()):
+        # Make, for one, sets the ids that it has already.
+        checks += [(_LOAD, 0, 0, _FIRST_ARGUMENT + 8 * argument), (_JUMP_IF_EQUAL, 2, 0, _ROOT)]
+        checks += [(_JUMP_IF_EQUAL, 1, 0, _UNCHANGED), notify]
+        program += [(_JUMP_IF_EQUAL, 0, len(checks) + 1, number), *checks, allow]
     if clients:
         # A plain `send` is a `sendto` with an address of length 0.
         program += [(_JUMP_IF_EQUAL, 0, 3, _CALLS.sendto), (_LOAD, 0, 0, _SIXTH_ARGUMENT)]

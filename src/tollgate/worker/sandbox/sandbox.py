@@ -36,7 +36,7 @@ from tollgate.worker.checkout.slots import SCRATCH, Slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
-from tollgate.worker.sandbox.home import give_own_home, home_of, own_places, prepare_home
+from tollgate.worker.sandbox.home import give_own_home, home_of, own_places, require_separate_homes
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
@@ -75,6 +75,8 @@ class Launch(Struct, frozen=True):
     own_home: dict[str, str] = {}
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
+    # The job could switch to another account, and that one could not reach the checkout.
+    is_closed: bool = False
 
 
 class Sandbox:
@@ -98,13 +100,11 @@ class Sandbox:
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
         self._tokens_dir = tokens_dir
         self._credentials: Credentials | None = None
+        require_separate_homes(self.user)
         if not isolation.enabled:
             return
         self._bwrap = _find_bubblewrap()
         self._capabilities = _root_capabilities() if os.geteuid() == 0 else []
-        if self.user:
-            # The worker's HOME may be that account's, and it would then make the caches as root.
-            prepare_home(self.user)
         self._credentials = Credentials(origin)
         self._own_programs = own_programs(self._bwrap)
         self._programs = None if self.user else account_programs()
@@ -169,8 +169,14 @@ class Sandbox:
         return variables
 
     @contextlib.asynccontextmanager
-    async def launch(self, checkout: Path, shared: Iterable[Path]) -> AsyncIterator[Launch]:
-        """The job may write `checkout` and read `shared`. It must be gone before the block ends."""
+    async def launch(
+        self, checkout: Path, shared: Iterable[Path], *, other_accounts: bool = False
+    ) -> AsyncIterator[Launch]:
+        """The job may write `checkout` and read `shared`. It must be gone before the block ends.
+
+        With `other_accounts`, any account in the sandbox can reach the checkout. That makes it a mount of its
+        own, so it is only for a job that needs it. See journal/other-accounts.md.
+        """
         if not self._isolation.enabled:
             yield Launch(self._launcher(checkout), checkout, [])
             return
@@ -189,14 +195,18 @@ class Sandbox:
             await to_the_end(enter)
             mounts = self._mounts(shared, scratch)
             mounts.allow(Access.HIDDEN, slot.others)
-            mounts.allow(Access.WRITE, [slot.folder])
-            steps = mounts.steps()
+            in_slot = slot.folder != slot.checkout
+            if opens := in_slot and other_accounts:
+                mounts.allow(Access.OWN, [slot.folder])
+            mounts.allow(Access.WRITE, [slot.checkout if opens else slot.folder])
+            steps = mounts.steps() + [("open_up", str(slot.folder), "")] * opens
             yield Launch(
                 self._launcher(slot.checkout),
                 slot.checkout,
                 steps,
                 own_places(mounts, self.user),
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
+                in_slot and not opens and not self.user and "SETUID" in self._capabilities,
             )
         finally:
             await to_the_end(leave)

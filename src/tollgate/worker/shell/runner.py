@@ -19,6 +19,7 @@ from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
 from tollgate.worker.sandbox.home import home_of
+from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
@@ -60,6 +61,7 @@ class ShellRunner(Runner):
         super().__init__(assignment, workspace, sandbox)
         # What its next run needs to itself, as `Claims` names it.
         self._needs: list[int] = []
+        self._other_accounts = False
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -145,7 +147,8 @@ class ShellRunner(Runner):
         )
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
-        async with self.sandbox.launch(self._checkout, shared=[self.workspace.cache.git_dir]) as launch:
+        shared = [self.workspace.cache.git_dir]
+        async with self.sandbox.launch(self._checkout, shared, other_accounts=self._other_accounts) as launch:
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -186,6 +189,9 @@ class ShellRunner(Runner):
         ending, (name, _, doubt) = ending[:1], ending[1:].decode().partition(" ")
         has_ended = ending in (reaper.PASSED, reaper.FAILED) or stop.is_set()
         passed = ending == reaper.PASSED and not watch.failed
+        if ending == reaper.TAKEN and int(name) == OTHER_ACCOUNTS:
+            self._other_accounts = True
+            raise Disturbed(doubt)
         if ending == reaper.TAKEN or (doubt and has_ended and not passed):
             needs = [*self._needs, int(name)]
             is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs) < EVERY_ADDRESS
@@ -229,6 +235,7 @@ class ShellRunner(Runner):
             "TOLLGATE_BUILD": str(given.build),
             "TOLLGATE_TREE": given.tree,
             "TOLLGATE_BASE": given.supply.ticket.base,
+            "TOLLGATE_TRUE_BASE": given.supply.ticket.bases[-1],
             "TOLLGATE_KIND": given.supply.ticket.kind,
             "TOLLGATE_JOB": given.job.name,
             "TOLLGATE_SHARD": str(given.shard),
