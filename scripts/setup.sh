@@ -107,7 +107,7 @@ install_test_tools() {
     unpack_github_schemas || missing npm "the GitHub tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
     local tool
-    for tool in ssh:openssh-client cc:build-essential make:make pkill:procps; do
+    for tool in ssh:openssh-client cc:build-essential make:make ninja:ninja-build pkill:procps; do
         have "${tool%:*}" || install_from_debian "${tool#*:}" || missing "${tool%:*}" "the tests that use it can't run"
     done
     have go || from_conda_forge go 'go-nocgo=1.26' || missing go "the tests of cached results are skipped"

@@ -6,6 +6,8 @@ REUSE, DAMAGE = "tests/worker/test_checkout.py", "tests/worker/test_verification
 SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftovers.py"
 HOSTS, LFS = "tests/worker/test_hosts.py", "tests/worker/test_lfs_servers.py"
 DROPPED = "tests/worker/test_dropped_content.py"
+CLONE = "tests/worker/test_like_a_clone.py"
+IS_NEW = "(wanted.is_new or not wanted.via)"
 
 # As (file, tests that answer for it, name, code, what stands there without it).
 LISTED = (
@@ -42,8 +44,8 @@ LISTED = (
         "worker/checkout/contents.py",
         DAMAGE,
         "the base's trees are read",
-        "read_difference(tree, ",
-        "entries(",
+        "read_difference(base, tree)",
+        "read_difference(tree, tree)",
     ),
     (
         "worker/checkout/workspace.py",
@@ -80,6 +82,10 @@ LISTED = (
         "sweep.attributes_changed or ",
         "",
     ),
+    ("worker/checkout/worktree.py", REUSE, "a touched file is found", "folder.doubt(path)", "pass"),
+    ("worker/checkout/index_slices.py", CLONE, "times follow paths", "at += step_ns", "pass"),
+    ("worker/checkout/contents.py", CLONE, "a base's submodule is there", "if via else ():", "if 0 else ():"),
+    ("worker/checkout/contents.py", CLONE, "so is its LFS content", "if not removed:", "if True:"),
     ("worker/checkout/worktree.py", REUSE, "git holds the lock", ", inherit=[self._lock]", ""),
     ("worker/checkout/lfs_files.py", SOURCES, "LFS content is hashed", "== pointer.oid:", "is not None:"),
     (
@@ -144,7 +150,7 @@ LISTED = (
         "worker/checkout/contents.py",
         DROPPED,
         "a new submodule is confirmed",
-        "        if is_new:",
+        "        if wanted.is_new:",
         "        if False:",
     ),
     ("packs/publish/clone.py", DROPPED, "a ref must hold the commit", " and await self.git(*holders)", ""),
@@ -194,7 +200,7 @@ LISTED = (
         "worker/checkout/trees.py",
         DAMAGE,
         "the diff's blobs are hashed",
-        "in added | removed if",
+        "in added | {*removed.values()} if",
         "in added if",
     ),
     (
@@ -204,8 +210,8 @@ LISTED = (
         "self._check = SEES_ITS_TREE",
         "pass",
     ),
-    ("worker/checkout/contents.py", DROPPED, "new LFS content is confirmed", "(is_new or not via)", "is_new"),
-    ("worker/checkout/contents.py", DROPPED, "and so is a submodule's", "(is_new or not via)", "not via"),
+    ("worker/checkout/contents.py", DROPPED, "new LFS content is confirmed", IS_NEW, "wanted.is_new"),
+    ("worker/checkout/contents.py", DROPPED, "and so is a submodule's", IS_NEW, "not wanted.via"),
     (
         "packs/publish/supplier.py",
         HOSTS,

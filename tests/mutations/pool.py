@@ -234,11 +234,6 @@ LISTED = {
             "if folder.stamp != (found.st_ino, found.st_ctime_ns):",
             "if not folder.stamp:",
         ),
-        (
-            "the last second stays in doubt",
-            "if found.st_ctime_ns // _SECOND < handed_over_ns // _SECOND:",
-            "if True:",
-        ),
         ("a touched file goes", " or self._touched(entry)", ""),
         ("a stray goes", " or entry.name not in files", ""),
         ("a link is no directory", "entry.is_dir(follow_symlinks=False)", "entry.is_dir()"),

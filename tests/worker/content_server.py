@@ -79,7 +79,7 @@ class _Handler(BaseHTTPRequestHandler):
             self._answer(server.redirect[0], b"", {"Location": f"{server.redirect[1]}/{rest}"})
         elif rest == "info/lfs/objects/batch":
             objects = [self._describe(repository, each) for each in json.loads(body)["objects"]]
-            self._answer(200, json.dumps({"objects": objects}).encode())
+            self._answer(200, json.dumps({"objects": objects}).encode(), {"Content-Type": "application/json"})
         elif rest.startswith("content/"):
             server.downloads.append(oid := rest.removeprefix("content/"))
             self._answer(200, server.objects[repository, oid])

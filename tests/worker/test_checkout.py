@@ -50,6 +50,8 @@ async def test_the_next_checkout_rewrites_only_what_differs(machine, monkeypatch
         "cp -p README ../old; echo HELLO > README; touch -r ../old README",
         "cp -p README ../old; echo HELLO > README; touch -r ../old README; touch -d tomorrow .git/index",
         "chmod a-w README src/lines.txt",
+        "chmod a-w deep/er/file",
+        "cp -p deep/er/file ../old; echo -n IN BOTH TREES > deep/er/file; touch -r ../old deep/er/file",
         "touch -r deep/er ../old; touch deep/er/stray; touch -r ../old deep/er",
         "chmod a-w deep/er .",
         "mv deep/er ../moved; cp -a ../moved deep/er; touch deep/er/stray",

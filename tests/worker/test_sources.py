@@ -32,7 +32,6 @@ def refusals_count_at_once(no_retries, monkeypatch):
 async def test_lfs_files_are_filled_and_look_unchanged(machine, server, monkeypatch, git_lfs):
     if git_lfs and not shutil.which("git-lfs"):
         pytest.skip("git-lfs is not installed")
-    monkeypatch.setattr(lfs_files, "job_config", lfs_files.job_config.__wrapped__)
     monkeypatch.setattr(lfs_files, "shutil", SimpleNamespace(which=lambda _: git_lfs))
     files = {f"d/{n} é's.bin": server.upload("origin.git", b"%d" % n) for n in range(45)}
     files |= {"model.bin": server.upload("origin.git", MODEL), "empty.bin": ""}

@@ -49,11 +49,16 @@ def lfs_url(lfsconfig: Mapping[str, str]) -> str | None:
     return lfsconfig.get("lfs.url") or lfsconfig.get("remote.origin.lfsurl")
 
 
-def submodule_urls(gitmodules: Mapping[str, str]) -> dict[str, str]:
+def submodule_names(gitmodules: Mapping[str, str]) -> dict[str, str]:
     """By path, for those that a recursive clone would fetch."""
-    names = (key.removesuffix("path") for key in gitmodules if re.fullmatch(r"submodule\..*\.path", key))
+    names = (found[1] for key in gitmodules if (found := re.fullmatch(r"submodule\.(.*)\.path", key)))
     return {
-        gitmodules[f"{name}path"]: gitmodules[f"{name}url"]
+        gitmodules[f"submodule.{name}.path"]: name
         for name in names
-        if gitmodules.get(f"{name}url") and gitmodules.get(f"{name}update") != "none"
+        if gitmodules.get(f"submodule.{name}.url") and gitmodules.get(f"submodule.{name}.update") != "none"
     }
+
+
+def submodule_urls(gitmodules: Mapping[str, str]) -> dict[str, str]:
+    """Of the same."""
+    return {path: gitmodules[f"submodule.{name}.url"] for path, name in submodule_names(gitmodules).items()}

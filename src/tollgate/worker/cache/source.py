@@ -87,7 +87,8 @@ class Source(SharedRepository):
                     for pointer in missing:
                         await self.lfs.put(pointer, _next_bytes(body, pointer.size))
 
-        for batch in batches(pointer for pointer in pointers if not self.lfs.has(pointer)):
+        absent = await asyncio.to_thread(lambda: [each for each in pointers if not self.lfs.has(each)])
+        for batch in batches(absent):
             await self.fill(cell_url, "LFS content", functools.partial(fetch, batch))
         if EMPTY in pointers:
             await self.lfs.put(EMPTY, _nothing())

@@ -12,6 +12,7 @@ import fcntl
 import os
 import stat
 import struct
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import NamedTuple
@@ -21,7 +22,6 @@ from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.recursion import Recursive, run_recursive
 from tollgate.worker.checkout.trees import Trees
 
-_SECOND = 10**9
 _GET_FLAGS, _SET_FLAGS = 0x80086601, 0x40086602
 # In the letters of `chattr`: s, u, c, S, d, A, D, T and C.
 _USERS_FLAGS = 0x8300CF
@@ -46,15 +46,24 @@ class Folder:
     # Which entries its files were last verified to be. See `verify.py`.
     verified: bytes = b""
 
-    def settle(self, root: int, path: str, handed_over_ns: int) -> Recursive[None]:
-        """Stamps what git has just filled. Git counts in whole seconds, so the last stays in doubt."""
-        if self.stamp is None:
-            found = os.lstat(path[:-1] or ".", dir_fd=root)
-            if found.st_ctime_ns // _SECOND < handed_over_ns // _SECOND:
-                self.stamp = found.st_ino, found.st_ctime_ns
-        for name, folder in self.folders.items():
-            if folder.folders or folder.stamp is None:
-                yield folder.settle(root, f"{path}{name}/", handed_over_ns)
+    def doubt(self, path: str) -> None:
+        """Has the next sweep list that directory."""
+        folder: Folder | None = self
+        for name in filter(None, path.split("/")):
+            folder = folder and folder.folders.get(name)
+        if folder:
+            folder.stamp = None
+
+    def settle(self, root: int, times: Mapping[str, int]) -> None:
+        """Gives each directory its time, by its path, and stamps it."""
+        pending = [("", self)]
+        while pending:
+            path, folder = pending.pop()
+            os.utime(path or ".", ns=(times[path], times[path]), dir_fd=root, follow_symlinks=False)
+            found = os.lstat(path or ".", dir_fd=root)
+            folder.stamp = found.st_ino, found.st_ctime_ns
+            prefix = path and f"{path}/"
+            pending += [(prefix + name, below) for name, below in folder.folders.items() if below.id]
 
 
 class Permissions(NamedTuple):
@@ -151,8 +160,6 @@ class Sweep:
         try:
             if not folder.stamp:
                 self._permissions.restore(descriptor)
-                if found.st_mtime_ns > found.st_ctime_ns:
-                    os.utime(descriptor)
             for below in folder.folders if folder.stamp else self._clear(descriptor, folder):
                 yield self._sweep(below, descriptor, folder.folders[below])
         finally:
@@ -176,5 +183,4 @@ class Sweep:
         return kept
 
     def _touched(self, entry: os.DirEntry[str]) -> bool:
-        """Within the second of its writing, git compares only a file's content, and that through filters."""
         return entry.stat(follow_symlinks=False).st_ctime_ns >= self._handed_over_ns

@@ -1,12 +1,10 @@
 """Replaces the LFS pointers that git has just written with their content. It needs no git-lfs."""
 
-import functools
 import hashlib
-import json
 import os
 import shlex
 import shutil
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from tollgate.git.command import GitFailed, Run, environment
 from tollgate.git.command import git as run_git
@@ -23,18 +21,21 @@ CLEAN = (
 )
 _SMUDGE = (
     'while read -r key value; do [ "$key" = oid ] && oid=${value#sha256:}; done; oid=${oid%%[!0-9a-f]*};'
-    ' rest=${oid#??}; cat "$store/${oid%"$rest"}/${rest%"${rest#??}"}/$oid"'
+    ' rest=${oid#??}; for store; do file=$store/${oid%"$rest"}/${rest%"${rest#??}"}/$oid;'
+    ' [ -f "$file" ] && exec cat "$file"; done; exit 1'
 )
 
 
-@functools.cache
-def job_config() -> str:
+def job_filters(stores: Iterable[LfsStore]) -> dict[str, str]:
     """Where there is a git-lfs, a job gets the settings that it expects, and its own commands work."""
-    settings = {"clean": CLEAN}
-    if shutil.which("git-lfs"):
-        settings = {name: f"git-lfs {name} -- %f" for name in ("clean", "smudge")}
-        settings["process"] = "git-lfs filter-process"
-    return '[filter "lfs"]\n' + "".join(f"\t{key} = {json.dumps(value)}\n" for key, value in settings.items())
+    if not shutil.which("git-lfs"):
+        return {"clean": CLEAN, "smudge": _smudge_from(stores)}
+    filters = {name: f"git-lfs {name} -- %f" for name in ("clean", "smudge")}
+    return filters | {"process": "git-lfs filter-process"}
+
+
+def _smudge_from(stores: Iterable[LfsStore]) -> str:
+    return f"(set -- {shlex.join(str(store.folder) for store in stores)}; {_SMUDGE})".replace("%", "%%")
 
 
 async def wanted(git: Run, written: Mapping[str, bytes], config: Mapping[str, str]) -> dict[str, PointerFile]:
@@ -54,7 +55,7 @@ async def fill(git: Run, root: int, pointers: Mapping[str, PointerFile], store: 
         os.unlink(path, dir_fd=root)
     for extensions in {pointer.extensions for pointer in pointers.values()}:
         paths = {path: pointer for path, pointer in pointers.items() if pointer.extensions == extensions}
-        steps = [f"store={shlex.quote(str(store.folder))}; {_SMUDGE}".replace("%", "%%")]
+        steps = [_smudge_from([store])]
         steps += [await _smudge_command(store, name, min(paths)) for name in reversed(extensions)]
         # What an extension makes of bad input is for `verify` to judge.
         smudge = " | ".join(steps) + ("; true" if extensions else "")
@@ -73,7 +74,7 @@ async def protect_lockable(
 
 
 async def _with_attribute(git: Run, paths: Mapping[str, object], name: str, value: str) -> set[str]:
-    fields = _split(await git("check-attr", "-z", "--stdin", name, stdin=_joined(paths)))
+    fields = _split(await git("check-attr", "--cached", "-z", "--stdin", name, stdin=_joined(paths)))
     return {path for path, found in zip(fields[::3], fields[2::3], strict=True) if found == value}
 
 

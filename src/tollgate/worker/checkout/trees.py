@@ -3,15 +3,24 @@
 import stat
 import sys
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from tollgate.git.reader import ObjectReader
 from tollgate.git.trees import Entry, parse_tree
+from tollgate.packs.declarations import parse_pointer
 from tollgate.worker.cache.loan import Loan
 
 _ENCODING = sys.getfilesystemencoding()
 KEPT_TREES = 8192
 # Checking a blob holds all of it in memory.
 LARGEST_CHECKED_BLOB = 16 * 2**20
+
+
+class Difference(NamedTuple):
+    # The entries that the second tree adds or changes.
+    added: set[Entry]
+    # The LFS pointers that only the first has, by path.
+    removed_pointers: dict[str, bytes]
 
 
 class Trees:
@@ -46,30 +55,36 @@ class Trees:
                 for name, entry in parse_tree(content).items()
             }
 
-    def read_difference(self, one: bytes, other: bytes) -> set[Entry]:
-        """Reads the objects that `git diff` would, and returns the entries that `other` adds or changes.
-
-        Given a wrong one, a job may find nothing to test.
-        """
-        added, removed = set(), set()
-        level: set[tuple[bytes | None, bytes | None]] = {(one, other)}
+    def read_difference(self, one: bytes, other: bytes) -> Difference:
+        """Reads the objects that `git diff` would. Given a wrong one, a job may find nothing to test."""
+        added: set[Entry] = set()
+        removed: dict[str, Entry] = {}
+        # Each pair of trees is read once, under the first of its paths.
+        level: dict[tuple[bytes | None, bytes | None], str] = {(one, other): ""}
         while level:
             self.read_ahead({tree for pair in level for tree in pair})
-            below = set()
-            for old, new in level:
+            below: dict[tuple[bytes | None, bytes | None], str] = {}
+            for (old, new), path in level.items():
                 before, after = self.entries(old), self.entries(new)
-                names = {name for name, _ in before.items() ^ after.items()}
-                added |= {after[name] for name in names if name in after}
-                removed |= {before[name] for name in names if name in before}
-                below |= {(_subtree(before.get(name)), _subtree(after.get(name))) for name in names}
-            level = below - {(None, None)}
-        self._check_blobs({entry.id for entry in added | removed if entry.is_file})
-        return added
+                for name in sorted({name for name, _ in before.items() ^ after.items()}):
+                    if name in after:
+                        added.add(after[name])
+                    if name in before:
+                        removed[path + name] = before[name]
+                    if any(pair := (_subtree(before.get(name)), _subtree(after.get(name)))):
+                        below.setdefault(pair, f"{path}{name}/")
+            level = below
+        pointers = self._check_blobs({entry.id for entry in added | {*removed.values()} if entry.is_file})
+        return Difference(added, {path: pointers[id] for path, (_, id) in removed.items() if id in pointers})
 
-    def _check_blobs(self, ids: set[bytes]) -> None:
-        for id in ids:
-            if not (header := self._reader.header(id)) or header.size <= LARGEST_CHECKED_BLOB:
-                self.blob(id)
+    def _check_blobs(self, ids: set[bytes]) -> dict[bytes, bytes]:
+        """Returns the contents of those that are LFS pointers."""
+        headers = ((id, self._reader.header(id)) for id in ids)
+        blobs = ((id, self.blob(id)) for id, its in headers if not its or its.size <= LARGEST_CHECKED_BLOB)
+        return {id: blob for id, blob in blobs if parse_pointer(blob)}
+
+    def tree_of(self, commit: str) -> bytes:
+        return bytes.fromhex(self.commit(commit)[len("tree ") :][:40].decode())
 
     def entry_at(self, tree: bytes, path: str) -> Entry | None:
         found: Entry | None = Entry(stat.S_IFDIR, tree)

@@ -8,13 +8,16 @@ import contextlib
 import os
 import pwd
 import time
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from tollgate.git.command import GitFailed, environment, git
+from tollgate.git.command import GitFailed, Run, environment, git
+from tollgate.git.trees import Entry
 from tollgate.packs.requests import Pointer
 from tollgate.worker.checkout.clean import Folder, Permissions, Sweep
+from tollgate.worker.checkout.clone_times import IndexedFiles
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
 from tollgate.worker.checkout.recursion import run_recursive
@@ -24,8 +27,10 @@ from tollgate.worker.checkout.verify import Verification, opened
 
 # About 10,000 files.
 LARGE_INDEX_BYTES = 2**20
+_SECOND = 10**9
 _SETTINGS = {
     "core.fsync": "none",
+    "index.version": "2",
     "checkout.workers": "4",
     "checkout.thresholdForParallelism": "1000",
     "filter.lfs.clean": CLEAN,
@@ -42,9 +47,7 @@ class Memory:
     tree: bytes | None = None
     # By the file system's clock: later than all that git did, and no later than anything that the job did.
     handed_over_ns: int = 0
-    # The object directory of the source that last gave it LFS content.
-    lfs_objects: Path | None = None
-    # By path: the id of the pointer's blob and its LFS object, when the file was last filled.
+    # The files that were filled with LFS content, by path: the id of the pointer's blob, and its object.
     lfs_pointers: dict[str, tuple[bytes, Pointer]] = field(default_factory=dict)
     # By path and URL.
     submodules: dict[tuple[str, str], "Memory"] = field(default_factory=dict)
@@ -63,21 +66,34 @@ class WorkTree:
         self._index = state / "index" / "index"
         self._account = account
         self._lock = lock
+        self._began_ns = 0
 
     async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
-        places = {"GIT_INDEX_FILE": str(self._index), "GIT_WORK_TREE": str(self.path)}
-        run = partial(git, self.git_dir, env=environment(_SETTINGS) | places, inherit=[self._lock])
         try:
-            return await run("-C", str(self.path), *arguments, stdin=stdin, account=self._account)
+            return await self._git(self._index, *arguments, stdin=stdin)
         finally:
             # A checkout that was cancelled is still of use to the next.
             self.memory.index = self._index_stamp()
 
+    async def git_with(self, files: Mapping[str, Entry]) -> Run:
+        """Git with another index, which has only these."""
+        (index := self._index.with_name("other")).unlink(missing_ok=True)
+        index.with_suffix(".lock").unlink(missing_ok=True)
+        rows = (f"{mode:o} {id.hex()}\t{path}\0" for path, (mode, id) in files.items())
+        await self._git(index, "update-index", "-z", "--index-info", stdin=os.fsencode("".join(rows)))
+        return partial(self._git, index)
+
+    async def _git(self, index: Path, *arguments: str, stdin: bytes = b"") -> bytes:
+        places = {"GIT_INDEX_FILE": str(index), "GIT_WORK_TREE": str(self.path)}
+        run = partial(git, self.git_dir, env=environment(_SETTINGS) | places, inherit=[self._lock])
+        return await run("-C", str(self.path), *arguments, stdin=stdin, account=self._account)
+
     async def write(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, dict[str, bytes]]:
         """Writes and verifies the files of HEAD, which has `tree`. Returns the LFS pointers written too."""
+        self._began_ns = self._disk_time()
         # The clock may have been set back.
-        since_ns = min(self.memory.handed_over_ns, self._disk_time())
-        folder, removed_any = await to_the_end(partial(self._sweep, trees, tree))
+        since_ns = min(self.memory.handed_over_ns, self._began_ns)
+        folder, removed_any = await to_the_end(partial(self._sweep, trees, tree, root))
         if removed_any and self.memory.tree and self._index.stat().st_size > LARGE_INDEX_BYTES:
             await self._forget_deleted(self.memory.tree, tree)
         # Unlike `read-tree`, this looks at the files in parallel.
@@ -95,41 +111,59 @@ class WorkTree:
             remove(self.path)
         for folder in (self.path, self._index.parent):
             folder.mkdir(parents=True, exist_ok=True)
-            self._give_away(folder)
+            self.give_away(folder)
         return opened(str(self.path))
 
     def hand_over(self, root: int) -> None:
         """Call it in a thread."""
-        git_ended_ns = self._disk_time()
+        memory, written_ns = self.memory, self._disk_time()
+        assert memory.root, "it was written first"
+        # Git-lfs fills its files last.
+        files, late = IndexedFiles(self._index, root, self._lock), set(memory.lfs_pointers)
+        dated = files.set_times(self._began_ns, written_ns, late)
         if self._account:
             for path in reversed([self.git_dir, *self.git_dir.rglob("*")]):
-                self._give_away(path)
+                self.give_away(path)
         # Git replaces an index and never edits one. If anything else does, the stamp shows it.
         os.link(self._index, self.git_dir / "index", follow_symlinks=False)
         self.git_dir.rename(self.path / ".git")
+        memory.root.settle(root, dated.folders)
+        # The job's git will hash each file that is from the same second as the index.
+        wait_ns = _SECOND - written_ns % _SECOND - (self._disk_time() - written_ns)
+        if 0 < wait_ns < dated.hashing_ns:
+            time.sleep(wait_ns / _SECOND)
+        ended_ns = self._disk_time()
         # On many kernels that clock moves in ticks of some milliseconds.
-        while (now := self._disk_time()) == git_ended_ns:
+        while (now := self._disk_time()) == ended_ns:
             time.sleep(0.001)
-        self.memory.handed_over_ns = now
-        if self.memory.root:
-            run_recursive(self.memory.root.settle(root, "", now))
+        self._renew_index()
+        memory.handed_over_ns = now
 
-    def _sweep(self, trees: Trees, tree: bytes) -> tuple[Folder, bool]:
+    def _sweep(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, bool]:
         memory = self.memory
         self._index.with_suffix(".lock").unlink(missing_ok=True)
-        self._give_away(self.git_dir)
+        self.give_away(self.git_dir)
         with opened(str(self.git_dir)) as new_folder:
             sweep = Sweep(trees, memory.handed_over_ns, Permissions.of(new_folder))
-        root = sweep.plan(memory.root, tree)
+        folder = sweep.plan(memory.root, tree)
         # Half a sweep leaves nothing to go by.
         memory.root = None
-        sweep.run(self.path, root)
         # Attributes decide line endings, but git doesn't rewrite a file when only they change.
         if sweep.attributes_changed or memory.index != self._index_stamp():
             self._index.unlink(missing_ok=True)
             memory.tree = None
-        memory.root = root
-        return root, sweep.removed_any
+        if self._index.exists():
+            for path in IndexedFiles(self._index, root, self._lock).touched_folders():
+                folder.doubt(path)
+            # The sweep removes what was touched, so git need not hash the rest.
+            self._renew_index()
+        sweep.run(self.path, folder)
+        memory.root = folder
+        return folder, sweep.removed_any
+
+    def _renew_index(self) -> None:
+        os.utime(self._index, follow_symlinks=False)
+        self.memory.index = self._index_stamp()
 
     def _index_stamp(self) -> tuple[int, int, int] | None:
         with contextlib.suppress(FileNotFoundError):
@@ -149,6 +183,6 @@ class WorkTree:
         os.utime(self._lock)
         return os.fstat(self._lock).st_ctime_ns
 
-    def _give_away(self, path: Path) -> None:
+    def give_away(self, path: Path) -> None:
         if self._account:
             os.chown(path, self._account.pw_uid, self._account.pw_gid, follow_symlinks=False)

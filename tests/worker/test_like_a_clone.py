@@ -1,0 +1,179 @@
+"""Ordinary commands, run in a fresh clone and in a checkout that other builds have used. Both must agree."""
+
+import asyncio
+import subprocess
+import sys
+
+import pytest
+
+from tests.git.rig import Host
+from tests.worker.content_server import LFS_ATTRIBUTES, gitmodules
+from tests.worker.machine import Machine
+from tollgate.worker.runner import Verdict
+
+PYTHON = sys.executable
+MAKEFILE = """\
+api/rates.txt spec/rates.txt web/rates.txt: spec/rates.in
+\ttr a-z A-Z <$< >$@
+api/list.txt web/list.txt: lib
+\tls lib | wc -l >$@
+web/logo.txt: logo.bin
+\tcp $< $@
+web/vendor.txt: vendor/README
+\tcp $< $@
+$(OUTSIDE)/built: api/rates.txt
+\tcp $< $@
+"""
+MAIN = {
+    ".gitattributes": LFS_ATTRIBUTES + "*.bat text eol=crlf\n",
+    ".gitignore": "/out\n__pycache__\n",
+    "Makefile": MAKEFILE,
+    "build.ninja": "rule copy\n  command = cp $in $out\nbuild out/rates: copy spec/rates.in\n",
+    "run.bat": "echo\n",
+    "old.txt": "to be deleted\n",
+    "spec/rates.in": "car 2\n",
+    "tax.py": "RATE = 2\n",
+    "test_tax.py": "import tax, unittest\n\n\nclass Tax(unittest.TestCase):\n"
+    "    def test_rate(self):\n        assert tax.RATE == 3\n",
+    "main.c": "int main(void) { return 7; }\n",
+    **{f"{folder}/rates.txt": "CAR 2\n" for folder in ("api", "spec", "web")},
+    **dict.fromkeys(("api/list.txt", "web/list.txt", "web/logo.txt", "web/vendor.txt"), "stale\n"),
+    # A clone takes some ticks of the clock for each of these folders.
+    **{f"{folder}/{number}": f"{number}\n" for folder in ("b", "lib", "u") for number in range(600)},
+}
+CLONE = """rm -rf clone && git clone -q --recursive -b change {url}/origin.git clone && cd clone &&
+git checkout -q --detach && git branch -qD change && git branch -q main origin/main"""
+MAKE = "make -s {0} && git diff --name-only && cat {0}"
+TIMES = [
+    *map(MAKE.format, ("api/rates.txt", "web/rates.txt", "api/list.txt", "web/list.txt")),
+    *map(MAKE.format, ("web/logo.txt", "web/vendor.txt")),
+    "make $OUTSIDE/built | wc -l",
+    "find . -name .git -prune -o ! -newer $OUTSIDE/built -print",
+    "touch now && find . -name .git -prune -o -newer now -print",
+    "ls -tr web/rates.txt api/rates.txt spec/rates.in logo.bin",
+    "git diff-index --name-only HEAD; git diff-files --name-only; git ls-files --modified",
+    "echo 'CAR 3' > api/rates.txt; git status --short",
+]
+REMOTE = [
+    "git remote; git remote show origin | grep -E 'HEAD branch|merges with'",
+    "git ls-remote --symref origin HEAD main",
+    "git remote set-head origin --auto >/dev/null && git symbolic-ref refs/remotes/origin/HEAD",
+    "git fetch -q origin HEAD && git diff --name-only FETCH_HEAD HEAD",
+    "git fetch -q origin main && git merge-base FETCH_HEAD HEAD",
+    "git fetch -q --prune --tags && git rev-parse origin/main origin/HEAD origin",
+    "git fetch -q --depth=1 origin +main:trunk && git rev-parse trunk",
+    "git fetch -q --deepen=5 && git diff --name-only origin/main...HEAD",
+    "git fetch -q --unshallow 2>&-; git diff --name-only origin/main...HEAD",
+    "git checkout -qB main && git fetch -q && git diff --name-only origin/main...HEAD",
+    "git checkout -qb mine && git tag mine && git ls-remote origin mine",
+    "cd spec && git fetch -q origin main && git rev-parse FETCH_HEAD",
+    "git worktree add -q --detach .w && cd .w && git fetch -q origin main && git rev-parse FETCH_HEAD",
+    'GIT_LFS_SKIP_SMUDGE=1 git clone -q "$(git remote get-url origin)" .c && cat .c/tax.py',
+    "git pull -q --no-rebase origin main && git status --short",
+]
+BASE = [
+    "git diff --name-status origin/main...HEAD; git diff --stat origin/main; git show origin/main:tax.py",
+    "git worktree add -q --detach .base origin/main && cat .base/*.bin",
+    "git checkout -q origin/main -- . && cat *.bin",
+    "git cat-file --filters origin/main:logo.bin; git cat-file --filters origin/main:old.bin",
+    "git archive origin/main | tar -xO logo.bin same.bin old.bin",
+    "git diff --submodule=diff origin/main -- vendor | grep -v ^Submodule",
+    "git -C vendor diff --name-only $(git rev-parse origin/main:vendor) HEAD",
+    "git -C vendor checkout -q $(git rev-parse origin/main:vendor) && cat vendor/*.bin",
+    "git checkout -q origin/main && git submodule -q update --init --recursive && ls gone vendor/inner/src",
+    "git checkout -q origin/main && git submodule -q update && git checkout -q - 2>&- && "
+    "git submodule -q update && cat vendor/README",
+    "git lfs fetch origin origin/main >/dev/null && git lfs ls-files origin/main --name-only",
+]
+GIT = [
+    "git status --short --ignored; git ls-files --stage --eol | cksum; git write-tree",
+    "git rev-parse --is-inside-work-tree --is-bare-repository --git-dir --show-cdup",
+    "find . -name .git -prune -o -printf '%p %y %m %l\\n' | sort | cksum",
+    "git fsck --no-dangling --no-progress && git gc -q && git grep -c RATE",
+    "echo x >> tax.py && git stash -q && git status --short && git stash pop -q && git diff",
+    "echo x > new && git add -A && git commit -qm x && git show --stat --format=%s && git reset -q --hard @^",
+    "rm -r api logo.bin && git checkout -q . && cat logo.bin && git clean -fdxn",
+    "git mv tax.py duty.py && git rm -q run.bat && git diff --cached --no-renames --name-status",
+    "git submodule status --recursive | cut -d'(' -f1; git submodule foreach -q 'echo $sm_path'",
+    "git submodule -q sync && git submodule -q update --init --recursive && git status --short",
+    "git lfs ls-files && git lfs fsck && git lfs pull && git status --short",
+    "git archive HEAD | tar -t | cksum; git describe --always --dirty | wc -c",
+    "git config core.filemode; git config core.bare; git check-ignore out; git blame -s tax.py | wc -l",
+    "printf 'exit 3' > .git/hooks/pre-commit; chmod +x .git/hooks/*; git commit --allow-empty -m x",
+]
+RUNNERS = [
+    f"{PYTHON} -m unittest -q 2>&1 | tail -1",
+    f"{PYTHON} -m pytest -q -c /dev/null --rootdir . test_tax.py | grep -o '[0-9]* passed'",
+    f"PYTHONPYCACHEPREFIX=$OUTSIDE/bytecode {PYTHON} -Sc 'import tax; print(tax.RATE)'",
+    "make -s main && ./main",
+    "ninja >/dev/null && cat out/rates && ninja",
+]
+
+
+class Project:
+    """A change to main's sources, LFS files and submodules, and another that a worker builds in between."""
+
+    def __init__(self, host, server, folder):
+        inner, vendor, gone = (Host(folder / f"{name}.git") for name in ("inner", "vendor", "gone"))
+        files = {".gitmodules": gitmodules(inner="../inner.git"), "a.bin": server.upload("vendor.git", b"1")}
+        files[".gitattributes"] = LFS_ATTRIBUTES
+        old = vendor.commit(vendor.first, files, extra=link("inner", inner.change("old")))
+        files = {"README": "newer\n", "a.bin": server.upload("vendor.git", b"2")}
+        vendor.set_main(new := vendor.commit(old, files, extra=link("inner", inner.first)))
+        files = MAIN | {f"{name}.bin": server.upload("origin.git", name.encode()) for name in ("logo", "old")}
+        files["same.bin"] = server.upload("origin.git", b"same")
+        files[".gitmodules"] = gitmodules(vendor="../vendor.git", gone="../gone.git")
+        host.set_main(
+            main := host.commit(host.first, files, extra=link("vendor", old) + link("gone", gone.first))
+        )
+        files = {"spec/rates.in": "car 3\n", "tax.py": "RATE = 3\n", "old.txt": None, "old.bin": None}
+        files |= {"logo.bin": server.upload("origin.git", b"new logo"), "gone": None}
+        files[".gitmodules"] = gitmodules(vendor="../vendor.git")
+        self.change = host.commit(main, files, extra=link("vendor", new))
+        files = {"api/rates.txt": "BUS 1\n", "api/list.txt": "0\n", "lib/7": None, "web/logo.txt": "other\n"}
+        self.other = host.commit(self.change, files | {"web/vendor.txt": "other\n"})
+        host.git("branch", "change", self.change)
+
+
+def link(path, commit):
+    return f"M 160000 {commit} {path}\n"
+
+
+@pytest.fixture
+def home(tmp_path, monkeypatch):
+    (folder := tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(folder))
+    for name in ("GIT_CONFIG_GLOBAL", "XDG_CONFIG_HOME"):
+        monkeypatch.delenv(name, raising=False)
+    settings = "[user]\nname = A\nemail = a@b\n[advice]\ndetachedHead = false\n"
+    (folder / ".gitconfig").write_text(settings)
+    subprocess.run(["git", "lfs", "install", "--skip-repo"], cwd=folder, check=True, capture_output=True)
+
+
+def in_shell(command, folder):
+    return subprocess.check_output(command, shell=True, cwd=folder, text=True)
+
+
+@pytest.mark.parametrize(
+    "commands",
+    [TIMES, REMOTE[:8], REMOTE[8:], BASE, GIT, RUNNERS],
+    ids=["times", "remote", "more remote", "base", "git", "runners"],
+)
+async def test_a_command_does_the_same_in_a_clone_and_in_a_reused_checkout(
+    machine, server, tmp_path, home, commands
+):
+    project, machine = Project(machine.host, server, tmp_path), Machine(machine.network, tmp_path / "other")
+    server.logins.clear()
+    (outside := tmp_path / "outside").mkdir()
+    in_clone, in_checkout = {}, {}
+    for command in commands:
+        job = f"export OUTSIDE={outside}; ({command}) 2>/dev/null; echo status $?"
+        await machine.build(project.other)
+        in_shell("touch api/* web/* && mkdir out && touch out/rates", machine.workdir)
+        (outside / "built").touch()
+        verdict, in_checkout[command] = await machine.run(job, project.change)
+        assert verdict == Verdict(True)
+        (outside / "built").touch()
+        await asyncio.to_thread(in_shell, CLONE.format(url=server.url), tmp_path)
+        in_clone[command] = await asyncio.to_thread(in_shell, job, tmp_path / "clone")
+    assert in_checkout == in_clone
