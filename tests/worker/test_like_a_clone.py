@@ -1,16 +1,31 @@
 """Ordinary commands, run in a fresh clone and in a checkout that other builds have used. Both must agree."""
 
 import asyncio
+import hashlib
+import os
+import re
+import shutil
 import subprocess
 import sys
+import tempfile
+from itertools import pairwise
+from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
-from tests.git.rig import Host
-from tests.worker.content_server import LFS_ATTRIBUTES, gitmodules
+from tests.git.rig import Host, run_git
+from tests.worker.content_server import LFS_ATTRIBUTES, gitmodules, pointer
 from tests.worker.machine import Machine
+from tests.worker.sources import with_lfs, with_submodule
+from tollgate.base.config import Checkout
+from tollgate.packs.faults import ServerFault
+from tollgate.packs.publish import blame
+from tollgate.worker.checkout import clone_times, lfs_files
 from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.sandbox import Isolation
 
+pytestmark = pytest.mark.usefixtures("no_retries")
 PYTHON = sys.executable
 MAKEFILE = """\
 api/rates.txt spec/rates.txt web/rates.txt: spec/rates.in
@@ -177,3 +192,97 @@ async def test_a_command_does_the_same_in_a_clone_and_in_a_reused_checkout(
         await asyncio.to_thread(in_shell, CLONE.format(url=server.url), tmp_path)
         in_clone[command] = await asyncio.to_thread(in_shell, job, tmp_path / "clone")
     assert in_checkout == in_clone
+
+
+@pytest.mark.parametrize("files_per_process", [10, clone_times.FILES_PER_PROCESS])
+async def test_times_follow_the_paths_and_the_index_has_them(machine, monkeypatch, files_per_process):
+    monkeypatch.setattr(clone_times, "FILES_PER_PROCESS", files_per_process)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda _: range(3))
+    host = machine.host
+    names = [f"{folder}{'é' * (n % 9)}{n}" for folder in ("", "a-b/", "a/", "a/b/c/") for n in range(25)]
+    extra = "M 120000 inline link\ndata 7\nmissing\n"
+    host.set_main(main := host.commit(host.first, dict.fromkeys(names, "x"), extra=extra))
+    await machine.build(host.commit(main, {"a/0": "y"}))
+    (machine.workdir / "a/b/c/0").chmod(0o400)
+    await machine.build(host.commit(main, {"a-b/0": "y"}))
+
+    paths = machine.git("ls-files", "-z").split("\0")[:-1]
+    found = [(machine.workdir / path).lstat() for path in paths]
+    assert all(one.st_mtime_ns < other.st_mtime_ns for one, other in pairwise(found))
+    assert all(each.st_mode & 0o200 for each in found)
+    recorded = re.findall(r"[cm]time: (\d+):(\d+)", machine.git("ls-files", "--debug"))
+    times = [time for each in found for time in (each.st_ctime_ns, each.st_mtime_ns)]
+    assert [int(seconds) * 10**9 + int(rest) for seconds, rest in recorded] == times
+    machine.git("fsck")
+
+
+async def test_a_job_gets_lfs_content_that_the_cache_had_dropped_without_git_lfs(
+    machine, server, monkeypatch
+):
+    monkeypatch.setattr(lfs_files, "shutil", SimpleNamespace(which=lambda _: None))
+    host, files = (
+        machine.host,
+        {name: server.upload("origin.git", name.encode()) for name in ("a.bin", "b.bin")},
+    )
+    host.set_main(main := with_lfs(host, files))
+    change = host.commit(main, {"b.bin": server.upload("origin.git", b"new")})
+    await machine.build(change)
+    shutil.rmtree(machine.cache.sources)
+    await machine.build(change)
+    assert in_shell("git archive origin/main | tar -xO a.bin b.bin", machine.workdir) == "a.binb.bin"
+
+
+async def test_nothing_is_fetched_for_a_base_that_a_clone_would_not_fill(machine, server):
+    files = {"huge/a.bin": server.upload("origin.git", b"a"), "b.txt": server.upload("origin.git", b"b")}
+    machine.host.set_main(
+        main := with_lfs(machine.host, files | {".lfsconfig": "[lfs]\nfetchexclude = huge\n"})
+    )
+    await machine.build(machine.host.commit(main, dict.fromkeys([*files, ".lfsconfig"])))
+    assert not server.downloads
+
+
+async def test_a_change_can_replace_what_the_bases_servers_have_lost(machine, server, tmp_path, monkeypatch):
+    monkeypatch.setattr(blame, "REFUSAL_SECONDS", 0)
+    host, lib = machine.host, Host(tmp_path / "lib.git")
+    host.set_main(
+        main := with_submodule(host, "../lib.git", "1" * 40, with_lfs(host, {"a.bin": pointer(b"a")}))
+    )
+    await machine.build(
+        host.commit(main, {"a.bin": server.upload("origin.git", b"b")}, extra=link("lib", lib.first))
+    )
+    assert run_git(machine.workdir / "lib", "rev-parse", "HEAD") == lib.first
+
+
+async def test_a_change_can_leave_a_server_that_is_down(machine, server, tmp_path):
+    host, lib = machine.host, Host(tmp_path / "lib.git")
+    with_content = with_lfs(host, {"a.bin": server.upload("origin.git", b"a")})
+    host.set_main(main := with_submodule(host, "../lib.git", lib.first, with_content))
+    supply = await machine.supply(host.commit(main, {"a.bin": None, "lib": None, ".gitmodules": None}))
+    server.failing = 503
+    await machine.check_out(supply)
+
+
+async def test_but_a_build_waits_for_the_base_at_a_server_that_it_needs_too(machine, server):
+    host, old = machine.host, server.upload("origin.git", b"old")
+    host.set_main(main := with_lfs(host, {"a.bin": old}))
+    supply = await machine.supply(host.commit(main, {"a.bin": server.upload("origin.git", b"new")}))
+    server.failing, server.troubled = 503, hashlib.sha256(b"old").hexdigest()
+    with pytest.raises(ServerFault):
+        await machine.check_out(supply)
+
+
+async def test_with_history_a_job_lists_a_submodules_commits_that_the_change_drops(machine, server, tmp_path):
+    await machine.network.elect(Checkout(history=True), url=server.origin)
+    host, lib = machine.host, Host(tmp_path / "lib.git")
+    host.set_main(main := with_submodule(host, "../lib.git", lib.change("b", lib.change("a"))))
+    await machine.build(with_submodule(host, "../lib.git", lib.first, main))
+    assert re.findall("< Add (.)", machine.git("diff", "--submodule=log", "origin/main")) == ["b", "a"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
+async def test_a_job_of_another_account_fetches_from_its_origin(machine):
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        (folder := Path(name)).chmod(0o755)
+        other, job = Machine(machine.network, folder), "git ls-remote --symref origin HEAD | head -1"
+        done = await other.run(job, machine.host.change("a"), isolation=Isolation(user="nobody"))
+    assert done == (Verdict(True), "ref: refs/heads/main\tHEAD\n")

@@ -24,8 +24,8 @@ from tollgate.worker.checkout.index_slices import ENTRY, Run, Slice
 FILES_PER_PROCESS = 20_000
 MOST_PROCESSES = 8
 _VERSION_2, _HEADER_BYTES = b"DIRC\0\0\0\2", 12
-# What it takes git to hash files again.
-_NS_PER_FILE, _NS_PER_BYTE = 10_000, 2
+# What it takes git to hash files again, and `touched_folders` to look at one.
+_NS_PER_FILE, _NS_PER_BYTE, _NS_PER_LOOK = 10_000, 2, 5000
 # Read once, since another release may be installed over this one while it runs.
 _PROGRAM = Path(index_slices.__file__).read_text()
 T = TypeVar("T")
@@ -36,6 +36,8 @@ class Dated(NamedTuple):
     folders: dict[str, int]
     # How long git would take to compare all the files' contents.
     hashing_ns: int
+    # How long `touched_folders` would take over them all.
+    looking_ns: int
 
 
 class IndexedFiles:
@@ -46,10 +48,10 @@ class IndexedFiles:
         self._root = root
         self._lock = lock
 
-    def touched_folders(self) -> set[str]:
-        """Those with a file that was changed in any way since `set_times`."""
+    def touched_folders(self, second: int) -> set[str]:
+        """Those with a file that got its times in that `second`, and has been changed in any way since."""
         with self._opened() as (index, _):
-            found = self._in_slices(index, index_slices.touched_folders)
+            found = self._in_slices(index, index_slices.touched_folders, second)
         return {os.fsdecode(folder) for folders in found for folder in folders}
 
     def set_times(self, start_ns: int, end_ns: int, late: set[str]) -> Dated:
@@ -61,7 +63,8 @@ class IndexedFiles:
             end = os.fstat(index).st_size - DIGEST_BYTES
             os.pwrite(index, hashlib.sha1(os.pread(index, end, 0)).digest(), end)
         folders = _folder_times([run for runs, _ in done for run in runs], start_ns)
-        return Dated(folders, count * _NS_PER_FILE + sum(size for _, size in done) * _NS_PER_BYTE)
+        hashing_ns = count * _NS_PER_FILE + sum(size for _, size in done) * _NS_PER_BYTE
+        return Dated(folders, hashing_ns, count * _NS_PER_LOOK // max(len(done), 1))
 
     @contextlib.contextmanager
     def _opened(self) -> Iterator[tuple[int, int]]:

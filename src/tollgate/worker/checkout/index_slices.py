@@ -9,32 +9,35 @@ import re
 import struct
 import sys
 from collections.abc import Container
+from itertools import groupby
 
 # An entry has 62 bytes of facts, then its path, and then one to eight NULs up to a multiple of eight bytes.
 ENTRY = rb".{56}(?:.{7}[^\0])*+.{8}"
 _ENTRIES = re.compile(ENTRY, re.S)
+# It begins with the ctime and the mtime, each in seconds and nanoseconds.
 _TIME, _SIZE, _PATH = struct.Struct("!II"), slice(36, 40), 62
-_SECOND = 10**9
+SECOND = 10**9
 # Files that get their times within one tick of the kernel's clock share a ctime, so few need asking for it.
 BATCH = 32
 
 # Its first byte, its end, and the number of its first entry.
 Slice = tuple[int, int, int]
-# A folder, and the first and last time of some files that follow each other in it.
+# A folder, and the first and last time of some of its files.
 Run = tuple[bytes, int, int]
 
 
-def touched_folders(root: int, index: int, part: Slice) -> set[bytes]:
-    """Those with a file whose ctime is not the index's. Git itself looks only at whole seconds."""
-    folders = set()
+def touched_folders(root: int, index: int, part: Slice, second: int) -> set[bytes]:
+    """Those with a file whose ctime, as the index has it, is in that `second` and is no longer true."""
+    folders, in_doubt = set(), second.to_bytes(4)
     for entry in _read(index, part):
-        path = entry[_PATH:].rstrip(b"\0")
-        try:
-            if _TIME.pack(*divmod(os.lstat(path, dir_fd=root).st_ctime_ns, _SECOND)) == entry[:8]:
-                continue
-        except OSError:
-            pass
-        folders.add(path.rpartition(b"/")[0])
+        if entry.startswith(in_doubt):
+            path = entry[_PATH:].rstrip(b"\0")
+            try:
+                found = os.lstat(path, dir_fd=root).st_ctime_ns
+            except OSError:
+                found = 0
+            if divmod(found, SECOND) != _TIME.unpack_from(entry):
+                folders.add(path.rpartition(b"/")[0])
     return folders
 
 
@@ -42,44 +45,38 @@ def set_times(
     root: int, index: int, part: Slice, start_ns: int, step_ns: int, late: Container[bytes], delay_ns: int
 ) -> tuple[list[Run], int]:
     """Each file is `step_ns` newer than the last. Returns the runs, and the size of all the files."""
-    entries, size = _read(index, part), 0
-    rewritten: list[bytes] = []
-    runs: list[Run] = []
-    at = start_ns + part[2] * step_ns
-    for first in range(0, len(entries), BATCH):
-        batch = entries[first : first + BATCH]
-        paths, times = [entry[_PATH:].rstrip(b"\0") for entry in batch], []
-        for path in paths:
-            at += step_ns
-            times.append(time := at + delay_ns if path in late else at)
-            os.utime(path, ns=(time, time), dir_fd=root, follow_symlinks=False)
-            folder = path.rpartition(b"/")[0]
-            if runs and runs[-1][0] == folder and runs[-1][2] == time - step_ns:
-                runs[-1] = folder, runs[-1][1], time
-            else:
-                runs.append((folder, time, time))
-        for entry, stamp in zip(batch, _stamps(root, paths, times), strict=True):
-            rewritten += stamp, entry[16:]
-            size += int.from_bytes(entry[_SIZE])
+    entries = _read(index, part)
+    paths = [entry[_PATH:].rstrip(b"\0") for entry in entries]
+    numbered = enumerate(paths, part[2] + 1)
+    times = [start_ns + number * step_ns + (path in late and delay_ns) for number, path in numbered]
+    stamps: list[bytes] = []
+    for first in range(0, len(paths), BATCH):
+        stamps += _set_batch(root, paths[first : first + BATCH], times[first : first + BATCH])
     with os.fdopen(os.open(f"/proc/self/fd/{index}", os.O_WRONLY), "wb") as file:
         file.seek(part[0])
-        file.write(b"".join(rewritten))
-    return runs, size
+        file.write(b"".join([stamp + entry[16:] for stamp, entry in zip(stamps, entries, strict=True)]))
+    runs, first = [], 0
+    for folder, files in groupby([path.rpartition(b"/")[0] for path in paths]):
+        its_times = times[first : (first := first + len(list(files)))]
+        runs.append((folder, min(its_times), max(its_times)))
+    return runs, sum(struct.unpack(f"!{len(entries)}I", b"".join([entry[_SIZE] for entry in entries])))
 
 
-def _stamps(root: int, paths: list[bytes], times: list[int]) -> list[bytes]:
-    """The ctime and mtime of each, as the index holds them."""
-    first, last = (os.lstat(paths[end], dir_fd=root) for end in (0, -1))
+def _set_batch(root: int, paths: list[bytes], times: list[int]) -> list[bytes]:
+    """Returns the ctime and mtime of each, as the index holds them."""
+    for path, time in zip(paths, times, strict=True):
+        os.utime(path, ns=(time, time), dir_fd=root, follow_symlinks=False)
+    first, last = os.lstat(paths[0], dir_fd=root), os.lstat(paths[-1], dir_fd=root)
     # Some file systems round the times that they are given.
     if (first.st_ctime_ns, first.st_mtime_ns, last.st_mtime_ns) == (last.st_ctime_ns, times[0], times[-1]):
         ctime = _packed(last.st_ctime_ns)
-        return [ctime + _TIME.pack(*divmod(time, _SECOND)) for time in times]
+        return [ctime + _TIME.pack(time // SECOND, time % SECOND) for time in times]
     found = (os.lstat(path, dir_fd=root) for path in paths)
     return [_packed(each.st_ctime_ns) + _packed(each.st_mtime_ns) for each in found]
 
 
 def _packed(time_ns: int) -> bytes:
-    return _TIME.pack(*divmod(time_ns, _SECOND))
+    return _TIME.pack(*divmod(time_ns, SECOND))
 
 
 def _read(index: int, part: Slice) -> list[bytes]:

@@ -18,6 +18,7 @@ from tollgate.git.trees import Entry
 from tollgate.packs.requests import Pointer
 from tollgate.worker.checkout.clean import Folder, Permissions, Sweep
 from tollgate.worker.checkout.clone_times import IndexedFiles
+from tollgate.worker.checkout.index_slices import SECOND
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
 from tollgate.worker.checkout.recursion import run_recursive
@@ -27,7 +28,6 @@ from tollgate.worker.checkout.verify import Verification, opened
 
 # About 10,000 files.
 LARGE_INDEX_BYTES = 2**20
-_SECOND = 10**9
 _SETTINGS = {
     "core.fsync": "none",
     "index.version": "2",
@@ -47,6 +47,8 @@ class Memory:
     tree: bytes | None = None
     # By the file system's clock: later than all that git did, and no later than anything that the job did.
     handed_over_ns: int = 0
+    # The second of the hand-over, if files got their times in it.
+    doubted_second: int | None = None
     # The files that were filled with LFS content, by path: the id of the pointer's blob, and its object.
     lfs_pointers: dict[str, tuple[bytes, Pointer]] = field(default_factory=dict)
     # By path and URL.
@@ -128,16 +130,17 @@ class WorkTree:
         os.link(self._index, self.git_dir / "index", follow_symlinks=False)
         self.git_dir.rename(self.path / ".git")
         memory.root.settle(root, dated.folders)
-        # The job's git will hash each file that is from the same second as the index.
-        wait_ns = _SECOND - written_ns % _SECOND - (self._disk_time() - written_ns)
-        if 0 < wait_ns < dated.hashing_ns:
-            time.sleep(wait_ns / _SECOND)
+        # Git counts in whole seconds. It hashes each file whose mtime is in the index's second, and misses
+        # what a job does to one within the second of its ctime. Waiting may cost less than either.
         ended_ns = self._disk_time()
+        cost_ns = dated.hashing_ns if written_ns // SECOND == ended_ns // SECOND else dated.looking_ns
+        unit_ns = SECOND if -ended_ns % SECOND < cost_ns else 1
         # On many kernels that clock moves in ticks of some milliseconds.
-        while (now := self._disk_time()) == ended_ns:
+        while (now := self._disk_time()) // unit_ns == ended_ns // unit_ns:
             time.sleep(0.001)
         self._renew_index()
         memory.handed_over_ns = now
+        memory.doubted_second = now // SECOND if now // SECOND == ended_ns // SECOND else None
 
     def _sweep(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, bool]:
         memory = self.memory
@@ -152,8 +155,8 @@ class WorkTree:
         if sweep.attributes_changed or memory.index != self._index_stamp():
             self._index.unlink(missing_ok=True)
             memory.tree = None
-        if self._index.exists():
-            for path in IndexedFiles(self._index, root, self._lock).touched_folders():
+        if memory.doubted_second and self._index.exists():
+            for path in IndexedFiles(self._index, root, self._lock).touched_folders(memory.doubted_second):
                 folder.doubt(path)
             # The sweep removes what was touched, so git need not hash the rest.
             self._renew_index()
