@@ -199,12 +199,14 @@ async def test_and_its_cousin_once_their_root_has_merged(site):
     assert cousin.commit in [change.commit for change in await retry(site, child.id)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes every child that failed since")
-async def test_a_retry_that_is_sent_again_brings_no_later_child(site):
+@pytest.mark.parametrize("was_queued_again", [False, True])
+async def test_a_retry_that_is_sent_again_brings_no_later_child(site, was_queued_again):
     await site.elect()
     site.farm.held = True
     parent = await site.approve(site.host.change("P"))
     await site.ask(lambda service: service.withdraw(parent.id))
+    if was_queued_again:
+        await site.approve(parent.commit, "by someone else")
     (again,) = await retry(site, parent.id)
     child = await site.approve(site.host.change("C"), after=again.id)
     await site.ask(lambda service: service.withdraw(again.id))

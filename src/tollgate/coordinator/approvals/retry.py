@@ -2,6 +2,7 @@
 
 import asyncio
 import graphlib
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -161,12 +162,18 @@ class Retry:
 
     async def _add_children(self) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
+        earlier = await self._archive.by_keys(list(map(self._key, waiting)))
+        # A child that came after an earlier copy of this request, or that fell with its answer, is not meant.
+        first_made = min((each.id for key, each in earlier.items() if each.key == key), default=math.inf)
+        answered = {each.id for each in earlier.values()}
         for parent in waiting:
-            ids = sorted(set((await self._history.attempts(parent.commit)).children) - seen)
+            children = (await self._history.attempts(parent.commit)).children
+            ids = sorted({id for id in children if id < first_made} - seen)
             for child in await self._changes(ids):
                 latest = await self._latest(child)
                 orphaned = latest.reason == "parent" and not await self._is_met(child)
-                if child.commit in self._chosen or not (orphaned or self._is_ours(latest)):
+                is_meant = answered.isdisjoint(child.needs) and (orphaned or self._is_ours(latest))
+                if child.commit in self._chosen or not is_meant:
                     seen.add(child.id)
                 # One that has another failed parent would only fail again.
                 elif not await self._unmet_parents(child):
