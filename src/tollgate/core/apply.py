@@ -343,6 +343,8 @@ def _land(state: State, record: r.Landed) -> None:
         new_root = _follow(state, step.changes, f"change {step.changes[-1]} landed, and was not in it")
         assert new_root is not None
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
+            if not passed.landed:
+                state.loss_rate.learn(state.builds_of(passed), record.at)
             passed.landed = True
             if passed is not new_root:
                 passed.void = "it has landed"

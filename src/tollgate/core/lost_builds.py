@@ -2,12 +2,14 @@
 
 A build is *aborted* if its worker could not check the tree out, or the job destroyed its own run. A tree is
 unbuildable if several machines abort it, those machines then pass another tree, and it is aborted once more.
-A build is *deadly* if its machine went away under it. Enough of those, one after another, pause the gate.
+A tree is *deadly* if machines keep going away under its builds with no notice, sooner or more often than the
+pool's own rate of loss explains. That pauses the gate.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import partial
 
+from tollgate.core.loss_rate import seconds_run
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
 from tollgate.core.state import State
@@ -17,7 +19,8 @@ UNBUILDABLE_ABORTS = 3
 ABORTS_ON_ONE_MACHINE = 6
 # A machine that has passed nothing after so many builds of bare main is no witness.
 CONTROL_BUILDS = 3
-DEADLY_LOSSES = 5
+# A tree is deadly after at least so many losses in a row, if a harmless one has at most this chance of them.
+DEADLY_LOSSES, DEADLY_CHANCE = 5, 1e-5
 
 
 def aborts(state: State, candidate: Candidate, kind: str) -> list[Build]:
@@ -89,19 +92,27 @@ def machines_to_prove(state: State) -> list[str]:
 
 
 def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) -> Paused | None:
-    """The pause that is due, if too many machines have gone away under the candidate's builds."""
+    """The pause that is due, if the pool's own losses can't explain those of the candidate's builds."""
     deaths = _deaths(state, candidate)
     is_spread = len({build.lost_machine for build in deaths}) >= min(3, machines)
     # In a small pool, the shard that kills may always get the same machine.
-    if _rounds(deaths) < (DEADLY_LOSSES if is_spread else 2 * DEADLY_LOSSES):
+    least, rounds = DEADLY_LOSSES if is_spread else 2 * DEADLY_LOSSES, _rounds(deaths)
+    if len(rounds) < least or _has_passed(state, candidate):
         return None
+    # One long run in the past must not hide a later streak of quick deaths.
+    counts = [*(least << step for step in range((len(rounds) // least).bit_length())), len(rounds)]
+    streak = next(
+        (rounds[-n:] for n in counts if _is_beyond_chance(state, candidate, rounds[-n:], now)), None
+    )
+    if not streak:
+        return None
+    lasted = _longest_run(state, [candidate], streak[0], now)
     # The changes behind a deadly one die with it, and theirs may be the only builds that are retried.
-    while candidate is not state.root:
-        ahead = state.candidates[candidate.parent or 0]
-        passed = state.main_passed if ahead is state.root else state.passed(ahead)
-        if passed or _rounds(_deaths(state, ahead)) < 2:
+    for ahead in [*state.lineage(candidate, state.root.depth), state.root][1:]:
+        if _has_passed(state, ahead) or _longest_run(state, [ahead], streak[0], now) > 2 * lasted:
             break
-        candidate = ahead
+        if len(_rounds(_deaths(state, ahead))) >= 2:
+            candidate = ahead
     if candidate is state.root:
         return Paused(now, "the builds of main itself keep taking workers down: push a fix, or resume", MAIN)
     reason = f"the builds of change {candidate.change} keep taking workers down: withdraw it, or resume"
@@ -120,15 +131,39 @@ def pool_lost(state: State, now: float) -> PoolLost | None:
 
 
 def _deaths(state: State, candidate: Candidate) -> list[Build]:
-    """Its builds whose machine went away under them, since the last resume."""
+    """Its builds whose machine went away under them, since the last resume or run that came to its end."""
     builds = state.builds_of(candidate)
-    return [build for build in builds if build.lost_machine and build.ended_index > state.resumed_index]
+    ends = (
+        build.ended_index for build in builds if build.failure and build.state == "failed" and not build.only
+    )
+    since = max(state.resumed_index, *ends, 0)
+    return [build for build in builds if build.lost_machine and build.ended_index > since]
 
 
-def _rounds(deaths: Sequence[Build]) -> int:
-    """Copies that ran side by side count once, since one outage takes them all."""
-    count, last_loss = 0, 0
+def _has_passed(state: State, candidate: Candidate) -> bool:
+    """Its tree may have done so as another candidate."""
+    passes = (build for build in state.builds.values() if build.state == "passed" and not build.only)
+    trees = {state.candidates[build.candidate].tree for build in passes}
+    return candidate.tree in trees or (candidate is state.root and state.main_passed)
+
+
+def _is_beyond_chance(state: State, candidate: Candidate, streak: Sequence[Build], now: float) -> bool:
+    """The builds on top of it hold it too, so they also show how long a machine can last under it."""
+    lasted = _longest_run(state, state.subtree(candidate), streak[0], now)
+    return state.loss_rate.chance_within(lasted, state.trend.run_seconds) ** len(streak) <= DEADLY_CHANCE
+
+
+def _longest_run(state: State, candidates: Iterable[Candidate], since: Build, now: float) -> float:
+    """Of their builds with every shard, that have run since that build started."""
+    whole = (build for each in candidates for build in state.builds_of(each) if not build.only)
+    recent = (build for build in whole if build.live or build.ended_index > since.started_index)
+    return max((seconds_run(build, now) for build in recent), default=0.0)
+
+
+def _rounds(deaths: Sequence[Build]) -> list[Build]:
+    """Of copies that ran side by side only the first counts, since one outage takes them all."""
+    rounds: list[Build] = []
     for build in sorted(deaths, key=lambda each: each.ended_index):
-        if build.started_index > last_loss:
-            count, last_loss = count + 1, build.ended_index
-    return count
+        if not rounds or build.started_index > rounds[-1].ended_index:
+            rounds.append(build)
+    return rounds

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from tollgate.core.doubt import Doubt
 from tollgate.core.hangs import Passes
+from tollgate.core.loss_rate import LossRate
 from tollgate.core.model import (
     Base,
     Build,
@@ -123,6 +124,7 @@ class State(Struct, kw_only=True):
     # Those that wait for an admin, oldest first. `Pauses` adds the ones that are not stored.
     pauses: list[Pause] = field(default_factory=list, name="standing_pauses")
     resumed_index: int = 0
+    loss_rate: LossRate = field(default_factory=LossRate)
     # Of the last `PoolLost`.
     pool_lost_over: int | None = None
     # Of the last `PauseChanged`.

@@ -71,6 +71,7 @@ class Node:
     attached: bool = True
     # Whether it left without closing its connection.
     silent: bool = False
+    leaving: bool = False
     boots: int = 0
     serial: int = 0
     held: Held | None = None
@@ -80,7 +81,12 @@ class Node:
         self.serial += 1
         worker, machine = self.seat.worker, self.seat.machine
         return Report(
-            worker=worker, machine=machine, boot=str(self.boots), serial=self.serial, held=self.held
+            worker=worker,
+            machine=machine,
+            boot=str(self.boots),
+            serial=self.serial,
+            held=self.held,
+            leaving=self.leaving,
         )
 
 
@@ -141,7 +147,7 @@ class Workers:
     def _start(self, node: Node, order: Start, run: Run) -> None:
         if node.attached:
             self.unheard[node.seat.worker] = node
-            if node.held is None:
+            if node.held is None and not node.leaving:
                 node.held, node.job = order.held, Job(node, run, order, self._clock())
                 self.on_job(node.job)
 
@@ -188,9 +194,13 @@ class Workers:
 
     # What befalls a node.
 
+    def give_notice(self, node: Node) -> None:
+        node.leaving = True
+        self.unheard[node.seat.worker] = node
+
     def restart(self, node: Node) -> None:
         """It forgets its shard."""
-        node.boots, node.serial = node.boots + 1, 0
+        node.boots, node.serial, node.leaving = node.boots + 1, 0, False
         self._hold(node, None)
 
     def detach(self, node: Node, *, silent: bool = False) -> None:
