@@ -17,4 +17,5 @@ With no fault, a repeat of the request listed one change where the first answer 
 The first fix then walked on from the parent's new approval, which forgets a grandparent once that has merged. An independent, model-run tester of it showed that a cousin was still left out.
 The walk now follows the old approvals (`test_and_its_cousin_once_their_root_has_merged`).
 
-**Still open.** Another such tester showed that a repeat also takes children that were approved after the first request, once their parent has failed again. `test_a_retry_that_is_sent_again_brings_no_later_child` is expected to fail. I had no time to try a fix.
+**A second bug.** Another such tester showed that a repeat also took children that were approved after the first request, once their parent had failed again. Since 0.5.0 a repeat leaves out any child that is newer than the
+first change that the request made, or that needs a change which it answered with. The second condition is for a request that found its commit already queued, and so made nothing. The test is `test_a_retry_that_is_sent_again_brings_no_later_child`.

@@ -158,7 +158,13 @@ LISTED = {
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
         ("a lost pool ends a pause once", " or pause.change == state.pool_lost_over", ""),
-        ("one outage is one death", "if build.started_index > last_loss:", "if True:"),
+        ("one outage is one death", "if not rounds or build.started_index >", "if True or 0 >"),
+        ("a tree that has passed is not deadly", " or _has_passed(state, candidate):", ":"),
+        ("losses must be beyond chance", "** len(streak) <= DEADLY_CHANCE", "<= 1"),
+        ("builds on top speak for a tree", "state.subtree(candidate), streak[0]", "[candidate], streak[0]"),
+    ],
+    "core/loss_rate.py": [
+        ("the pool's own rate counts", "max(learnt, ", "max(0, "),
     ],
     "core/ledger.py": [
         ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),

@@ -56,6 +56,45 @@ def test_a_result_for_another_build_or_shard_is_no_pass(other):
     assert list(world.heard.lost) == [1]
 
 
+@pytest.mark.parametrize("end", ["hangs up", "falls silent", "comes back empty", "reports an abort"])
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_a_worker_that_gave_notice_is_held_against_no_tree_and_no_machine(end, fails_over):
+    world = World()
+    world.dispatch(1)
+    world.report(name := world.worker(1), leaving=True)
+    if fails_over:
+        world.lead(2, adopt=[1])
+    if end == "comes back empty":
+        world.report(name, boot="2", held=None, leaving=False)
+    elif end == "reports an abort":
+        world.report(name, held=replace(world.reports[name].held, error="cut short", aborted=True))
+    else:
+        world.reconciler.gone("c1", name, silent=end == "falls silent")
+    world.wait(LEASE)
+    assert (world.heard.lost, world.heard.aborted) == ({1: (f"worker {name} was shut down", None)}, {})
+    assert not any(machine.status.failures_in_a_row for machine in world.roster.machines.values())
+
+
+def test_a_leaving_worker_may_finish_its_shard_and_gets_no_other():
+    world = World(machines=1, each=2, shards=1)
+    world.dispatch(1)
+    world.report(name := world.worker(1), leaving=True)
+    world.finish(1, "passed")
+    world.dispatch(2, 3)
+    assert world.heard.outcomes(1) == ["passed"]
+    assert list(world.heard.started) == [1, 2] and world.worker(2) != name
+
+
+def test_an_offer_that_meets_a_leaving_worker_goes_to_another():
+    world = World(machines=1, each=2, shards=1)
+    world.dispatch(1, settle=False)
+    world.scheduler.place()
+    _, name, _ = world.orders.pop()
+    world.report(name, leaving=True)
+    world.settle()
+    assert world.worker(1) != name and not world.heard.lost
+
+
 def test_a_late_result_of_a_lost_build_is_not_passed_on():
     world = World()
     world.dispatch(1)

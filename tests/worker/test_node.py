@@ -63,6 +63,19 @@ async def test_a_node_heeds_no_order_about_another_build(node):
     await until(lambda: node.report().held is None, 10)
 
 
+async def test_a_long_jobs_pass_waits_for_news_of_a_shutdown(node, monkeypatch):
+    monkeypatch.setattr("tollgate.worker.node.PASS_SHARE", 1e9)
+    monkeypatch.setattr("tollgate.worker.node.NOTICE_SECONDS", 60)
+    node.may_end.set()
+    node.obey(start(1))
+    await until(lambda: node.report().held.ending or (node._shard and node._shard._ended), 10)
+    await asyncio.sleep(0.05)
+    monkeypatch.setattr(Runner, "was_signalled", lambda _: True)
+    node._leaving.set()
+    held = await until(lambda: (held := node.report().held) and (held.ending or held.error) and held, 10)
+    assert (held.ending, held.error) == (None, "it was shut down")
+
+
 async def test_no_job_runs_on_another_tree(node):
     node.obey(start(1, "another"))
     assert "not another" in await until(lambda: node.report().held.error, 10)

@@ -24,7 +24,7 @@ class PoolListener(Protocol):
         """May be late or repeated. Report `build_started` first."""
 
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        """`machine` is set if a worker went away, and None if a cell or a server is at fault."""
+        """`machine` is set only if a worker went away with no notice."""
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""

@@ -42,6 +42,8 @@ class Placement:
     unseen: set[int] = field(default_factory=set)
     # The shards that the listener takes to be preparing.
     preparing: set[int] = field(default_factory=set)
+    # The shards whose workers have said that they are leaving.
+    leaving: set[int] = field(default_factory=set)
     # By shard: how many of its symptoms were passed on.
     symptoms: dict[int, int] = field(default_factory=dict)
     # The machines on which a shard has been silent for unusually long.

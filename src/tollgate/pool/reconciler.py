@@ -167,7 +167,9 @@ class WorkerReconciler:
 
     def _compare(self, worker: Worker) -> None:
         cell, name, held = worker.cell, worker.name, worker.report.held
-        wanted = self.placements.by_worker.get(name)
+        wanted, is_leaving = self.placements.by_worker.get(name), worker.report.leaving
+        if wanted and is_leaving:
+            wanted[0].leaving.add(wanted[1])
         if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
             if order := self._orders.new_limit(held):
                 self._send(cell, name, order)
@@ -178,11 +180,11 @@ class WorkerReconciler:
             if wanted and wanted[0].awaits(wanted[1]):
                 self._missing(*wanted, worker, cell)
         # If that freed the worker, it is listed to be compared again.
-        self.roster.mark(worker, busy=worker.awaited or held is not None or wanted is not None)
+        self.roster.mark(worker, busy=worker.awaited or is_leaving or held is not None or wanted is not None)
 
     def _missing(self, placement: Placement, shard: int, worker: Worker, cell: str) -> None:
-        if shard not in placement.unseen:
-            self._lose(placement, f"worker {worker.name} came back without its shard", worker.machine.name)
+        if shard not in placement.unseen or (worker.report.leaving and placement.stage is Stage.OFFERED):
+            self._worker_lost(placement, shard, "came back without its shard")
         elif placement.stage is Stage.STARTED:
             # Not at once: the report may be an old one, from a cell that was paused.
             soon = self._now + self._lease * RETURN_SHARE
@@ -229,7 +231,9 @@ class WorkerReconciler:
             if symptom.test is None:
                 placement.silent_on.add(seat.machine)
             self._listener.symptom_seen(placement.build, symptom)
-        if held.error is not None:
+        if held.error is not None and shard in placement.leaving:
+            self._worker_lost(placement, shard, held.error)
+        elif held.error is not None:
             self._shard_broke(placement, seat, held.error, held)
         elif held.ending:
             self._shard_ended(placement, shard, held.ending)
@@ -291,12 +295,20 @@ class WorkerReconciler:
         if placement is None or not placement.awaits(shard):
             return
         if blame:
-            self._lose(placement, f"worker {worker.name} went away", worker.machine.name)
+            self._worker_lost(placement, shard, "went away")
         elif blind and placement.stage is Stage.STARTED:
             placement.unseen.add(shard)
             self._unseen_until[placement] = self._now + self._lease
         else:
             self._lose(placement, f"the cell of worker {worker.name} went away, and it found no other")
+
+    def _worker_lost(self, placement: Placement, shard: int, how: str) -> None:
+        """After notice, that counts against neither the tree nor the machine."""
+        seat = placement.seats[shard]
+        if shard in placement.leaving:
+            self._lose(placement, f"worker {seat.worker} was shut down")
+        else:
+            self._lose(placement, f"worker {seat.worker} {how}", seat.machine)
 
     # Changing placements.
 

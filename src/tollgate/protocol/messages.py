@@ -81,6 +81,8 @@ class Report(Message, frozen=True, kw_only=True):
     boot: str
     serial: int
     held: Held | None = None
+    # It has been told to stop. It takes no new shard, and its going says nothing of the one that it holds.
+    leaving: bool = False
 
 
 class Gone(Message, frozen=True, kw_only=True):

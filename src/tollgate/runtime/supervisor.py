@@ -73,7 +73,10 @@ def supervise(children: Mapping[str, Callable[[], None]]) -> None:
         while not signal.sigpending() & STOP_SIGNALS:
             for name in sorted(children.keys() - running.values()):
                 running[start(name)] = name
-            time.sleep(RESTART_SECONDS)
+            if received := signal.sigtimedwait(STOP_SIGNALS, RESTART_SECONDS):
+                # The wait took it away. A machine that is preempted may have only seconds left.
+                signal.raise_signal(received.si_signo)
+                break
             for name, status in _reap(running):
                 if status == REFUSED and name not in restarted:
                     raise TollgateError(f"{name} can't run, for the reason above")

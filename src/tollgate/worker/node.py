@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from tollgate.core.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
-from tollgate.protocol.messages import Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.run_log import RunLog
@@ -30,6 +30,12 @@ LONGEST_REST_SECONDS = 10.0
 ERROR_CHARACTERS = 500
 # How long a draining node waits for its last result to be stored.
 LAST_RESULT_SECONDS = 60.0
+# How long a result waits for a shutdown's signal to reach this process. Unless its job seems to have been
+# signalled, it waits no more than a share of the job's run, so that short jobs stay quick.
+NOTICE_SECONDS = 2.0
+PASS_SHARE, FAILURE_SHARE, FAILURE_SECONDS = 0.001, 0.02, 0.1
+# How long a leaving node's pass waits for a sign that the job was signalled too.
+LAST_PASS_SECONDS = 0.5
 
 
 class Node:
@@ -43,7 +49,7 @@ class Node:
         self._shard: Shard | None = None
         self._work: asyncio.Task[None] | None = None
         self._stopped = False
-        self._draining = False
+        self._leaving = asyncio.Event()
         self._released = asyncio.Event()
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
@@ -54,7 +60,7 @@ class Node:
         return Workspace(self._host.cache, self._host.dir / self._name)
 
     async def run(self, drain: asyncio.Event) -> None:
-        """Once `drain` is set, it takes no new shard, and returns when it is done with the one it holds."""
+        """Once `drain` is set, it says that it is leaving, and returns when it is done with its shard."""
         RunLog(self._host.dir / self._name, self._name).note("boot")
         try:
             await race(self._uplink.run(), self._drain_after(drain))
@@ -66,7 +72,9 @@ class Node:
 
     async def _drain_after(self, drain: asyncio.Event) -> None:
         await drain.wait()
-        self._draining = True
+        self._leaving.set()
+        if self._held:
+            self._uplink.send(self.report())
         if self._work:
             log.info("finishing a shard before stopping; SIGINT stops at once", worker=self._name)
             await asyncio.wait([self._work])
@@ -83,11 +91,12 @@ class Node:
             boot=self._boot,
             serial=self._serial,
             held=self._held,
+            leaving=self._leaving.is_set(),
         )
 
     def obey(self, order: Order) -> None:
         if isinstance(order, Start):
-            if self._held is None and not self._draining:
+            if self._held is None and not self._leaving.is_set():
                 self._held, self._stopped = order.held, False
                 self._shard = Shard(
                     order, self._host, self.workspace, self._name, self._uplink, self._report_news
@@ -121,7 +130,7 @@ class Node:
 
     def _hold(self, held: Held | None) -> None:
         self._held = held
-        if self._draining and held is None:
+        if self._leaving.is_set() and held is None:
             # A report would have the leader offer it another shard.
             self._released.set()
         else:
@@ -131,6 +140,8 @@ class Node:
         self._held = self._held and replace(self._held, **facts)
 
     def _report_news(self, **facts: object) -> None:
+        if "symptoms" in facts and self._leaving.is_set():
+            return
         self._amend(**facts)
         self._uplink.send(self.report())
 
@@ -145,7 +156,7 @@ class Node:
         self._shipments.add(shipment)
         shipment.add_done_callback(self._shipments.discard)
         try:
-            self._amend(ending=await shard.run())
+            self._amend(ending=await self._run(shard))
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
         except (TreeFault, MachineFault, ServerFault) as fault:
@@ -160,12 +171,39 @@ class Node:
                 limit = asyncio.get_running_loop().call_later(LOG_LINGER_SECONDS, shipment.cancel)
                 shipment.add_done_callback(lambda _: limit.cancel())
 
+    async def _run(self, shard: Shard) -> Ending:
+        try:
+            ending = await shard.run()
+        except TreeFault:
+            await self._rule_out_shutdown(shard, has_passed=False, seconds_run=0)
+            raise
+        await self._rule_out_shutdown(
+            shard, has_passed=ending.outcome == "passed", seconds_run=ending.seconds
+        )
+        return ending
+
+    async def _rule_out_shutdown(self, shard: Shard, *, has_passed: bool, seconds_run: float) -> None:
+        """A shutdown stops the job and what it needs, perhaps just before this process hears of it.
+
+        So a leaving worker's job never fails. Nor does it pass if it was signalled: it may then exit with 0.
+        """
+        wait = PASS_SHARE * seconds_run if has_passed else max(FAILURE_SHARE * seconds_run, FAILURE_SECONDS)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(NOTICE_SECONDS if shard.was_signalled else min(wait, NOTICE_SECONDS)):
+                await self._leaving.wait()
+        if not self._leaving.is_set():
+            return
+        if has_passed:
+            await asyncio.sleep(LAST_PASS_SECONDS)
+        if shard.was_signalled or not has_passed:
+            raise MachineFault("it was shut down")
+
     async def _give_up(self, fault: TreeFault | MachineFault | ServerFault) -> None:
         if self._last_was_servers and isinstance(fault, TreeFault):
             # The leader has waited for that server long enough.
             self._rest_seconds = FIRST_REST_SECONDS
         self._last_was_servers = isinstance(fault, ServerFault)
-        if not self._stopped:
+        if not (self._stopped or self._leaving.is_set()):
             await asyncio.sleep(self._rest_seconds)
         self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
         self._amend(

@@ -73,6 +73,10 @@ class Runner(ABC):
     async def run(self, log: LogSink) -> Verdict:
         """Runs the job. However this ends, cancellation included, nothing of the job may be left running."""
 
+    def was_signalled(self) -> bool:
+        """After `run`: whether a signal seems to have reached the job, as in a shutdown of the machine."""
+        return False
+
 
 def load_runners() -> None:
     """Before the first shard: by then, another release may have been installed over this one."""

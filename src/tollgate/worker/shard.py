@@ -84,6 +84,7 @@ class Shard:
         self._uplink = uplink
         self._report = report
         self._symptoms = Symptoms(order.held.shard)
+        self._runner: Runner | None = None
         self._ended = self._preparing = False
         # Of the present checkout, the time spent waiting for the cell.
         self._fetch_seconds = 0.0
@@ -95,9 +96,14 @@ class Shard:
     async def run(self) -> Ending:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         try:
-            return await self._run(self._make_runner())
+            self._runner = self._make_runner()
+            return await self._run(self._runner)
         finally:
             self._stop_waiting()
+
+    @property
+    def was_signalled(self) -> bool:
+        return self._runner is not None and self._runner.was_signalled()
 
     async def _run(self, runner: Runner) -> Ending:
         await self._prepare_or_blame(runner)
