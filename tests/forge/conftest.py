@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import shutil
+import time
 
 import pytest
 
@@ -10,6 +11,7 @@ from tests.forge.gitea_server import running_gitea
 from tests.forge.gitea_team import GiteaTeam
 from tests.forge.github import schemas
 from tests.forge.github.team import GitHubTeam
+from tests.forge.stack_world import World
 
 FORGES = ("gitea", "github")
 OWN_TEAMS = {"new_team", "gitea_team", "github_team"}
@@ -58,6 +60,16 @@ def pytest_runtest_teardown(item):
         if SPOILT_ITS_GATE in item.stash:
             # Pytest has no public way to end a module's fixtures early.
             item.session._setupstate.teardown_exact(item.session)
+
+
+@pytest.fixture
+def world(monkeypatch):
+    """In memory, and with its own time."""
+    world = World()
+    monkeypatch.setattr(time, "time", lambda: world.now)
+    with world.runner:
+        world.start()
+        yield world
 
 
 @pytest.fixture(scope="session")

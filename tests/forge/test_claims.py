@@ -1,158 +1,225 @@
-"""What the gate learns of past heads where the forge shows little, or fails."""
+"""What the gate learns of past heads, and what it asks about where it could not see."""
 
-from types import SimpleNamespace
-
+import msgspec
 import pytest
+from msgspec.structs import replace
 
-from tollgate.forge.claims import Claims
-from tollgate.forge.interface import Event, ForgeError, History, Listing, Making, Pull, Push
-from tollgate.forge.memory import Memory
+from tollgate.forge import blind_spells
+from tollgate.forge.blind_spells import Spell
 
-
-class Rows(dict):
-    async def get(self, keys):
-        return [dict.get(self, key) for key in keys]
-
-    async def put(self, rows):
-        self.update(rows)
+ASKED = "while the gate could not see"
+OUTAGES = ["down", "out_of_reach"]
 
 
-class Forge:
-    """Its one pull request is amended at 150."""
-
-    def __init__(self):
-        self.now, self.failing, self.heads, self.events = 100, "", {}, ()
-
-    async def updated(self, since, most=None):
-        return Listing([], {1: "new"} if self.now > 150 > (since or 0) else {}, self.now, {})
-
-    async def histories(self, numbers):
-        if self.failing == "histories":
-            raise ForgeError("500")
-        return [History(Pull(number=1, state="open", head="new", events=self.events), ["new", "beneath"])]
-
-    async def outlines(self, numbers):
-        return []
-
-    async def pushes(self, pulls, since):
-        if self.failing == "pushes" and pulls:
-            raise ForgeError("500")
-        return [[Push(150, "old", "new")] if since <= 150 else [] for _ in pulls]
+def claim(world, commit):
+    return world.run(world.claims.of([commit]))[commit]
 
 
-async def nothing(_):
-    return ()
+def changed_at(world, pull):
+    return world.run(world.spells.changed_at([pull.number]))
 
 
-async def test_a_head_that_only_the_timeline_names_is_learnt():
-    forge = Forge()
-    forge.events = (Event(id="1", kind="rejection", at=50, commit="refused"),)
-    claims = Claims(forge, SimpleNamespace(covers=nothing), Memory(Rows(), "gitea"), list)
-    await claims.read([1])
-    assert (await claims.of(["refused"]))["refused"].heads == {1}
+def lose_a_head(world, outage="down"):
+    """Returns it."""
+    with getattr(world, outage)():
+        bottom = world.open(is_hidden=True)
+        lost, _, _ = bottom.head, bottom.amend(), bottom.amend()
+    return lost
 
 
-@pytest.mark.parametrize("failing", ["histories", "pushes"])
+def test_a_head_that_only_a_review_names_is_learnt(world):
+    pull = world.open()
+    pull.refuse(refused := world.commit())
+    assert claim(world, refused).heads == {pull.number}
+
+
+def test_a_head_from_a_webhook_is_held_but_not_as_the_first(world):
+    world.run(world.claims.note_heads({2: (head := world.commit())}))
+    world.open_at(head)
+    assert (claim(world, head).holders, claim(world, head).first) == ({1, 2}, 1)
+
+
+def test_git_tells_what_one_that_cannot_be_read_holds(world):
+    with world.down():
+        world.open(beneath := world.commit()).fault = "history"
+    assert claim(world, beneath).holders == {1}
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+@pytest.mark.parametrize("goes_back", [False, True])
+def test_where_the_log_has_every_push_the_heads_are_known_and_nobody_is_asked(world, outage, goes_back):
+    bottom = world.open()
+    with getattr(world, outage)():
+        known, lost, own = bottom.head, bottom.amend(), world.commit()
+        bottom.amend()
+        bottom.move_to(known) if goes_back else bottom.amend()
+    assert f"it is built on #1 at {lost}" in world.open(lost).ask()
+    assert world.open(own).ask() == ""
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_plain_pushes_in_a_hidden_log_make_nobody_ask_again(world, outage):
+    with getattr(world, outage)():
+        own = world.commit()
+        world.open(is_hidden=True).push()
+    assert world.open(own).ask() == ""
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_a_commit_that_may_be_a_lost_head_is_queued_by_a_person_who_was_told_of_it(world, outage):
+    top = world.open(lost := lose_a_head(world, outage))
+    assert ASKED in top.ask_by_token()
+    assert lost in top.ask()
+    world.start()
+    assert ASKED in top.look() and ASKED in top.ask_by_token()
+    assert top.ask() == ""
+
+
+def test_a_confirmation_outlasts_a_push_but_covers_no_other_commit(world):
+    first, second = lose_a_head(world), lose_a_head(world)
+    top = world.open(first)
+    top.ask()
+    top.push()
+    top.push(second)
+    assert f"commit {second}, which" in top.ask()
+    assert top.ask() == ""
+
+
+def test_nobody_is_asked_about_a_head_or_a_commit_that_was_seen_before_made_later_or_queued(world):
+    before, alone = world.open(world.commit()), world.commit()
+    before.say("Thanks")
+    lost = lose_a_head(world)
+    confirmed = world.open(lost)
+    assert confirmed.ask() and not confirmed.ask()
+    others = (before, world.open_at(alone), world.open(world.commit()), world.open(confirmed.head))
+    assert [each.ask() for each in others] == [""] * 4
+
+
+@pytest.mark.parametrize("erasure", ["amend", "retarget"])
+def test_a_detour_is_doubted_though_it_ended_at_a_known_head(world, erasure):
+    bottom = world.open(is_hidden=True)
+    with world.down():
+        known, lost = bottom.head, bottom.amend()
+        bottom.move_to(known)
+        getattr(bottom, erasure)()
+    assert ASKED in world.open(lost).ask()
+
+
+@pytest.mark.parametrize("lacks", [slice(0, 2), slice(1, 3), slice(3, 4)])
+def test_a_log_that_lacks_one_persons_pushes_is_not_taken_for_whole(world, lacks):
+    bottom = world.open()
+    with world.down():
+        own = world.commit()
+        bottom.log.clear()
+        for _ in range(4):
+            bottom.amend()
+        del bottom.log[lacks]
+    assert ASKED in world.open(own).ask()
+
+
+def test_an_amendment_that_the_gate_was_up_for_leaves_no_doubt(world):
+    own = world.commit()
+    world.open(is_hidden=True).amend()
+    world.start()
+    assert world.open(own).ask() == ""
+
+
+@pytest.mark.parametrize("is_since_connected", [False, True])
+def test_a_first_start_doubts_only_what_was_erased_since_the_gate_was_connected(world, is_since_connected):
+    with world.down():
+        world.rows.clear()
+        began, pull = world.now, world.open(world.commit())
+        world.open(is_hidden=True).amend()
+        pull.say("Thanks")
+        world.standing = replace(world.standing, connected_at=began if is_since_connected else world.now)
+    assert not changed_at(world, pull) and bool(pull.ask()) == is_since_connected
+
+
+@pytest.mark.parametrize("fault", ["history", "log"])
+@pytest.mark.parametrize("is_hidden", [False, True])
 @pytest.mark.parametrize("fails_over", [False, True])
-async def test_a_failed_reading_is_made_up_for_from_where_it_began(failing, fails_over):
-    forge, memory = Forge(), Memory(Rows(), "gitea")
-    first, second = (Claims(forge, SimpleNamespace(covers=nothing), memory, list) for _ in range(2))
-    await first.catch_up()
-    for forge.now in (400, 700):
-        forge.failing = failing
-        await first.catch_up()
-    forge.failing, claims = "", second if fails_over else first
-    await claims.catch_up()
-    assert (await claims.of(["old"]))["old"].heads == {1}
+def test_one_that_cannot_be_read_is_a_doubt_until_its_past_is_whole(world, fault, is_hidden, fails_over):
+    bottom = world.open(is_hidden=is_hidden)
+    bottom.fault = fault
+    with world.down():
+        lost, own = bottom.amend(), world.commit()
+        bottom.amend()
+        bottom.amend()
+    top, innocent = world.open(lost), world.open(own)
+    assert ASKED in top.ask() and ASKED in innocent.ask()
+    assert world.open(world.commit()).ask() == ""
+    bottom.fault = ""
+    world.start() if fails_over else world.tick()
+    assert (ASKED if is_hidden else "it is built on #1") in top.look()
+    assert bool(innocent.look()) == is_hidden
 
 
-async def test_a_head_from_a_webhook_is_held_but_not_as_the_first():
-    claims = Claims(Forge(), SimpleNamespace(covers=nothing), Memory(Rows(), "gitea"), list)
-    await claims.note_heads({2: "new"})
-    await claims.read([1])
-    head, beneath = (await claims.of(["new", "beneath"])).values()
-    assert (head.holders, head.first, beneath.first) == ({1, 2}, 1, 1)
+def test_commits_that_the_forge_does_not_list_are_doubted_once(world):
+    bottom = world.open()
+    bottom.close()
+    bottom.listed_head = bottom.head
+    head = world.commit(middle := world.commit())
+    bottom.note("comment", changes={"state": "open", "head": head})
+    assert ASKED in world.open(middle).ask()
+    later = world.commit()
+    bottom.say("Any news?")
+    assert world.open(later).ask() == ""
 
 
-async def test_git_tells_what_one_that_cannot_be_read_holds():
-    async def covers(head):
-        return head, "beneath"
-
-    forge = Forge()
-    claims = Claims(forge, SimpleNamespace(covers=covers), Memory(Rows(), "gitea"), list)
-    await claims.catch_up()
-    forge.now, forge.failing = 400, "histories"
-    await claims.catch_up()
-    assert (await claims.of(["beneath"]))["beneath"].holders == {1}
+def test_a_gap_that_release_0_4_stored_is_asked_about(world):
+    lost = world.commit()
+    gap = {"number": 7, "since": world.now - 60, "until": world.now, "head": "new", "people": ["ann"]}
+    seen = {"at": world.now, "making": {"by": ["ann"], "at": world.now}}
+    top = world.open(lost)
+    world.rows["forge/forge/progress/gaps"] = msgspec.json.encode({"gaps": [gap]})
+    world.rows[f"forge/forge/commit/{lost}"] = msgspec.json.encode({"holders": [1], "first": 1, "seen": seen})
+    assert ASKED in top.ask() and top.ask() == ""
 
 
-class ErasingForge(Forge):
-    """At 150 the first pull request's earlier pushes are erased. The second is by the same person."""
-
-    def __init__(self, *events):
-        super().__init__()
-        self.events, self.log, self.opened_at = events, [], 0
-        self.clock = SimpleNamespace(latest=lambda _: self.now)
-
-    async def histories(self, numbers):
-        pulls = {1: Pull(number=1, state="open", head="new", events=self.events, opened_at=self.opened_at)}
-        pulls[2] = Pull(number=2, state="open", head="top")
-        commits = {1: ["new"], 2: ["top", "dropped"]}
-        making = Making(frozenset({"ann"}), 10)
-        return [History(pulls[each], commits[each], dict.fromkeys(commits[each], making)) for each in numbers]
-
-    async def pushes(self, pulls, since):
-        await super().pushes(pulls, since)
-        return [self.log for _ in pulls]
+def test_the_oldest_spells_are_joined_and_never_forgotten(world, monkeypatch):
+    monkeypatch.setattr(blind_spells, "MOST_KEPT", 2)
+    for since in (10, 30, 30, 50):
+        world.run(world.spells.add(Spell(since, since + 5)))
+    assert world.run(world.spells.all()) == (Spell(10, 35), Spell(50, 55))
 
 
-AMENDED = Event(id="1", kind="push", at=150, before="old", commit="new")
+@pytest.mark.parametrize("outage", OUTAGES)
+@pytest.mark.parametrize("hidden_by", [None, "rob"])
+def test_a_change_that_the_gate_could_not_see_outdates_the_request_before_it(world, outage, hidden_by):
+    pull, quiet = world.open(), world.open()
+    pull.ask()
+    with getattr(world, outage)():
+        pull.say_and_delete()
+        if hidden_by:
+            pull.say("Thanks", hidden_by)
+    world.start()
+    assert changed_at(world, pull) > pull.asked_at and not changed_at(world, quiet)
 
 
-async def doubts_after(forge, first=None):
-    claims = Claims(forge, SimpleNamespace(covers=nothing), Memory(Rows(), "gitea"), list)
-    forge.now = 90
-    if first:
-        await first(claims)
-    forge.now = 100
-    await claims.catch_up()
-    forge.now = 200
-    await claims.catch_up()
-    forge.failing = ""
-    await claims.catch_up()
-    await claims.read([2])
-    return (await claims.doubts(2, await claims.of(["dropped"])))["dropped"]
+def test_so_does_one_on_a_pull_request_that_cannot_be_read(world):
+    (pull := world.open()).ask()
+    with world.down():
+        pull.say_and_delete()
+        pull.fault = "history"
+    assert changed_at(world, pull) > pull.asked_at
 
 
-@pytest.mark.parametrize("failing", ["", "pushes"])
-@pytest.mark.parametrize("is_logged", [False, True])
-async def test_erased_pushes_leave_a_doubt_unless_the_log_has_them(failing, is_logged):
-    forge = ErasingForge(AMENDED)
-    forge.failing, forge.log = failing, [Push(150, "old", "new")] * is_logged
-    assert await doubts_after(forge) == (set() if is_logged else {1})
+def test_a_comment_of_the_gate_after_an_outage_hides_no_change_in_it(world):
+    (pull := world.open()).ask()
+    with world.out_of_reach():
+        pull.say_and_delete()
+        pull.say("Likely to fail", "gate")
+    assert changed_at(world, pull) > pull.asked_at
 
 
-async def test_a_change_of_target_erases_pushes_too():
-    events = (Event(id="1", kind="retarget", at=150), Event(id="2", kind="push", at=150, commit="new"))
-    assert await doubts_after(ErasingForge(*events)) == {1}
-
-
-LOOKS_THE_SAME = pytest.mark.xfail(strict=True, raises=AssertionError, reason="both logs are empty")
-
-
-@pytest.mark.parametrize("is_hidden", [False, pytest.param(True, marks=LOOKS_THE_SAME)])
-async def test_one_that_was_opened_and_retargeted_unseen_leaves_a_doubt_only_if_its_log_is_hidden(is_hidden):
-    forge = ErasingForge(
-        Event(id="1", kind="retarget", at=150), Event(id="2", kind="push", at=150, commit="new")
-    )
-    forge.opened_at = 140
-    assert await doubts_after(forge) == ({1} if is_hidden else set())
-
-
-async def test_there_is_no_doubt_if_the_replaced_head_or_the_commit_was_seen_before():
-    assert not await doubts_after(ErasingForge(AMENDED), lambda claims: claims.note_heads({1: "old"}))
-    assert not await doubts_after(ErasingForge(AMENDED), lambda claims: claims.read([2]))
-
-
-async def test_pushes_that_were_erased_before_the_last_listing_leave_no_doubt():
-    assert not await doubts_after(ErasingForge(Event(id="1", kind="push", at=50, before="old", commit="new")))
+def test_a_failover_outdates_nothing_that_the_last_leader_saw_or_wrote(world):
+    seen, answered, fresh = (world.open() for _ in range(3))
+    seen.ask()
+    seen.say("Thanks")
+    answered.ask()
+    with world.down():
+        answered.say("Queued", "gate")
+        asked_at = world.now
+        fresh.say("/merge")
+        fresh.date += 1
+    assert [changed_at(world, each) for each in (seen, answered, fresh)] == [0, 0, asked_at]

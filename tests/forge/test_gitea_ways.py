@@ -607,7 +607,6 @@ def test_one_that_was_amended_while_it_was_closed_is_not_told_that_a_push_was_le
     assert not any("**not** landed" in each for each in pull.comments())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea lists its earlier commits")
 def test_what_was_pushed_to_a_closed_bottom_in_a_fork_is_its_own_once_it_is_reopened(gitea_team):
     team = gitea_team
     team.start(connected=True)

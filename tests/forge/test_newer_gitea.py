@@ -148,6 +148,8 @@ def test_a_closed_one_that_is_not_shown_does_not_claim_later_work_on_its_branch(
     team.gate.kill("coordinator-1")
     old = team.open("reused")
     old.edit(state="closed")
+    # The gate would ask about a commit from before the last change of one that it can't read.
+    seconds_pass(2)
     later = team.project.branch("reused", {"later": "1"})
     pull = team.open("on-later", on=later)
     break_paths(newer, failing.format(old.number))
@@ -190,15 +192,8 @@ def status_of_approval(team, pull):
     return until(answer)
 
 
-NO_HEAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the list lacks a closed one's head")
-
-
 @pytest.mark.parametrize(
-    ("fate", "failing"),
-    [
-        *itertools.product(["closed", "amended"], ["timeline", "pull"]),
-        pytest.param("closed", "ref", marks=NO_HEAD),
-    ],
+    ("fate", "failing"), [*itertools.product(["closed", "amended"], ["timeline", "pull"]), ("closed", "ref")]
 )
 def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newer, fate, failing):
     team, newer.version = gitea_team, "1.25.5"
@@ -214,12 +209,11 @@ def test_a_top_waits_for_an_unreadable_bottom_that_has_moved_on(gitea_team, newe
     paths = {"timeline": "/issues/{}/timeline", "pull": "/(pulls|issues)/{}", "ref": "/refs/pull/{}/"}
     break_paths(newer, paths[failing].format(bottom.number))
     team.gate.cli("up")
-    assert status_of_approval(team, top) == 503
+    assert status_of_approval(team, top) == 409
     newer.before = lambda path: None
     assert f"it is built on #{bottom.number}" in top.approve_by_token()[1]["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the timeline shows its earlier head")
 def test_a_top_waits_for_an_unreadable_bottom_that_was_amended_in_a_private_fork(gitea_team, newer):
     team, newer.version = gitea_team, "1.25.5"
     team.start(connected=True)

@@ -102,12 +102,8 @@ def test_a_cancel_that_is_gone_before_the_gate_can_look_still_counts(team, how):
     pull.queued()
 
 
-NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea lists no lost webhook")
-
-
-@pytest.mark.parametrize("new_team", [pytest.param("gitea", marks=NO_TRACE), "github"], indirect=True)
-def test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts(new_team):
-    team = new_team
+def test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts(github_team):
+    team = github_team
     team.start(connected=True)
     team.gate.hold()
     pull = team.open("unheard")

@@ -1,4 +1,7 @@
-"""No pull request lands another's commit that was not cleared, whatever becomes of that other."""
+"""No pull request lands another's commit that was not cleared, whatever becomes of that other.
+
+These stories need a forge's own ways, or the whole gate. The rules' cases are in `test_stack_rules.py`.
+"""
 
 import itertools
 import time
@@ -154,16 +157,6 @@ def test_a_top_waits_for_a_bottom_that_has_never_been_readable(team):
     top.queued()
 
 
-def test_one_that_moved_between_two_other_branches_holds_up_nothing(team):
-    team.project.git("push", "origin", f"{team.project.root}:refs/heads/older-release")
-    backport = team.open("backport", base="older-release")
-    pull = team.open("on-backport", on=backport.commit)
-    backport.edit(base="release")
-    backport.edit(state="closed")
-    pull.review()
-    pull.queued()
-
-
 @on_one_forge
 def test_an_approval_for_another_branch_does_not_follow_when_the_forge_moves_the_target(team):
     bottom = team.open("base-layer")
@@ -204,32 +197,6 @@ def test_the_top_follows_a_corrected_bottom_and_falls_with_it(team):
     assert team.api.verdict(second["id"])["reason"] == "parent"
 
 
-@pytest.mark.parametrize("order", [1, -1])
-def test_a_pull_request_on_two_others_waits_for_both(team, order):
-    left, right = team.open(f"left{order}"), team.open(f"right{order}")
-    team.project.git("merge", "--no-edit", left.commit)
-    both = team.open_at(f"both{order}", team.project.git("rev-parse", "HEAD"))
-    unread, queued = (left, right)[::order]
-    queued.review()
-    queued.queued()
-    both.review()
-    waits(both, unread)
-    unread.review()
-    both.queued()
-
-
-def test_work_is_taken_over_by_giving_its_commits_new_ids(team):
-    abandoned = team.open("abandoned")
-    heir = team.open("heir", on=abandoned.commit)
-    abandoned.edit(state="closed")
-    heir.review()
-    heir.shows("--force-rebase to take it over")
-    team.project.git("-c", "user.name=Heir", "rebase", "--force-rebase", "--signoff", team.project.root)
-    head = heir.push({"more": "1"}, on=team.project.git("rev-parse", "HEAD"))
-    heir.review(commit_id=head)
-    assert heir.queued()["commit"] == head
-
-
 def test_a_refused_head_does_not_land_through_a_twin(team):
     refused = team.open("refused")
     refused.review(team.owner, "REQUEST_CHANGES")
@@ -247,49 +214,6 @@ def test_a_part_that_is_split_off_goes_first(team):
     whole.shows(f"it is built on #{part.number}", head)
     part.review()
     assert (part.queued()["position"], whole.queued()["position"]) == (1, 2)
-
-
-@pytest.mark.parametrize("fate", ["pushed", "amended", "closed"])
-@on_one_forge
-def test_a_part_that_was_split_off_is_a_bottom_whatever_becomes_of_it(team, fate):
-    whole = team.open(f"whole-{fate}")
-    first, whole.commit = whole.commit, whole.push({"rest": "1"}, on=whole.commit)
-    seconds_pass()
-    part = team.open_at(f"part-{fate}", first)
-    whole.review(commit_id=whole.commit)
-    whole.shows(f"it is built on #{part.number}")
-    FATES[fate](part)
-    waits(whole, part)
-
-
-@on_one_forge
-def test_a_part_goes_first_though_it_holds_an_earlier_head_of_the_whole(team):
-    whole = team.open("three-parts")
-    second = team.project.branch("three-parts", {"second": "1"}, on=whole.commit, push=False)
-    whole.commit = whole.push({"third": "1"}, on=second)
-    team.catch_up()
-    part = team.open_at("two-parts", second)
-    part.review()
-    part.queued()
-    head = part.push({"fix": "1"}, on=second)
-    team.catch_up()
-    whole.push({"third": "1"}, on=head)
-    part.review(commit_id=head)
-    until(lambda: [each["state"] for each in part.changes()] == ["withdrawn", "queued"])
-
-
-@pytest.mark.parametrize("fate", ["pushed", "amended"])
-@on_one_forge
-def test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part(team, fate):
-    bottom = team.open(f"halved-{fate}")
-    second = bottom.push({"halved-2": "1"}, on=bottom.commit)
-    team.catch_up()
-    top = team.open_at(f"other-half-{fate}", second)
-    top.review()
-    change = top.queued()
-    FATES[fate](bottom)
-    team.gate.release()
-    assert f"it is built on #{bottom.number}" in team.api.verdict(change["id"])["note"]
 
 
 def test_a_push_just_before_the_opening_gives_a_top_no_claim_on_its_bottom(team):
@@ -313,34 +237,6 @@ def test_a_duplicate_that_was_closed_does_not_hold_up_a_later_push(team):
     assert pull.queued()["commit"] == head
 
 
-@pytest.mark.parametrize("was_head", [True, False])
-@on_one_forge
-def test_a_bottom_that_merges_its_top_still_holds_it_back(team, was_head):
-    first = team.project.branch(name := f"absorbing-{was_head}", push=False)
-    bottom = team.open_at(name, first) if was_head else team.open(name, {"second": "1"}, on=first)
-    team.catch_up()
-    top = team.open(f"on-{name}", on=first)
-    top.review()
-    top.shows(f"#{bottom.number}")
-    team.project.branch(name, {"fix": "1"}, on=bottom.commit, push=False)
-    team.project.git("merge", "--no-edit", top.commit)
-    head = bottom.push({"fix": "2"}, on=team.project.git("rev-parse", "HEAD"))
-    waits(top, bottom)
-    bottom.review(commit_id=head)
-    until(lambda: top.changes() or bottom.changes())
-
-
-@on_one_forge
-def test_a_merge_into_another_branch_clears_nothing_for_a_refused_pull_request(team):
-    middle = team.project.branch("previewed-middle", push=False)
-    bottom = team.open("previewed", on=middle)
-    bottom.review(event="REQUEST_CHANGES")
-    team.propose("previewed", bottom.commit, base="release").merge_by_hand()
-    top = team.open("on-previewed", on=middle)
-    top.review()
-    waits(top, bottom)
-
-
 def test_a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it(team):
     commit = team.project.branch("late-bottom")
     top = team.open("early-top", on=commit)
@@ -350,16 +246,6 @@ def test_a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it(t
     team.gate.release()
     assert "it is built on #" in team.api.verdict(change["id"])["note"]
     assert "late-bottom" not in team.main()
-
-
-def test_a_top_on_a_middle_commit_of_a_refused_pull_request_waits(team):
-    middle = team.project.branch("middle", push=False)
-    bottom = team.open("past-middle", on=middle)
-    top = team.open("on-middle", on=middle)
-    bottom.review(event="REQUEST_CHANGES")
-    bottom.edit(state="closed")
-    top.review()
-    waits(top, bottom)
 
 
 def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(team):
@@ -404,35 +290,6 @@ def test_a_closed_pull_request_has_no_claim_on_what_is_later_pushed_to_its_branc
     assert pull.changes()
 
 
-def test_a_bottom_is_not_cleared_by_being_merged_into_another_branch(team):
-    bottom = team.open("moved-away")
-    bottom.edit(draft=True)
-    bottom.dismiss(bottom.review())
-    bottom.edit(base="release")
-    bottom.edit(draft=False)
-    top = team.open("on-moved-away", on=bottom.commit)
-    bottom.merge_by_hand()
-    seconds_pass()
-    top.review()
-    waits(top, bottom)
-
-
-@on_one_forge
-def test_a_cancel_on_a_bottom_outlasts_its_merge_into_another_branch(team):
-    bottom = team.open("not-for-main")
-    top = team.open("on-not-for-main", on=bottom.commit)
-    top.review()
-    bottom.delete(bottom.say("/cancel"))
-    bottom.edit(base="release")
-    bottom.review()
-    bottom.merge_by_hand()
-    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
-    assert top.changes() == []
-    seconds_pass()
-    top.say("/merge")
-    top.queued()
-
-
 @on_one_forge
 def test_a_withdrawn_commit_does_not_land_inside_one_that_was_approved_before(team):
     change = team.api.approve(commit := team.project.branch("hotfix"))
@@ -447,41 +304,6 @@ def test_a_withdrawn_commit_does_not_land_inside_one_that_was_approved_before(te
     seconds_pass(3)
     top.say("/merge")
     top.queued()
-
-
-@pytest.mark.parametrize("queued", [False, True])
-@on_one_forge
-def test_a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request(team, queued):
-    middle = team.project.branch(name := f"taken-back-{queued}", push=False)
-    bottom = team.open(name, {"rest": "1"}, on=middle)
-    team.catch_up()
-    top = team.open(f"on-{name}", on=middle)
-    top.edit(draft=True)
-    top.review()
-    top.shows("draft")
-    if queued:
-        bottom.review()
-        change = bottom.queued()
-        team.gate.cli("withdraw", change["id"])
-    else:
-        bottom.say("/cancel")
-    bottom.edit(state="closed")
-    top.edit(draft=False)
-    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
-    assert top.changes() == []
-
-
-def test_nor_does_one_that_its_bottom_dropped_before_it_landed(team):
-    middle = team.project.branch("dropping", push=False)
-    bottom = team.open("dropping", {"dropping-rest": "1"}, on=middle)
-    team.catch_up()
-    top = team.open("on-dropping", on=middle)
-    top.review()
-    top.shows("it is built on")
-    bottom.review(commit_id=bottom.push({"dropping-rest": "2"}))
-    team.gate.release()
-    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
-    assert top.changes() == []
 
 
 @on_one_forge
@@ -516,20 +338,6 @@ def test_a_squash_by_hand_that_is_forced_off_main_clears_nothing(new_team):
     assert "secret" not in team.main()
 
 
-def test_the_halves_of_a_split_pull_request_are_a_stack(team):
-    first = team.project.branch("split", push=False)
-    bottom = team.open("split", {"second-part": "1"}, on=first)
-    second = bottom.commit
-    team.project.git("push", "--force", "origin", f"{first}:refs/heads/split")
-    top = team.open_at("split-top", second)
-    top.review()
-    top.shows(f"it is built on #{bottom.number}, which must be queued first")
-    head = bottom.push({"fix": "1"}, on=first)
-    waits(top, bottom)
-    bottom.review(commit_id=head)
-    top.queued()
-
-
 def test_two_that_have_merged_each_other_go_once_both_are_approved(team):
     one, other = team.open("mutual-1"), team.open("mutual-2")
     heads = []
@@ -543,16 +351,6 @@ def test_two_that_have_merged_each_other_go_once_both_are_approved(team):
     other.review(commit_id=other.commit)
     one.queued()
     other.queued()
-
-
-@on_one_forge
-def test_a_bottom_that_is_opened_after_its_top_was_queued_stops_it_unless_it_may_land(team):
-    commit = team.project.branch("unasked-bottom")
-    (top := team.open("on-unasked", on=commit)).review()
-    change = top.queued()
-    team.propose("unasked-bottom", commit)
-    team.gate.release()
-    assert team.api.endings(change["id"]) == ["withdrawn"]
 
 
 @on_one_forge
@@ -716,22 +514,6 @@ def test_a_repeated_webhook_does_not_move_a_head_back(github_team):
     waits(top, bottom)
 
 
-@pytest.mark.parametrize("fate", ["closed", "retargeted"])
-def test_a_layer_that_goes_releases_no_top_on_an_older_request(team, fate):
-    base = team.project.branch(name := f"beneath-{fate}-layer")
-    layer = team.open(f"{fate}-layer", on=base, base=name)
-    top = team.open(f"on-{fate}-layer", on=layer.commit)
-    top.review()
-    top.shows(f"it is built on #{layer.number}")
-    FATES[fate](layer)
-    layer.edit(state="closed")
-    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
-    assert top.changes() == []
-    seconds_pass(2)
-    top.say("/merge")
-    top.queued()
-
-
 @pytest.mark.parametrize("connected", ["gitea"], indirect=True, scope="module")
 def test_deleting_a_bottom_releases_no_top_on_its_middle_commit(team):
     middle = team.project.branch("leak", push=False)
@@ -744,52 +526,25 @@ def test_deleting_a_bottom_releases_no_top_on_its_middle_commit(team):
     waits(top, bottom)
 
 
-@pytest.mark.parametrize("fate", ["pushed", "amended", "ignored"])
-def test_a_request_for_changes_that_was_answered_on_another_branch_holds_up_nothing(team, fate):
-    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-{fate}")
-    fix = team.open(f"answered-{fate}", base=f"develop-{fate}")
-    fix.review(event="REQUEST_CHANGES")
-    head = fix.push({f"answer-{fate}": "1"}, on=None if fate == "amended" else fix.commit)
-    fix.review(team.owner if fate == "ignored" else None, commit_id=head)
-    fix.merge_by_hand()
-    top = team.open(f"on-answered-{fate}", on=fix.commit if fate == "amended" else head)
-    status, reply = top.approve_by_token()
-    assert status == 201 if fate == "pushed" else "has requested changes" in reply["error"]
-
-
-@on_one_forge
-def test_approving_an_earlier_commit_answers_no_request_for_changes(team):
-    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-earlier")
-    fix = team.open("earlier", base="develop-earlier")
-    refused = fix.push({"refused": "1"}, on=fix.commit)
-    fix.review(event="REQUEST_CHANGES", commit_id=refused)
-    fix.review(commit_id=fix.commit)
-    fix.merge_by_hand()
-    assert "has requested changes" in team.open("on-earlier", on=refused).approve_by_token()[1].get(
-        "error", ""
-    )
-
-
-@on_one_forge
-def test_a_push_after_the_answer_does_not_revive_a_request_for_changes(team):
-    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-later")
-    fix = team.open("later", base="develop-later")
+@pytest.mark.parametrize("is_rebased", [False, True])
+def test_a_request_for_changes_on_another_branch_is_answered_by_a_correction_and_no_rebase(team, is_rebased):
+    team.project.git("push", "origin", f"{team.project.root}:refs/heads/develop-{is_rebased}")
+    fix = team.open(name := f"answered-{is_rebased}", base=f"develop-{is_rebased}")
     fix.review(event="REQUEST_CHANGES", commit_id=fix.commit)
-    mended = fix.push({"mended": "1"}, on=fix.commit)
-    fix.review(commit_id=mended)
-    last = fix.push({"polished": "1"}, on=mended)
+    if is_rebased:
+        approved = team.project.branch(f"beneath-{name}", push=False)
+        head = fix.push({name: "copy"}, on=approved)
+    else:
+        approved = fix.push({name: "mended"}, on=fix.commit)
+        head = fix.push({name: "polished"}, on=approved)
+    fix.review(commit_id=approved)
     fix.merge_by_hand()
-    assert team.open("on-later", on=last).approve_by_token()[1].get("error") is None
+    status, reply = team.open(f"on-{name}", on=head).approve_by_token()
+    assert "has requested changes" in reply["error"] if is_rebased else status == 201
 
 
-@pytest.mark.parametrize(
-    ("connected", "is_closed"),
-    [("gitea", False), ("github", False), ("gitea", True)],
-    indirect=["connected"],
-    scope="module",
-)
-def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team, is_closed):
-    whole = team.open(name := f"aimed-{is_closed}")
+def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team):
+    whole = team.open(name := "aimed")
     second = whole.push({f"{name}-2": "1"}, on=whole.commit)
     whole.push({f"{name}-3": "1"}, on=second)
     team.catch_up()
@@ -797,8 +552,6 @@ def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(team, is_closed):
     part.review()
     change = part.queued()
     whole.edit(base=part.branch)
-    if is_closed:
-        whole.edit(state="closed")
     team.gate.release()
     assert team.api.endings(change["id"]) == ["merged"]
 

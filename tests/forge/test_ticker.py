@@ -43,7 +43,13 @@ class Queue:
 async def test_a_long_queue_costs_few_statuses_and_none_is_far_off():
     settings = ForgeSettings(url="http://127.0.0.1", repo="a/b")
     queue, messages = Queue(400), Messages("http://gate", settings)
-    ticker = Ticker(queue, queue, messages, Watched(Terms("forge", settings, "main", ForgeClock())))
+    ticker = Ticker(
+        queue,
+        queue,
+        messages,
+        Watched(Terms("forge", settings, "main", ForgeClock())),
+        SimpleNamespace(unconfirmed={}),
+    )
     while len(queue.statuses) < 400:
         await ticker.show(await ticker.read_queue())
     while queue.ids:

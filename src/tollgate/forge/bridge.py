@@ -15,11 +15,11 @@ from aiohttp import web
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
+from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
+from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
-from tollgate.forge.grounds import Grounds
-from tollgate.forge.hearsay import Hearsay
 from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, GateService, Vetted
 from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
@@ -28,11 +28,12 @@ from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.reporter import Reporter
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.spent import Spent
-from tollgate.forge.stacks import Stacks
+from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
 from tollgate.forge.troubles import Troubles
 from tollgate.forge.watched import Watched
+from tollgate.forge.webhook_notes import WebhookNotes
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
@@ -70,23 +71,39 @@ class Bridge:
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(forge.name, settings, branch, forge.clock)
-        self._claims = claims = Claims(forge, commits, memory, lambda numbers: self._add(self._due, numbers))
+        spells = BlindSpells(memory, forge.clock)
+        self._claims = claims = Claims(
+            forge, commits, memory, spells, lambda each: self._add(self._due, each)
+        )
         self._spent = spent = Spent(forge, terms, memory)
-        self._hearsay = hearsay = Hearsay(forge, spent, claims, memory)
-        grounds = Grounds(forge, terms, spent, commits, claims)
-        stacks = Stacks(forge, service, commits, claims, grounds, branch)
+        self._webhooks = webhooks = WebhookNotes(forge, spent, claims, spells, memory)
+        eligibility = Eligibility(forge, terms, spent, commits, claims, spells)
+        stacks = StackReader(forge, service, commits, claims, eligibility, branch)
         self._rewinds, self._main = Rewinds(forge, commits, memory), ""
-        self.clearance = Clearance(service, terms, grounds, claims, hearsay, stacks, self._rewinds, settings)
-        self._entry = Entry(forge, terms, grounds, claims, stacks, self._rewinds, copy_lfs)
+        self.clearance = Clearance(
+            service, terms, eligibility, claims, webhooks, stacks, self._rewinds, settings
+        )
+        self._entry = Entry(
+            forge, service, terms, eligibility, claims, spells, stacks, self._rewinds, copy_lfs
+        )
         messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
         reporter = Reporter(forge, service, messages, silent=self._silent)
         self._reconciler = Reconciler(
-            forge, service, commits, terms, self._watched, spent, grounds, self._entry, reporter, stacks.held
+            forge,
+            service,
+            commits,
+            terms,
+            self._watched,
+            spent,
+            eligibility,
+            self._entry,
+            reporter,
+            stacks.held,
         )
         self._held = stacks.held
-        self._ticker = Ticker(forge, service, messages, self._watched)
+        self._ticker = Ticker(forge, service, messages, self._watched, spells)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
         self._news: dict[int, None] = {}
@@ -114,7 +131,7 @@ class Bridge:
         if request.match_info["forge"] != self._forge.name:
             raise NotFound(f"this gate takes webhooks from {self._forge.name} only")
         hint = self._forge.notified(request.headers, await request.read())
-        await self._hearsay.note(hint)
+        await self._webhooks.note(hint)
         if len(self._due) + len(self._moved) < MOST_DUE:
             self._add(self._due, hint.news)
             self._moved.update(hint.moved)
@@ -191,7 +208,7 @@ class Bridge:
         queue = await self._ticker.read_queue()
         ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
         await self._claims.catch_up()
-        await self._hearsay.catch_up()
+        await self._webhooks.catch_up()
         known = {each.id: number for each in (*queue, *ended) if (number := self._watched.adopt(each))}
         for id, number in known.items():
             self._ticker.follow(id, number)
@@ -211,7 +228,7 @@ class Bridge:
     async def _sync(self) -> float:
         self._syncs += 1
         await self._claims.catch_up()
-        await self._hearsay.catch_up()
+        await self._webhooks.catch_up()
         self._add(self._backlog, await self._ticker.late_news())
         if self._syncs in SYNCS_OF_REPEATS and self._forge.has_spare_quota:
             told = (number for id, number in self._inherited.items() if id not in self._watched.numbers)

@@ -6,6 +6,7 @@ lists no plain push. Heads that came and went unseen are found in the log of pus
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Set
@@ -15,8 +16,8 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError
 from tollgate.forge.batches import read_each
-from tollgate.forge.gaps import Gaps, Sighting
-from tollgate.forge.interface import Commits, Forge, ForgeError, History, Listing, Making, Pull, Push
+from tollgate.forge.blind_spells import BlindSpells, Spell, erased_at, unseen_change
+from tollgate.forge.interface import Commits, Forge, History, Listing, Pull, Push
 from tollgate.forge.memory import Memory
 
 AT_ONCE = 20
@@ -28,6 +29,11 @@ FIRST_LOG_SECONDS = 3600
 SAVE_SECONDS = 120
 
 
+class Sighting(Struct, frozen=True):
+    # By the forge's clock.
+    at: float
+
+
 class Claim(Struct, frozen=True, omit_defaults=True):
     """By number, the pull requests that have had a commit as their head, and all that have held it."""
 
@@ -35,39 +41,52 @@ class Claim(Struct, frozen=True, omit_defaults=True):
     holders: frozenset[int] = frozenset()
     # The one that was seen to hold it before any other did.
     first: int = 0
+    # When it was first found in a pull request.
     seen: Sighting | None = None
 
-    def joined(self, heads: Set[int], holders: Set[int], seen: Sighting | None = None) -> "Claim":
-        first = min(holders) if len(holders) == 1 and not self.holders else self.first
-        return Claim(self.heads | heads, self.holders | holders, first, self.seen or seen)
+    def joined(self, heads: Set[int], holders: Set[int], now: float = 0) -> "Claim":
+        if self.holders or not holders:
+            return replace(self, heads=self.heads | heads, holders=self.holders | holders)
+        first = min(holders) if len(holders) == 1 else 0
+        return Claim(self.heads | heads, frozenset(holders), first, Sighting(now))
+
+    @property
+    def first_seen_at(self) -> float:
+        return self.seen.at if self.seen else 0 if self.holders else math.inf
 
 
 class _Progress(Struct, frozen=True):
-    # By the forge's clock: every head up to then is known.
+    # By the forge's clock: from when to list again, and when the last listing began.
     since: float | None = None
-    # The heads of those whose past could not be read yet.
+    listed_at: float = 0
+    # The heads of those whose past could not be read yet, and the time in which they changed.
     unread: dict[int, str] = {}
-    # How far back their pushes must be read.
     unread_since: float = 0
+    unread_until: float = 0
 
 
 class Claims:
     def __init__(
-        self, forge: Forge, commits: Commits, memory: Memory, on_news: Callable[[list[int]], None]
+        self,
+        forge: Forge,
+        commits: Commits,
+        memory: Memory,
+        spells: BlindSpells,
+        on_news: Callable[[list[int]], None],
     ) -> None:
         """`on_news` takes the pull requests that a listing shows to be worth a look."""
         self._forge, self._commits, self._memory, self._on_news = forge, commits, memory, on_news
-        self._gaps = Gaps(memory, self._was_head)
-        self._since: float | None = None
-        self._progress = _Progress()
+        self._spells = spells
+        # After this leader's last listing, and as stored.
+        self._progress = self._saved = _Progress()
         self._listing, self._writing = asyncio.Lock(), asyncio.Lock()
         self._listed_at = 0.0
+        # Since when this leader knows that the gate can't see. 0 after a listing.
+        self._blind_since = time.time()
         # Those that the first listing showed to be worth a look, of which there may be hundreds.
         self.first_news: list[int] = []
         # Those whose head has been another's too.
         self._sharing: set[int] = set()
-        # Those that can't be read, and whose log of pushes was read at the last listing.
-        self._outlined: set[int] = set()
         # From the last listing that was acted on.
         self._detours: dict[int, object] = {}
 
@@ -84,16 +103,17 @@ class Claims:
                 found[head] = found[head].joined({number}, {number})
         return {commit: replace(each, holders=each.holders | each.heads) for commit, each in found.items()}
 
-    async def doubts(self, number: int, claims: Mapping[str, Claim]) -> dict[str, set[int]]:
-        """By commit of that pull request, the others that may have had it as their head unseen."""
-        seen = {commit: each.seen for commit, each in claims.items() if each.seen}
-        gaps = (
-            [gap for gap in await self._gaps.all() if any(map(gap.may_hide, seen.values()))] if seen else []
-        )
-        # One that has followed the other to its later head has left the earlier ones behind.
-        later = await self.of(gap.head for gap in gaps)
-        gaps = [gap for gap in gaps if number not in later[gap.head].holders]
-        return {commit: {gap.number for gap in gaps if gap.may_hide(each)} for commit, each in seen.items()}
+    async def unwitnessed(self, commits: Sequence[str]) -> list[str]:
+        """Those that may have been the head of some pull request while the gate could not see."""
+        spells, progress = [*await self._spells.all()], self._progress
+        # This one ends without a trace, if their past is whole once it can be read.
+        spells += [Spell(progress.unread_since, progress.unread_until)] * bool(progress.unread)
+        claims = await self._memory.recall("commit", commits if spells else (), Claim)
+        return [
+            commit
+            for commit, claim in claims.items()
+            if any(each.may_hide(self._commits.made_at(commit), claim.first_seen_at) for each in spells)
+        ]
 
     async def catch_up(self) -> None:
         """Returns once every head that the forge had at the call is known. Callers share a listing."""
@@ -102,14 +122,37 @@ class Claims:
             if self._listed_at > asked_at:
                 return
             began = time.monotonic()
-            listing, heads = await self._list()
-            anew = {number for number, mark in listing.detours.items() if mark != self._detours.get(number)}
-            unread = await self._learn(self._progress.unread | heads, anew.union(self._progress.unread))
-            if unread != self._progress.unread or listing.since > (self._progress.since or 0) + SAVE_SECONDS:
-                progress = _Progress(listing.since, unread, self._log_since(unread))
-                await self._memory.keep("progress", {"heads": progress})
-                self._progress = progress
-            self._since, self._detours, self._listed_at = listing.since, listing.detours, began
+            try:
+                await self._follow()
+            except TollgateError:
+                self._blind_since = self._blind_since or time.time()
+                raise
+            self._listed_at, self._blind_since = began, 0
+
+    async def _follow(self) -> None:
+        began, listing = time.time(), await self._list()
+        last, clock = self._progress, self._forge.clock
+        seen_until = last.listed_at or last.since
+        was_blind = seen_until and self._blind_since
+        unseen = {each: at for each, at in listing.dates.items() if was_blind and at >= int(seen_until or 0)}
+        anew = {number for number, mark in listing.detours.items() if mark != self._detours.get(number)}
+        pulls, unread = await self._learn(last.unread | listing.heads, anew.union(last.unread, unseen))
+        spell = (seen_until or 0, clock.latest(self._blind_since), self._forge.standing.account)
+        await self._spells.note_changes(
+            {
+                each: unseen_change(pulls[each], at, *spell) if each in pulls else at
+                for each, at in unseen.items()
+            }
+        )
+        self._on_news([*unseen])
+        until = max([last.unread_until, *(listing.dates.get(each, 0) for each in unread)]) if unread else 0
+        progress = _Progress(listing.since, clock.earliest(began), unread, self._log_since(unread), until)
+        # The next leader asks about all that has changed since the stored time.
+        has_news = max(listing.dates.values(), default=-1) >= int(self._saved.listed_at)
+        if has_news or unread != last.unread or listing.since > (self._saved.since or 0) + SAVE_SECONDS:
+            await self._memory.keep("progress", {"heads": progress})
+            self._saved = progress
+        self._progress, self._detours = progress, listing.detours
 
     async def note_heads(self, heads: Mapping[int, str]) -> None:
         """From webhooks. Only readings tell who held a commit first, as they show those beneath it too."""
@@ -119,75 +162,77 @@ class Claims:
                 if number not in old.heads:
                     await self._memory.keep("commit", {head: old.joined({number}, set())})
 
-    async def read(self, numbers: Sequence[int]) -> list[int]:
-        """Learns their heads, past and present. Returns those that can't be read."""
+    async def read(self, numbers: Sequence[int]) -> dict[int, Pull]:
+        """Learns their heads, past and present. Returns those that can be read."""
         found = await read_each(self._read_past, numbers)
-        histories = {number: each for number, each in found.items() if isinstance(each, History)}
+        pulls = {number: each.pull for number, each in found.items() if isinstance(each, History)}
         # Last, since a head that is known stands for all the rest.
-        await self._add({number: {each.pull.head} for number, each in histories.items()}, {})
+        await self._add({number: {each.head} for number, each in pulls.items()}, {})
         # One whose head was another's may show that one's status.
-        claims = await self.of(each.pull.head for each in histories.values())
+        claims = await self.of(each.head for each in pulls.values())
         shared = {head: claim.heads for head, claim in claims.items() if len(claim.heads) > 1}
         self._sharing.update(*shared.values())
         self._on_news(
-            [
-                number
-                for number, each in histories.items()
-                if each.pull.state == "open" and each.pull.head in shared
-            ]
+            [each.number for each in pulls.values() if each.state == "open" and each.head in shared]
         )
-        return [number for number in numbers if number not in histories]
+        return pulls
 
     async def _read_past(self, numbers: Sequence[int]) -> list[History]:
         since, histories = self._log_since(numbers), await self._forge.histories(numbers)
-        pulls = [each.pull for each in histories if each.pull.head]
-        try:
-            found = await self._forge.pushes(pulls, since)
-        except ForgeError:
-            await self._keep_past(histories, {}, since)
-            raise
-        await self._keep_past(
-            histories, dict(zip((each.number for each in pulls), found, strict=True)), since
+        shown = [each for each in histories if each.pull.head]
+        logs = await self._forge.pushes([each.pull for each in shown], since)
+        # First, since the heads that are added below would pass for known ones.
+        for history, log in zip(shown, logs, strict=True):
+            await self._note_spells(history, log)
+        await self._add(
+            {each.pull.number: each.pull.past_heads for each in shown},
+            {each.pull.number: each.commits for each in shown},
         )
+        replaced = {
+            each.pull.number: _replaced(each.pull, log) for each, log in zip(shown, logs, strict=True)
+        }
+        await self._add(replaced, {})
         return histories
 
-    async def _keep_past(
-        self, histories: Sequence[History], logs: Mapping[int, Sequence[Push]], since: float
-    ) -> None:
-        # First, since the heads that are added below would hide a gap.
-        for history in histories:
-            await self._gaps.note(history, logs.get(history.pull.number, ()), since)
-        pulls = {each.pull.number: each.pull for each in histories}
-        await self._add(
-            {number: pull.past_heads for number, pull in pulls.items()},
-            {each.pull.number: each.commits for each in histories},
-            {commit: making for each in histories for commit, making in each.makings.items()},
-        )
-        await self._add({number: _replaced(pulls[number], log) for number, log in logs.items()}, {})
-
-    async def _was_head(self, number: int, commit: str) -> bool:
-        return number in (await self._memory.recall("commit", [commit], Claim))[commit].heads
+    async def _note_spells(self, history: History, log: Sequence[Push]) -> None:
+        pull, last = history.pull, self._progress
+        is_unread = pull.number in last.unread
+        seen_until = last.listed_at or last.since or self._forge.standing.connected_at
+        since = last.unread_since if is_unread else self._blind_since and seen_until
+        if not (since or history.unlisted_since):
+            return
+        claims = await self._memory.recall("commit", [pull.head, *(each.before for each in log)], Claim)
+        known = {commit for commit, each in claims.items() if pull.number in each.heads}
+        if since and (until := erased_at(pull, log, known, int(since))):
+            await self._spells.add(Spell(since, until))
+        if history.unlisted_since and pull.number not in claims[pull.head].holders:
+            await self._spells.add(Spell(history.unlisted_since, self._forge.clock.latest(time.time())))
 
     def _log_since(self, numbers: Iterable[int]) -> float:
         progress = self._progress
         earlier = progress.unread_since if progress.unread.keys() & numbers else 0
-        return earlier or self._since or progress.since or time.time() - FIRST_LOG_SECONDS
+        return earlier or progress.since or time.time() - FIRST_LOG_SECONDS
 
-    async def _list(self) -> tuple[Listing, dict[int, str]]:
-        """Those that have changed, and the heads to learn. A new leader adds those of all that are open."""
-        if self._since:
-            self._on_news((changed := await self._forge.updated(self._since)).news)
-            return changed, changed.heads
-        (self._progress,) = (await self._memory.recall("progress", ["heads"], _Progress)).values()
+    async def _list(self) -> Listing:
+        """Those that have changed. A new leader adds the heads of all that are open."""
+        if self._listed_at:
+            self._on_news((changed := await self._forge.updated(self._progress.since)).news)
+            return changed
+        # A landing may ask before the bridge has started.
+        if not hasattr(self._forge, "standing"):
+            await self._forge.check()
+        self._progress = self._saved = (await self._memory.recall("progress", ["heads"], _Progress))["heads"]
         since = self._progress.since
         changed = await self._forge.updated(since or 0, None if since else FIRST_LEARNT)
         all_open = await self._forge.updated(None)
         self.first_news = all_open.news
-        return changed, changed.heads | all_open.heads
+        return changed._replace(heads=changed.heads | all_open.heads, dates=changed.dates | all_open.dates)
 
-    async def _learn(self, heads: Mapping[int, str], anew: Container[int]) -> dict[int, str]:
-        """Returns the heads of those that can't be read."""
-        known, unread = await self._memory.recall("commit", heads.values(), Claim), dict[int, str]()
+    async def _learn(
+        self, heads: Mapping[int, str], anew: Container[int]
+    ) -> tuple[dict[int, Pull], dict[int, str]]:
+        """Returns those that it has read, and the heads of those that can't be read."""
+        known, pulls = await self._memory.recall("commit", heads.values(), Claim), dict[int, Pull]()
         self._sharing.update(*(each.heads for each in known.values() if len(each.heads) > 1))
         new = [
             number
@@ -195,40 +240,18 @@ class Claims:
             if number in anew or (head and number not in known[head].heads)
         ]
         for first in range(0, len(new), AT_ONCE):
-            batch = new[first : first + AT_ONCE]
-            unread |= {number: heads[number] for number in await self.read(batch)}
+            pulls |= (batch := await self.read(new[first : first + AT_ONCE]))
             # It may have moved on since it was listed.
-            await self._add({number: {heads[number]} for number in batch if number not in unread}, {})
-        await self._guard(unread)
-        return unread
+            await self._add({number: {heads[number]} for number in batch}, {})
+        unread = {number: heads[number] for number in new if number not in pulls}
+        # What is built on their commits must wait until they can be read.
+        for number, head in unread.items():
+            with contextlib.suppress(TollgateError):
+                await self._add({}, {number: await self._commits.covers(head) if head else ()})
+        return pulls, unread
 
-    async def _guard(self, unread: Mapping[int, str]) -> None:
-        """What is built on their commits must wait until they can be read."""
-        heads = {number: {head} for number, head in unread.items()}
-        outlined, self._outlined = self._outlined, set()
-        for pull in await self._forge.outlines([*unread]):
-            # Each part of the log is read once, since one may stay unreadable for good.
-            since = self._since if pull.number in outlined else None
-            heads[pull.number].add(pull.head)
-            await self._add({pull.number: {pull.head}}, {})
-            with contextlib.suppress(ForgeError):
-                (log,) = await self._forge.pushes([pull], since or self._log_since([pull.number]))
-                await self._add({pull.number: (replaced := _replaced(pull, log))}, {})
-                heads[pull.number] |= replaced
-                self._outlined.add(pull.number)
-        for number, own in heads.items():
-            for head in filter(None, own):
-                with contextlib.suppress(TollgateError):
-                    await self._add({}, {number: await self._commits.covers(head)})
-
-    async def _add(
-        self,
-        heads: Mapping[int, Iterable[str]],
-        holdings: Mapping[int, Iterable[str]],
-        makings: Mapping[str, Making] = {},
-    ) -> None:
-        now = self._forge.clock.latest(time.time()) if makings else 0
-        seen = {commit: Sighting(now, each) for commit, each in makings.items()}
+    async def _add(self, heads: Mapping[int, Iterable[str]], holdings: Mapping[int, Iterable[str]]) -> None:
+        now = self._forge.clock.latest(time.time())
         headed, held = defaultdict[str, set[int]](set), defaultdict[str, set[int]](set)
         for number, commits in heads.items():
             for commit in filter(None, commits):
@@ -239,7 +262,7 @@ class Claims:
                 held[commit].add(number)
         async with self._writing:
             old = await self._memory.recall("commit", held, Claim)
-            new = {each: old[each].joined(headed[each], held[each], seen.get(each)) for each in old}
+            new = {each: old[each].joined(headed[each], held[each], now) for each in old}
             await self._memory.keep("commit", {each: new[each] for each in new if new[each] != old[each]})
 
 

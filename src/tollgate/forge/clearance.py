@@ -23,12 +23,12 @@ from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.base.wording import duration
 from tollgate.forge.batches import read_each
 from tollgate.forge.claims import Claims
-from tollgate.forge.grounds import Finding, Grounds
-from tollgate.forge.hearsay import Hearsay
+from tollgate.forge.eligibility import Eligibility, Finding
 from tollgate.forge.interface import ForgeError, GateService, Judged
 from tollgate.forge.rewinds import Rewinds
-from tollgate.forge.stacks import Stacks
+from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import Approved, Terms
+from tollgate.forge.webhook_notes import WebhookNotes
 from tollgate.runtime.tasks import both
 
 log = structlog.get_logger()
@@ -52,16 +52,16 @@ class Clearance:
         self,
         service: GateService,
         terms: Terms,
-        grounds: Grounds,
+        eligibility: Eligibility,
         claims: Claims,
-        hearsay: Hearsay,
-        stacks: Stacks,
+        webhooks: WebhookNotes,
+        stacks: StackReader,
         rewinds: Rewinds,
         settings: ForgeSettings,
     ) -> None:
-        self._service, self._terms, self._grounds = service, terms, grounds
+        self._service, self._terms, self._eligibility = service, terms, eligibility
         self._claims, self._stacks, self._rewinds = claims, stacks, rewinds
-        self._hearsay = hearsay
+        self._webhooks = webhooks
         self._hold_seconds = settings.hold_seconds
         self._recheck_seconds = min(settings.sync_seconds, LONGEST_RECHECK_SECONDS)
         self._answer_seconds = ANSWER_SECONDS
@@ -154,11 +154,11 @@ class Clearance:
         answer = _Answer()
         try:
             try:
-                await both(self._claims.catch_up(), self._hearsay.catch_up())
+                await both(self._claims.catch_up(), self._webhooks.catch_up())
             except Unavailable as error:
                 answer.outage = str(error)
             numbers = {change.id: number for change in changes if (number := self._terms.number_of(change))}
-            found = await read_each(self._grounds.judge, [*dict.fromkeys(numbers.values())])
+            found = await read_each(self._eligibility.judge, [*dict.fromkeys(numbers.values())])
             for change in changes:
                 judged = found[numbers[change.id]]
                 try:
@@ -181,7 +181,7 @@ class Clearance:
         return answer
 
     async def _weigh(self, change: Approved, judged: Judged, *, reads_main: bool) -> Finding:
-        finding = await self._grounds.weigh(change, judged, reads_main=reads_main)
+        finding = await self._eligibility.weigh(change, judged, reads_main=reads_main)
         # One that is ahead of it may undo the work, which it would then bring back.
         if finding.is_by_hand and (await self._service.change(change.id)).position != 1:
             return Finding(pending="it was merged by hand, so it lands by itself, after those ahead of it")

@@ -133,20 +133,12 @@ class Push(NamedTuple):
     after: str
 
 
-class Making(Struct, frozen=True):
-    """What a commit says of itself."""
-
-    # The addresses of its author and its committer.
-    by: frozenset[str]
-    at: float
-
-
 class History(NamedTuple):
     pull: Pull
     # Of a long one, the forge may list only some.
     commits: list[str]
-    # By commit. Only from a forge that erases earlier pushes from the timeline.
-    makings: Mapping[str, Making] = {}
+    # By the forge's clock, since when it has had commits that the forge does not list. Else 0.
+    unlisted_since: float = 0
 
 
 class Listing(NamedTuple):
@@ -158,6 +150,8 @@ class Listing(NamedTuple):
     since: float
     # Of those that may have left their head and come back: a value that changes whenever one does so.
     detours: dict[int, object]
+    # By the forge's clock, when each last changed. Even a comment that is deleted again moves that date.
+    dates: dict[int, float]
 
 
 class Hint(NamedTuple):
@@ -170,6 +164,8 @@ class Hint(NamedTuple):
     cancels: Mapping[int, Sequence[Event]] = {}
     # By pull request, a commit that has been its head, of which the forge may show no trace.
     heads: Mapping[int, str] = {}
+    # By pull request, when something happened to it that the gate could not see. Earlier requests lapse.
+    unseen: Mapping[int, float] = {}
 
 
 class Vetted(NamedTuple):
@@ -249,7 +245,10 @@ class Forge(Protocol):
         """What lost webhooks would have told, as far as the forge keeps it. Some may be older."""
 
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
-        """Pull requests changed since then, or else all open ones. With `most`, only about so many."""
+        """Pull requests changed since then, or else all open ones. With `most`, only about so many.
+
+        Raises unless the list is whole. The time until the next whole one is then a blind spell.
+        """
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
         """One that was deleted counts as closed. After a glance, `updated` still reports it as changed."""
@@ -261,9 +260,6 @@ class Forge(Protocol):
 
     async def histories(self, numbers: Sequence[int]) -> list[History]:
         """Without the calls that only a ruling needs. Raises if any can't be read."""
-
-    async def outlines(self, numbers: Sequence[int]) -> list[Pull]:
-        """Without events, for those whose history can't be read. Only where a listing may lack a head."""
 
     async def pushes(self, pulls: Sequence[Pull], since: float) -> list[list[Push]]:
         """To the branch of each, oldest first. There are none in a fork that the gate can't read."""
@@ -301,6 +297,9 @@ class Commits(Protocol):
 
     async def covers(self, commit: str, /) -> tuple[str, ...]:
         """The commits that it would bring in, newest first."""
+
+    def made_at(self, commit: str, /) -> float:
+        """By its committer's clock. For one that `covers` has named."""
 
     async def changed_paths(self, commit: str, /) -> list[str]:
         """Those of its own diff, and those that merging it would change."""

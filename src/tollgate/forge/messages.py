@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
 from tollgate.base.wording import failure_cause, named_changes
+from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event
 
 MOST_STATUS_CHARACTERS = 240
@@ -66,6 +67,14 @@ class Messages:
         detail = _block("\n".join(change.evidence)) if change.suspect else ""
         # Even for a suspect: Gitea takes "warning" for a pass, and would unlock its merge button.
         return CommitStatus("pending", _line(text), self._link(change), detail, minor)
+
+    def unconfirmed(self, change: ChangeView) -> CommitStatus:
+        detail = (
+            "**Please ask again.** This pull request changed while the gate could not see it, and a `/cancel`"
+            f" may have been deleted. If it is still to land, comment `/merge`. Meanwhile {self.name(change)}"
+            " keeps its place. Without an answer, it is withdrawn soon after its turn has come."
+        )
+        return CommitStatus("pending", f"{stage(change)}, but {ASK_AGAIN}", self._link(change), detail)
 
     def ending(self, story: Story) -> CommitStatus:
         change, link = story.change, self._link(story.change)

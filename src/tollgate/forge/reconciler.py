@@ -10,8 +10,8 @@ from collections.abc import Container
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
+from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
-from tollgate.forge.grounds import Grounds
 from tollgate.forge.interface import Commits, Forge, GateService, Judged, Pull, Ruling
 from tollgate.forge.reporter import Outcome, Reporter
 from tollgate.forge.spent import Spent
@@ -30,13 +30,13 @@ class Reconciler:
         terms: Terms,
         watched: Watched,
         spent: Spent,
-        grounds: Grounds,
+        eligibility: Eligibility,
         entry: Entry,
         reporter: Reporter,
         held: dict[int, int],
     ) -> None:
         self._forge, self._service, self._terms, self._watched = forge, service, terms, watched
-        self._spent, self._grounds, self._entry, self._reporter = spent, grounds, entry, reporter
+        self._spent, self._eligibility, self._entry, self._reporter = spent, eligibility, entry, reporter
         self._commits, self._held = commits, held
         # By commit. A twin's approval that was on its way must not follow the other's ending.
         self._queuing: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
@@ -52,7 +52,7 @@ class Reconciler:
                 if matters and self._terms.is_in_play(pull)
                 else Ruling()
             )
-            judged = await self._grounds.complete(Judged(pull, ruling))
+            judged = await self._eligibility.complete(Judged(pull, ruling))
             is_idle = not (matters or judged.pull.cancelled_at)
             if is_idle and not await self._is_proposed_again(pull, await self._latest(pull), {}):
                 self._held.pop(number, None)
@@ -113,8 +113,8 @@ class Reconciler:
         for change in changes.values():
             if change.state != "queued" or not (number := self._terms.number_of(change)):
                 continue
-            (own,) = [judged] if number == judged.pull.number else await self._grounds.judge([number])
-            if refusal := (await self._grounds.weigh(change, own, reads_main=True)).refusal:
+            (own,) = [judged] if number == judged.pull.number else await self._eligibility.judge([number])
+            if refusal := (await self._eligibility.weigh(change, own, reads_main=True)).refusal:
                 try:
                     await self._service.withdraw(change.id, refusal)
                 except Conflict:

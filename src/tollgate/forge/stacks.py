@@ -1,21 +1,17 @@
-"""Whether a pull request would land commits of another that were not cleared.
+"""Decides, with no I/O, whether a pull request would land commits of another that were not cleared.
 
 A commit is cleared by a queued change that brings it in, or by the merge of the pull request that holds it.
 Until then it belongs to each pull request that has had it as its head, whatever became of that one.
 """
 
-import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 
 from msgspec import Struct
-from msgspec.structs import replace
 
-from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.forge.claims import AT_ONCE, Claim, Claims
-from tollgate.forge.grounds import Grounds
-from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Event, Forge, GateService, History, Pull
+from tollgate.forge.claims import Claim
+from tollgate.forge.interface import Event, Pull, Ruling, Setup
 
-MOST_KEPT = 5000
+_REBASE = "rebase it to drop that commit, or with --force-rebase to take it over"
 
 
 class Beneath(Struct, frozen=True):
@@ -32,329 +28,215 @@ class Beneath(Struct, frozen=True):
     merges: tuple[str, ...] = ()
 
 
-class _Other(Struct, frozen=True):
+class Other(Struct, frozen=True):
     """Another pull request that holds, or has held, some of the same commits."""
 
     pull: Pull
     commits: frozenset[str]
-    has_landed: bool
-    refusals: list[Event]
-    # It was closed or retargeted since this one was asked for. That must not release what was taken back.
-    has_gone: bool
-    # It was only ever for other branches, and was open for one with no gate since this one was asked for.
-    has_gone_as_a_layer: bool
-    # It is a twin of this one, or this one was split off it and is still a part of it.
-    is_above: bool
-    # Its last head has been this one's too.
-    was_a_twin: bool
-    # It may land, but can't be queued first: it waits for this one in turn, or this one is queued.
-    is_ready_partner: bool
-    # It would be that, but for a check that has yet to end.
-    is_pending_partner: bool
-    # It came later, from someone else who may not write. Anyone could open one to stop a pull request.
-    is_a_strangers: bool
+    # Those of its author and reviewers who may write.
+    writers: Set[str]
+    # By commit, as `commits_to_walk` names them: what it would bring to main. Empty if git can't tell.
+    covers: Mapping[str, Sequence[str]]
+    # Only where the forge's state does not tell: whether the gate has landed its head.
+    is_landed_by_gate: bool | None
+    # Only if it was asked for and can't be queued first: it waits for this one, or this one is queued.
+    ruling: Ruling | None
+    # It was closed while the two had the same head.
+    was_a_duplicate: bool
 
 
-class Stacks:
-    def __init__(
-        self,
-        forge: Forge,
-        service: GateService,
-        commits: Commits,
-        claims: Claims,
-        grounds: Grounds,
-        branch: str,
-    ) -> None:
-        self._forge, self._service, self._commits, self._claims = forge, service, commits, claims
-        self._grounds, self._branch = grounds, branch
-        # Pull requests that were asked for, each with the one beneath it that it waits for.
-        self.held: dict[int, int] = {}
-        # These no longer change.
-        self._merged: dict[int, History] = {}
-        self._duplicates: dict[tuple[int, int, str], bool] = {}
-        self._first_asked: dict[tuple[int, int, str], float] = {}
+class Snapshot(Struct, frozen=True):
+    pull: Pull
+    asked_at: float
+    branch: str
+    standing: Setup
+    # What it would bring to main, newest first.
+    covers: Sequence[str]
+    # Of those commits and of its own heads.
+    claims: Mapping[str, Claim]
+    # By commit, the queued change that brings it in.
+    bringers: Mapping[str, int]
+    # The pull request that it has been waiting for.
+    awaited: int | None
+    # By number, all that `owners` names.
+    others: Mapping[int, Other] = {}
 
-    async def beneath(self, pull: Pull, asked_at: float, queued_as: int | None = None) -> Beneath:
-        """By the heads that are known. If it is queued, only the changes ahead of it clear anything."""
-        covers = await self._commits.covers(pull.head)
-        while (found := await self._beneath(pull, covers, asked_at, queued_as)).obstacle:
-            # A parent that has landed meanwhile is neither in the queue nor yet shown as merged.
-            if (now := await self._commits.covers(pull.head)) == covers:
-                break
-            covers = now
-        return found
 
-    async def since_endings(self, pull: Pull, found: Beneath, asked_at: float) -> Beneath:
-        """Only a request that comes after a change's ending can queue its commit again, even inside this."""
-        changes = [
-            each for each in await self._service.latest_of(found.covers[1:]) if each.pull != pull.number
+def owners(seen: Snapshot) -> dict[str, list[int]]:
+    """By commit that no queued change brings in, the other pull requests that it may belong to."""
+    number = seen.pull.number
+    own_heads = [each for id, each in seen.claims.items() if id == seen.pull.head or number in each.heads]
+    return {
+        commit: sorted(claim.heads - {number}) or _likely_owners(claim, number, own_heads)
+        for commit in seen.covers
+        if (claim := seen.claims[commit]).holders - {number} and commit not in seen.bringers
+    }
+
+
+def commits_to_walk(theirs: Pull, seen: Snapshot) -> set[str]:
+    """Those of another pull request whose ancestors `decide` needs."""
+    if refusers := {each.by for each in _refusals(theirs, seen.pull)}:
+        return {theirs.head, *(each.commit for each in _opinions(theirs) if each.by in refusers)} - {""}
+    # The forge lists only the commits that its target lacks.
+    is_a_layer = theirs.state != "merged" and theirs.target != seen.branch
+    return {theirs.head} - {""} if is_a_layer and _is_split_off(theirs, seen) else set()
+
+
+def decide(seen: Snapshot) -> Beneath:
+    others = {number: _Relation(seen, other) for number, other in seen.others.items()}
+    merged_here = [each for each in others.values() if each.has_landed and each.theirs.target == seen.branch]
+    landed = {commit for other in merged_here for commit in other.commits}
+    for commit, numbers in owners(seen).items():
+        for number in numbers:
+            other, was_head = others[number], number in seen.claims[commit].heads
+            is_merged = other.has_landed and commit in other.commits
+            if commit in landed and (is_merged or not was_head):
+                continue
+            if not is_merged and (obstacle := other.obstacle(commit, was_head=was_head)):
+                return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending)
+            if other.has_gone and (is_merged or not (was_head or other.is_ready)):
+                return Beneath(obstacle=_ask_again(number))
+    merges = tuple(filter(None, (each.theirs.merged_as for each in merged_here)))
+    return Beneath(tuple(sorted(set(seen.bringers.values()))), covers=tuple(seen.covers), merges=merges)
+
+
+class _Relation:
+    """How another pull request stands to the one that is asked for."""
+
+    def __init__(self, seen: Snapshot, other: Other) -> None:
+        self._seen, self._other, self.theirs, self.commits = seen, other, other.pull, other.commits
+        self._refusals = [each for each in _refusals(other.pull, seen.pull) if each.by in other.writers]
+        self._has_left = any(each.left == seen.branch for each in other.pull.events)
+        self._was_here = other.pull.target == seen.branch or self._has_left
+        self._is_a_layer = other.pull.state == "open" and other.pull.target not in seen.standing.gated
+        self._departures = [
+            each
+            for each in other.pull.events
+            if each.kind in ("close", "retarget") and each.at + 1 > seen.asked_at
         ]
-        bringers = await self._service.bringers([each.commit for each in changes], None) if changes else {}
-        for change in changes:
-            is_later = self._forge.clock.latest(change.ended_at or 0) >= asked_at
-            if is_later and change.state in ("failed", "withdrawn") and change.commit not in bringers:
-                return Beneath(
-                    obstacle=f"it holds the commit of change {change.id}, which has ended as {change.state}"
-                    " since it was asked for: rebase it, or ask again if that commit is to land"
-                )
-        return replace(found, needs=tuple(sorted({*found.needs, *bringers.values()})))
+        # A close or a move since this one was asked for must not release what was taken back.
+        self.has_gone = self._was_here and bool(self._departures)
+        self.has_landed = self._has_landed()
+        self.is_ready = bool(other.ruling and not other.ruling.blocker)
+        self.is_pending = bool(other.ruling and other.ruling.pending and not other.ruling.refusal)
 
-    async def _beneath(
-        self, pull: Pull, covers: Sequence[str], asked_at: float, queued_as: int | None
-    ) -> Beneath:
-        claims = await self._claims.of([*covers, *pull.past_heads, pull.head])
-        found = await self._by_claims(pull, covers, claims, asked_at, queued_as)
-        # A doubt withdraws nothing: what was queued before a gap had been seen before it too.
-        if (
-            found.obstacle
-            or queued_as
-            or (doubted := await self._with_doubts(pull, covers, claims)) == claims
-        ):
-            return found
-        if not (worst := await self._by_claims(pull, covers, doubted, asked_at, None)).obstacle:
-            return found
-        other = f"#{worst.number}" if worst.number else "another pull request"
-        why = f"it may be built on {other}, whose earlier commits the forge does not show"
-        return Beneath(
-            obstacle=f"{why}: rebase it to drop any of those, or with --force-rebase to keep all",
-            number=worst.number,
-        )
-
-    async def _with_doubts(
-        self, pull: Pull, covers: Sequence[str], claims: Mapping[str, Claim]
-    ) -> dict[str, Claim]:
-        """As if each commit beneath its head had been the head of those that may have had it so."""
-        doubts = await self._claims.doubts(
-            pull.number, {each: claims[each] for each in covers if each != pull.head}
-        )
-        above = {pull.number, *claims[pull.head].holders}
-        return {
-            commit: claim.joined(numbers, numbers)
-            if (numbers := doubts.get(commit, set()) - above)
-            else claim
-            for commit, claim in claims.items()
-        }
-
-    async def _by_claims(
-        self,
-        pull: Pull,
-        covers: Sequence[str],
-        claims: Mapping[str, Claim],
-        asked_at: float,
-        queued_as: int | None,
-    ) -> Beneath:
-        shared = [each for each in covers if claims[each].holders - {pull.number}]
-        bringers = await self._service.bringers(shared, queued_as) if shared else {}
-        own_heads = [
-            claim for each, claim in claims.items() if each == pull.head or pull.number in claim.heads
-        ]
-        owners = {
-            each: sorted(claims[each].heads - {pull.number}) or _likely_owners(claims[each], pull, own_heads)
-            for each in shared
-            if each not in bringers
-        }
-        others = {
-            history.pull.number: await self._describe(
-                history, pull, claims, asked_at, is_queued=bool(queued_as)
-            )
-            for history in await self._read(sorted({number for each in owners.values() for number in each}))
-        }
-        merged_here = [
-            each for each in others.values() if each.has_landed and each.pull.target == self._branch
-        ]
-        landed = {commit for other in merged_here for commit in other.commits}
-        for commit, numbers in owners.items():
-            for other in map(others.__getitem__, numbers):
-                number, was_head = other.pull.number, other.pull.number in claims[commit].heads
-                is_merged = other.has_landed and commit in other.commits
-                if commit in landed and (is_merged or not was_head):
-                    continue
-                if not is_merged and (obstacle := await self._obstacle(pull, commit, claims[commit], other)):
-                    return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending_partner)
-                if other.has_gone and (is_merged or not (was_head or other.is_ready_partner)):
-                    return Beneath(obstacle=_ask_again(other.pull))
-        merges = tuple(filter(None, (each.pull.merged_as for each in merged_here)))
-        return Beneath(tuple(sorted(set(bringers.values()))), covers=tuple(covers), merges=merges)
-
-    async def _obstacle(self, pull: Pull, commit: str, claim: Claim, other: _Other) -> str:
-        theirs = other.pull
-        is_waiting = (theirs.state, theirs.target) == ("open", self._branch) and commit in other.commits
-        if await self._belongs_to(other, pull, commit, claim):
-            if other.has_gone_as_a_layer:
-                return _ask_again(theirs)
-            if is_waiting:
+    def obstacle(self, commit: str, *, was_head: bool) -> str:
+        theirs = self.theirs
+        if self._owns(commit, was_head=was_head):
+            if self._has_gone_as_a_layer():
+                return _ask_again(theirs.number)
+            if (theirs.state, theirs.target) == ("open", self._seen.branch) and commit in self.commits:
                 return f"it is built on #{theirs.number}, which must be queued first"
             why = f"it is built on #{theirs.number} at {commit[:10]}, which was never cleared to land"
-        elif _is_refused(other, commit, claim):
+        elif any(not was_head or self._refuses(each, commit) for each in self._refusals):
             why = f"a reviewer has requested changes to its commit {commit[:10]}, on #{theirs.number}"
         else:
             return ""
-        return f"{why}: rebase it to drop that commit, or with --force-rebase to take it over"
+        return f"{why}: {_REBASE}"
 
-    async def _belongs_to(self, other: _Other, pull: Pull, commit: str, claim: Claim) -> bool:
-        theirs, is_open = other.pull, other.pull.state == "open"
-        if (
-            other.is_a_strangers
-            or commit == pull.head
-            or (other.is_ready_partner and commit in other.commits)
-        ):
+    def _owns(self, commit: str, *, was_head: bool) -> bool:
+        theirs, pull, is_open = self.theirs, self._seen.pull, self.theirs.state == "open"
+        # Anyone could open one to stop a pull request.
+        is_a_strangers = theirs.number > pull.number and theirs.author not in {
+            pull.author,
+            *self._other.writers,
+        }
+        if is_a_strangers or commit == pull.head or (self.is_ready and commit in self.commits):
             return False
         # One that was deleted has no target, and no longer shows whether it was refused.
-        if theirs.number not in claim.heads:
-            return not theirs.target or (is_open and theirs.target == self._branch)
-        was_for_branch = theirs.target in (self._branch, "") or self._has_left(theirs)
-        is_a_layer = is_open and theirs.target not in self._forge.standing.gated
-        if not (was_for_branch or is_a_layer or other.has_gone_as_a_layer):
+        if not was_head:
+            return not theirs.target or (is_open and theirs.target == self._seen.branch)
+        if theirs.target and not (self._was_here or self._is_a_layer or self._has_gone_as_a_layer()):
             return False
         if is_open and theirs.head == commit:
             return True
-        is_shared = other.was_a_twin and commit in other.commits
-        return not (other.is_above or (is_shared and await self._was_a_duplicate(theirs, pull)))
+        holds_this = pull.head in self.commits or pull.head in self._walk_of_layer()
+        is_above = pull.head == theirs.head or (_is_split_off(theirs, self._seen) and holds_this)
+        return not (is_above or (self._other.was_a_duplicate and commit in self.commits))
 
-    async def _was_a_duplicate(self, theirs: Pull, pull: Pull) -> bool:
-        """Whether it was closed while the two had the same head."""
-        closed_at = max((each.at for each in theirs.events if each.kind == "close"), default=0)
-        if theirs.state != "closed" or closed_at < pull.opened_at:
-            return False
-        key, now = (theirs.number, pull.number, pull.head), time.monotonic()
-        if key in self._duplicates:
-            return self._duplicates[key]
-        (pushes,) = await self._forge.pushes([pull], closed_at)
-        found = any(each.before == theirs.head and each.at >= closed_at for each in pushes)
-        if found or now > self._first_asked.setdefault(key, now) + LOG_LAG_SECONDS:
-            self._duplicates[key] = found
-        return found
+    def _walk_of_layer(self) -> Sequence[str]:
+        is_listed_whole = self.theirs.state == "merged" or self.theirs.target == self._seen.branch
+        return () if is_listed_whole else self._covers(self.theirs.head)
 
-    async def _describe(
-        self, history: History, pull: Pull, claims: Mapping[str, Claim], asked_at: float, *, is_queued: bool
-    ) -> _Other:
-        theirs, commits = history.pull, frozenset({history.pull.head, *history.commits})
-        refusals = [each for each in _refusals(theirs, pull) if await self._forge.may_write(each.by)]
-        is_partner = is_queued or pull.number in self._awaited_by(theirs.number)
-        was_theirs = theirs.number in claims[pull.head].heads or any(
-            each.first == theirs.number and pull.number in each.heads for each in claims.values()
-        )
-        ruling = await self._grounds.ruling_if_asked_for(theirs.number) if is_partner else None
-        return _Other(
-            pull=theirs,
-            commits=commits,
-            has_landed=await self._has_landed(theirs, refusals),
-            refusals=refusals,
-            has_gone=self._has_gone(theirs, asked_at),
-            has_gone_as_a_layer=self._has_gone_as_a_layer(theirs, pull, asked_at),
-            is_above=pull.head == theirs.head or (was_theirs and await self._holds(history, pull.head)),
-            was_a_twin=theirs.head in claims and pull.number in claims[theirs.head].heads,
-            is_ready_partner=bool(ruling and not ruling.blocker),
-            is_pending_partner=bool(ruling and ruling.pending and not ruling.refusal),
-            is_a_strangers=theirs.number > pull.number
-            and theirs.author != pull.author
-            and not await self._forge.may_write(theirs.author),
-        )
-
-    async def _holds(self, history: History, commit: str) -> bool:
-        """The forge lists only the commits that its target lacks, so git is asked about a layer."""
-        theirs = history.pull
-        if commit in history.commits or theirs.state == "merged" or theirs.target == self._branch:
-            return commit in history.commits
-        return commit in (await self._covers(theirs.head) or ())
-
-    async def _covers(self, commit: str) -> Sequence[str] | None:
-        """None if git can't tell, as for a commit that was purged."""
-        try:
-            return await self._commits.covers(commit)
-        except Unavailable:
-            raise
-        except TollgateError:
-            return None
-
-    def _awaited_by(self, number: int) -> set[int]:
-        awaited = set[int]()
-        while (number := self.held.get(number, 0)) and number not in awaited:
-            awaited.add(number)
-        return awaited
-
-    async def _has_landed(self, pull: Pull, refusals: Sequence[Event]) -> bool:
-        # GitHub shows a squashed one as closed. Gitea takes the gate's word, even if a push has come since.
-        is_the_gates_word = pull.merged_by == self._forge.standing.account and pull.target == self._branch
-        if (pull.state == "closed" or is_the_gates_word) and pull.head:
-            latest = await self._service.latest(pull.head)
-            return bool(latest and latest.state == "merged")
-        if pull.state != "merged" or pull.target == self._branch:
-            return pull.state == "merged"
-        # Another branch may have no rules, so being moved there and merged is no way round this one's.
-        approvals = [each for each in pull.events if each.kind == "approval" and each.commit == pull.head]
-        is_approved = any([await self._forge.may_write(each.by) for each in approvals if not each.dismissed])
-        is_answered = all([await self._is_answered(each, pull) for each in refusals])
-        return is_answered and (is_approved or not self._has_left(pull))
-
-    async def _is_answered(self, refusal: Event, pull: Pull) -> bool:
-        """Whether its writer's last review approves the head, or a correction that the head is built on."""
-        last = _last_opinions(pull)[refusal.by]
-        if last.kind != "approval" or last.dismissed:
-            return False
-        if last.commit == pull.head:
-            return True
-        # Once the refused commit is rewritten, its correction can't be told from a commit beneath its copy.
-        is_merged = last.commit in (await self._covers(pull.head) or ())
-        return is_merged and refusal.commit in (await self._covers(last.commit) or ())
-
-    def _has_gone(self, pull: Pull, since: float) -> bool:
-        return self._was_here(pull) and bool(_departures(pull, since))
-
-    def _has_gone_as_a_layer(self, theirs: Pull, pull: Pull, since: float) -> bool:
-        gated = self._forge.standing.gated
-        is_a_layer = theirs.state == "open" and theirs.target not in gated
-        if is_a_layer or theirs.state == "merged" or self._was_here(theirs):
+    def _has_gone_as_a_layer(self) -> bool:
+        """It was only ever for other branches, and open for one with no gate since this one was asked for."""
+        seen, theirs = self._seen, self.theirs
+        if self._is_a_layer or theirs.state == "merged" or self._was_here:
             return False
         # Within one second the request came first only if it has had to wait.
-        has_waited = self.held.get(pull.number) == theirs.number
         return any(
-            (each.left or theirs.target) not in gated and (each.at > since or has_waited)
-            for each in _departures(theirs, since)
+            (each.left or theirs.target) not in seen.standing.gated
+            and (each.at > seen.asked_at or seen.awaited == theirs.number)
+            for each in self._departures
         )
 
-    def _was_here(self, pull: Pull) -> bool:
-        return pull.target == self._branch or self._has_left(pull)
+    def _has_landed(self) -> bool:
+        theirs = self.theirs
+        if self._other.is_landed_by_gate is not None:
+            return self._other.is_landed_by_gate
+        if theirs.state != "merged" or theirs.target == self._seen.branch:
+            return theirs.state == "merged"
+        # Another branch may have no rules, so being moved there and merged is no way round this one's.
+        is_approved = any(
+            (each.kind, each.commit, each.dismissed) == ("approval", theirs.head, False)
+            for each in theirs.events
+            if each.by in self._other.writers
+        )
+        return all(map(self._is_answered, self._refusals)) and (is_approved or not self._has_left)
 
-    def _has_left(self, pull: Pull) -> bool:
-        return any(each.left == self._branch for each in pull.events)
+    def _refuses(self, refusal: Event, commit: str) -> bool:
+        """Until it is answered, it goes on to each later head, which may be a copy of the refused commit."""
+        is_earlier = commit != self.theirs.head and commit in self._covers(refusal.commit)
+        is_accepted = self._is_answered(refusal) or commit in self._covers(self._approved_after(refusal))
+        return commit == refusal.commit or not (is_earlier or is_accepted)
 
-    async def _read(self, numbers: Sequence[int]) -> list[History]:
-        found = [self._merged[number] for number in numbers if number in self._merged]
-        unknown = [number for number in numbers if number not in self._merged]
-        for first in range(0, len(unknown), AT_ONCE):
-            found += await self._forge.histories(unknown[first : first + AT_ONCE])
-        self._merged |= {each.pull.number: each for each in found if each.pull.state == "merged"}
-        while len(self._merged) > MOST_KEPT:
-            del self._merged[next(iter(self._merged))]
-        return found
+    def _is_answered(self, refusal: Event) -> bool:
+        """Whether its writer's last review approves the head, or a correction that the head is built on."""
+        head, approved = self.theirs.head, self._approved_after(refusal)
+        # Once the refused commit is rewritten, its correction can't be told from a commit beneath its copy.
+        return approved == head or (
+            approved in self._covers(head) and refusal.commit in self._covers(approved)
+        )
+
+    def _approved_after(self, refusal: Event) -> str:
+        last = [each for each in _opinions(self.theirs) if each.by == refusal.by][-1]
+        return last.commit if last.kind == "approval" and not last.dismissed else ""
+
+    def _covers(self, commit: str) -> Sequence[str]:
+        return self._other.covers.get(commit, ())
 
 
-def _departures(pull: Pull, since: float) -> list[Event]:
-    return [each for each in pull.events if each.kind in ("close", "retarget") and each.at + 1 > since]
-
-
-def _ask_again(theirs: Pull) -> str:
-    why = f"it is built on #{theirs.number}, which was closed or moved since it was asked for"
+def _ask_again(number: int) -> str:
+    why = f"it is built on #{number}, which was closed or moved since it was asked for"
     return f"{why}: rebase it, or ask again if that work is to land"
 
 
-def _likely_owners(claim: Claim, pull: Pull, own_heads: Sequence[Claim]) -> list[int]:
+def _is_split_off(theirs: Pull, seen: Snapshot) -> bool:
+    """Whether this one's head has been the other's, or an earlier head of it was the other's commit first."""
+    return theirs.number in seen.claims[seen.pull.head].heads or any(
+        each.first == theirs.number and seen.pull.number in each.heads for each in seen.claims.values()
+    )
+
+
+def _likely_owners(claim: Claim, own: int, own_heads: Sequence[Claim]) -> list[int]:
     """Of a commit that was no other's head: the older holders that are not built on this one."""
     above = {
         number
         for head in own_heads
         for number in head.holders
         # One that had the commit first is still beneath this one after merging it.
-        if (number, head.first) != (claim.first, pull.number)
+        if (number, head.first) != (claim.first, own)
     }
-    return sorted(number for number in claim.holders - above if number < pull.number)
+    return sorted(number for number in claim.holders - above if number < own)
+
+
+def _opinions(pull: Pull) -> list[Event]:
+    return [each for each in pull.events if each.kind in ("approval", "rejection")]
 
 
 def _refusals(theirs: Pull, pull: Pull) -> list[Event]:
     """The requests for changes that stand. Approving a later commit does not clear the refused one."""
-    opinions = [each for each in theirs.events if each.kind in ("approval", "rejection")]
-    found = []
+    opinions, found = _opinions(theirs), []
     for index, review in enumerate(opinions):
         later = [each for each in opinions[index + 1 :] if each.by == review.by]
         # Gitea marks a review as dismissed once its writer gives another.
@@ -366,16 +248,3 @@ def _refusals(theirs: Pull, pull: Pull) -> list[Event]:
         if review.kind == "rejection" and not (is_lifted or is_overruled):
             found.append(review)
     return found
-
-
-def _last_opinions(pull: Pull) -> dict[str, Event]:
-    return {each.by: each for each in pull.events if each.kind in ("approval", "rejection")}
-
-
-def _is_refused(other: _Other, commit: str, claim: Claim) -> bool:
-    """A refusal is about the commit that was reviewed, and goes on to the head until it is answered."""
-    if other.pull.number not in claim.heads:
-        return bool(other.refusals)
-    last = _last_opinions(other.pull)
-    is_head = commit == other.pull.head
-    return any(each.commit == commit or (is_head and each == last[each.by]) for each in other.refusals)

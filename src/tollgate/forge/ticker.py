@@ -4,10 +4,12 @@ A forge keeps every status ever set. Each landing moves the whole queue up, so s
 would cost the square of the queue's length. Instead one is set again once it is wrong by a fifth.
 """
 
+import contextlib
 import time
 
 from tollgate.api.schemas import ChangeView
-from tollgate.forge.interface import Forge, GateService
+from tollgate.forge.blind_spells import BlindSpells
+from tollgate.forge.interface import Forge, ForgeRefused, GateService
 from tollgate.forge.messages import Messages, stage
 from tollgate.forge.watched import Watched
 
@@ -19,11 +21,15 @@ MOST_STATUSES_A_ROUND = 50
 
 
 class Ticker:
-    def __init__(self, forge: Forge, service: GateService, messages: Messages, watched: Watched) -> None:
+    def __init__(
+        self, forge: Forge, service: GateService, messages: Messages, watched: Watched, spells: BlindSpells
+    ) -> None:
         self._forge, self._service, self._messages, self._watched = forge, service, messages, watched
         # By change id: the change and the pause as they were when its status was last set.
         self._shown: dict[int, tuple[ChangeView, str | None]] = {}
         self._warned: set[int] = set()
+        # The changes that were waiting to be asked for again, at the last round.
+        self._spells, self._unconfirmed = spells, set[int]()
         # Changes that a token queued. An admin's retry has not been compared with its pull request yet.
         self._adopted: set[int] = set()
         # By change id, the pull requests of the latest changes to end, while a cause may yet be found.
@@ -74,6 +80,10 @@ class Ticker:
 
     async def show(self, queue: list[ChangeView]) -> None:
         paused = (await self._service.status()).paused
+        unconfirmed = dict(self._spells.unconfirmed)
+        for id in self._unconfirmed ^ unconfirmed.keys():
+            self._shown.pop(id, None)
+        self._unconfirmed = {*unconfirmed}
         stale = [change for change in queue if self._outdated(change, paused)]
         stale.sort(key=self._is_minor)
         for id in [change.id for change in stale[:MOST_STATUSES_A_ROUND]]:
@@ -85,8 +95,20 @@ class Ticker:
                 change = await self._service.change(id)
                 if change.state == "queued":
                     status = self._messages.progress(change, paused, minor=self._is_minor(change))
+                    if id in unconfirmed:
+                        status = self._messages.unconfirmed(change)
                     await self._forge.set_status(change.commit, status)
+                    if id in unconfirmed:
+                        await self._ask(change, *unconfirmed[id])
                     self._shown[id] = (change, paused)
+
+    async def _ask(self, change: ChangeView, number: int, changed_at: float) -> None:
+        """In a comment, since a status notifies nobody."""
+        if await self._spells.told_of(number) < changed_at:
+            # One that is locked or deleted must not hold up the statuses of the rest.
+            with contextlib.suppress(ForgeRefused):
+                await self._forge.comment(number, self._messages.unconfirmed(change).detail)
+                await self._spells.note_told(number, changed_at)
 
     def _is_minor(self, change: ChangeView) -> bool:
         """The first status is the answer to an approval, and an early warning is worth more than a place."""

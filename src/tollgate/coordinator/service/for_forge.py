@@ -64,6 +64,9 @@ class CommitsForForge:
             raise span
         return span.covers
 
+    def made_at(self, commit: str) -> float:
+        return self._mirror.objects.commit(commit).committed_at
+
     async def changed_paths(self, commit: str) -> list[str]:
         main = self._assembler.require_main()
         if not (found := await self._inspect(commit, main)):

@@ -1,10 +1,8 @@
 """The forge interface over Gitea's API."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Mapping, Sequence
-from datetime import datetime
 from typing import Literal, NamedTuple
 
 import aiohttp
@@ -21,13 +19,11 @@ from tollgate.forge.interface import (
     Commits,
     CommitStatus,
     Event,
-    ForgeError,
     ForgeRefused,
     Hint,
     History,
     Judged,
     Listing,
-    Making,
     Pull,
     Push,
     Ruling,
@@ -73,8 +69,6 @@ class GiteaForge:
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
         self._commits, self.clock = commits, self._api.clock
         self.heads: dict[int, str] = {}
-        # As last listed, until it is clear that they can be read.
-        self._listed: dict[int, wire.PullRequest] = {}
         self._judging, self._reading = asyncio.Semaphore(JUDGED_AT_ONCE), asyncio.Semaphore(self.at_once)
 
     @property
@@ -125,6 +119,7 @@ class GiteaForge:
             since=since,
             # Any change may be one. More can come under the same date, so its last listing counts too.
             detours={number: (at, at < since) for number, at in dates.items()},
+            dates=dates,
         )
 
     async def _list(self, since: float | None, most: int | None) -> dict[int, wire.PullRequest]:
@@ -135,7 +130,7 @@ class GiteaForge:
             if pull.updated_at.timestamp() < (since or 0) or len(found) == most:
                 break
             self._note_head(pull.number, pull)
-            found[pull.number] = self._listed[pull.number] = pull
+            found[pull.number] = pull
         return found
 
     async def pull(self, number: int, *, glance: bool = False) -> Pull:
@@ -202,8 +197,7 @@ class GiteaForge:
             async with self._reading:
                 pull = await self.pull(number)
                 try:
-                    makings = await self._commits_of(pull) if pull.head else {}
-                    return History(pull, [*makings], makings)
+                    return await self._history(pull) if pull.head else History(pull, [])
                 except ForgeRefused:
                     # Gitea may fail for good, once the branch that it was aimed at is gone.
                     if pull.state == "open":
@@ -212,36 +206,24 @@ class GiteaForge:
 
         return await all_of(map(read, numbers))
 
-    async def outlines(self, numbers: Sequence[int]) -> list[Pull]:
-        self._listed = {number: self._listed[number] for number in numbers if number in self._listed}
-        found = []
-        for number in numbers:
-            try:
-                found.append(await self._read(number))
-            except ForgeError:
-                if listed := self._listed.get(number):
-                    with contextlib.suppress(ForgeError):
-                        found.append(await self._with_own_head(listed))
-        return [_outline(each) for each in found if each]
+    async def _history(self, pull: Pull) -> History:
+        listed = await self._list_commits(f"pulls/{pull.number}/commits?")
+        closed_at = max((each.at for each in pull.events if each.kind == "close"), default=0)
+        if pull.state != "open" or not closed_at or pull.head in listed:
+            return History(pull, listed)
+        # That list misses what was pushed while it was closed, if it was reopened through the API.
+        query = f"commits?sha={pull.head}&not={segment(pull.target)}&stat=false&"
+        try:
+            return History(pull, await self._list_commits(query))
+        except ForgeRefused as error:
+            # The head is only in a fork.
+            await self._api.confirm(error, 404)
+            return History(pull, listed, unlisted_since=closed_at)
 
-    async def _commits_of(self, pull: Pull) -> dict[str, Making]:
-        found = await self._list_commits(f"pulls/{pull.number}/commits?")
-        is_reopened = pull.state == "open" and any(each.kind == "close" for each in pull.events)
-        if is_reopened and pull.head not in found:
-            # That list misses what was pushed while it was closed, if it was reopened through the API.
-            try:
-                found = await self._list_commits(
-                    f"commits?sha={pull.head}&not={segment(pull.target)}&stat=false&"
-                )
-            except ForgeRefused as error:
-                # The head is only in a fork.
-                await self._api.confirm(error, 404)
-        return found
-
-    async def _list_commits(self, query: str) -> dict[str, Making]:
-        path, commits = f"{self._repo}/{query}verification=false&files=false", {}
-        async for commit in self._api.paged(path, list[wire.ListedCommit], list):
-            commits[commit.sha] = _making(commit.commit)
+    async def _list_commits(self, query: str) -> list[str]:
+        path, commits = f"{self._repo}/{query}verification=false&files=false", []
+        async for commit in self._api.paged(path, list[wire.Commit], list):
+            commits.append(commit.sha)
             if len(commits) == MOST_COMMITS:
                 break
         return commits
@@ -367,11 +349,3 @@ def _outline(pull: wire.PullRequest) -> Pull:
         merged_by=pull.merged_by.login if pull.merged_by else "",
         fork=pull.head.repo.full_name if pull.head.repo and pull.head.repo != pull.base.repo else "",
     )
-
-
-def _making(commit: wire.Signatures) -> Making:
-    by = frozenset(each.email.casefold() for each in (commit.author, commit.committer))
-    try:
-        return Making(by, datetime.fromisoformat(commit.committer.date).timestamp())
-    except ValueError:
-        return Making(by, 0)

@@ -89,21 +89,6 @@ class Commit(Struct):
     sha: str
 
 
-class Signature(Struct):
-    email: str
-    # Any text, since an author can set a date that no calendar has.
-    date: str
-
-
-class Signatures(Struct):
-    author: Signature
-    committer: Signature
-
-
-class ListedCommit(Commit):
-    commit: Signatures
-
-
 class Ref(Struct):
     object: Commit
 

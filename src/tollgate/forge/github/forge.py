@@ -204,9 +204,6 @@ class GitHubForge:
                 found.append(History(Pull(number=number, state="closed"), []))
         return found
 
-    async def outlines(self, numbers: Sequence[int]) -> list[Pull]:
-        return []
-
     async def pushes(self, pulls: Sequence[Pull], since: float) -> list[list[Push]]:
         logs = await all_of(last_pushes(self._api, each.reading, MOST_PUSHES) for each in pulls)
         # One in the second of the opening may have come first. If it did not, a webhook tells of it.

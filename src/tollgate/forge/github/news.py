@@ -86,13 +86,13 @@ class News:
 
     async def since(self, since: float | None, most: int | None) -> Listing:
         found, heads, began, after = [], {}, time.time(), None
-        detours = dict[int, object]()
+        detours, dates = dict[int, object](), dict[int, float]()
         while True:
             page = await list_pulls(self._api, PAGE, after=after, states=["OPEN"] if since is None else None)
             recent = [each for each in page.shown if each.updated_at.timestamp() >= (since or 0)]
             for pull in recent:
                 self.note_head(pull)
-                heads[pull.number] = pull.head_ref_oid
+                heads[pull.number], dates[pull.number] = pull.head_ref_oid, pull.updated_at.timestamp()
                 if pull.forced.nodes:
                     detours[pull.number] = pull.forced.nodes
                 if pull.number not in self._read:
@@ -100,7 +100,8 @@ class News:
                 elif since is None or self._read[pull.number] != self._fingerprint(pull):
                     found.append(pull.number)
             if len(recent) < len(page.shown) or not page.next.has_next_page or (most and len(heads) >= most):
-                return Listing(found[::-1], heads, self._api.clock.earliest(began) - OVERLAP_SECONDS, detours)
+                since = self._api.clock.earliest(began) - OVERLAP_SECONDS
+                return Listing(found[::-1], heads, since, detours, dates)
             after = page.next.end_cursor
 
     def note_reading(self, pull: wire.Summary, *, glance: bool) -> None:

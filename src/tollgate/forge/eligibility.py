@@ -1,10 +1,12 @@
 """Whether the forge still lets a queued change land. Twins, which share a head, share one change."""
 
+import math
 from collections.abc import Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
 
+from tollgate.forge.blind_spells import ASK_AGAIN, BlindSpells
 from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Ruling
 from tollgate.forge.spent import Spent
@@ -22,10 +24,12 @@ class Finding(Struct, frozen=True):
     is_by_hand: bool = False
 
 
-class Grounds:
-    def __init__(self, forge: Forge, terms: Terms, spent: Spent, commits: Commits, claims: Claims) -> None:
+class Eligibility:
+    def __init__(
+        self, forge: Forge, terms: Terms, spent: Spent, commits: Commits, claims: Claims, spells: BlindSpells
+    ) -> None:
         self._forge, self._terms, self._spent, self._commits = forge, terms, spent, commits
-        self._claims = claims
+        self._claims, self._spells = claims, spells
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
         return [await self.complete(each) for each in await self._forge.judge(numbers)] if numbers else []
@@ -37,17 +41,24 @@ class Grounds:
         speakers = self._terms.timeline(pull).speakers
         if self._terms.is_in_play(pull) and speakers != self._terms.timeline(judged.pull).speakers:
             ruling = await self._forge.ruling(judged.pull, speakers)
-        return await self._spent.recall(Judged(pull, ruling))
+        judged = await self._spent.recall(Judged(pull, ruling))
+        if self._is_asked_for(judged) and await self._unanswered_change(judged):
+            return Judged(judged.pull, replace(ruling, pending=ASK_AGAIN))
+        return judged
+
+    async def _unanswered_change(self, judged: Judged, token_asked_at: float = math.inf) -> float:
+        """When it or a twin changed unseen, if that was after its last request. Else 0."""
+        requests = [each.event.at for each in self._spent.current_signals(judged) if not each.void]
+        changed_at = await self._spells.changed_at(await self._with_twins(judged.pull))
+        return changed_at if max(requests, default=token_asked_at) < changed_at else 0
+
+    async def _with_twins(self, pull: Pull) -> set[int]:
+        """Even a twin that has been closed has its say."""
+        past = (await self._claims.of([pull.head]))[pull.head].heads
+        return {pull.number, *past, *self._twins(pull.number, pull.head)}
 
     async def _share_objections(self, pull: Pull) -> None:
-        """Even a twin that has been closed has its say."""
-        if not pull.head:
-            return
-        numbers = {
-            *(await self._claims.of([pull.head]))[pull.head].heads,
-            *self._twins(pull.number, pull.head),
-        }
-        if not (others := sorted(numbers - {pull.number})):
+        if not (pull.head and (others := sorted(await self._with_twins(pull) - {pull.number}))):
             return
         read = [pull, *(each.pull for each in await self._forge.judge(others) if each.pull.head)]
         objections = [event for each in read for event in await self._objections(each, pull)]
@@ -80,7 +91,7 @@ class Grounds:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""
         terms, pull = self._terms, own.pull
         if not (departure := terms.departure(pull, change)):
-            return Finding(terms.objection(own, change), own.ruling.pending, pull)
+            return await self._finding(change, own, terms.objection(own, change))
         if pull.state != "open" and reads_main:
             # If it was merged by hand, that ends the change.
             await self._commits.confirm_main()
@@ -92,11 +103,18 @@ class Grounds:
         for twin in await self.judge(self._twins(pull.number, change.commit)):
             if self._is_asked_for(twin) and not terms.departure(twin.pull, change):
                 if not twin.ruling.refusal:
-                    return Finding(pending=twin.ruling.pending, pull=twin.pull)
+                    return await self._finding(change, twin, "")
                 departure = twin.ruling.refusal
             elif (reset := twin.pull.last_reset) and reset.at >= int(terms.asked_at(change)):
                 departure = reset.why
         return Finding(departure)
+
+    async def _finding(self, change: Approved, judged: Judged, refusal: str) -> Finding:
+        if not refusal and (at := await self._unanswered_change(judged, self._terms.asked_at(change))):
+            self._spells.unconfirmed[change.id] = (judged.pull.number, at)
+            return Finding(pending=ASK_AGAIN, pull=judged.pull)
+        self._spells.unconfirmed.pop(change.id, None)
+        return Finding(refusal, judged.ruling.pending, judged.pull)
 
     def _twins(self, number: int, commit: str) -> list[int]:
         return [each for each, head in self._forge.heads.items() if head == commit and each != number]

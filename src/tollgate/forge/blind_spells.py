@@ -1,0 +1,130 @@
+"""When the gate could not see the forge, and what it asks people afterwards. It guesses at nothing.
+
+A forge erases two things that matter. A deleted `/cancel` leaves only a date on its pull request, so the
+requests before that date must be made again. A head that came and went leaves nothing, so each commit that
+may have been one must be confirmed by a person.
+"""
+
+import asyncio
+import itertools
+import math
+import time
+from collections.abc import Container, Iterable, Mapping, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tollgate.forge.clock import ForgeClock
+from tollgate.forge.interface import Pull, Push
+from tollgate.forge.memory import Memory
+from tollgate.forge.timeline import may_ask
+
+MOST_KEPT = 500
+ASK_AGAIN = "it changed while the gate could not see it, and a /cancel may have been deleted: comment /merge"
+
+
+class Spell(Struct, frozen=True):
+    """By the forge's clock, a time in which some pull request may have had heads that nothing shows."""
+
+    since: float
+    until: float
+
+    def may_hide(self, made_at: float, first_seen_at: float) -> bool:
+        return made_at <= self.until and first_seen_at >= self.since
+
+
+class _Spells(Struct, frozen=True):
+    gaps: tuple[Spell, ...] = ()
+
+
+class _Questions(Struct, frozen=True, omit_defaults=True):
+    # By the forge's clock: its last change that the gate could not see, and the last that it commented on.
+    changed_at: float = 0
+    told_of: float = 0
+    # By commit that the gate has asked about, from when a request confirms it.
+    named: dict[str, float] = {}
+
+
+def erased_at(pull: Pull, log: Sequence[Push], known_heads: Container[str], since: float) -> float:
+    """When it last erased its pushes, if that was since then and `log` does not make up for it. Else 0."""
+    erasures = (each.at for each in pull.events if each.kind == "retarget" or each.before)
+    steps = [each for each in log if each.at >= since]
+    is_whole = (
+        any(each.after == pull.head for each in steps)
+        and (not steps[0].before or steps[0].before in known_heads)
+        and all(one.after == other.before for one, other in itertools.pairwise(steps))
+    )
+    return 0 if is_whole else max((at for at in erasures if at >= since), default=0)
+
+
+def unseen_change(pull: Pull, date: float, since: float, noticed_at: float, account: str) -> float:
+    """Of one whose date fell in a blind spell: from when its requests stand. 0 if all do."""
+    for each in pull.events:
+        # The gate wrote that before it lost sight, so it has had the webhooks for all that came earlier.
+        if (each.kind, each.by) == ("comment", account) and date <= each.at <= noticed_at:
+            return 0
+        # The forge dates the pull request a moment after the request.
+        if may_ask(each) and since < each.at == date - 1:
+            return each.at
+    return date
+
+
+class BlindSpells:
+    def __init__(self, memory: Memory, clock: ForgeClock) -> None:
+        self._memory, self._clock, self._lock = memory, clock, asyncio.Lock()
+        # By id, the queued changes that wait to be asked for again: the pull request, and when it changed.
+        self.unconfirmed: dict[int, tuple[int, float]] = {}
+
+    async def all(self) -> tuple[Spell, ...]:
+        return (await self._memory.recall("progress", ["gaps"], _Spells))["gaps"].gaps
+
+    async def add(self, spell: Spell) -> None:
+        async with self._lock:
+            spells = await self.all()
+            if any(each.since <= spell.since and each.until >= spell.until for each in spells):
+                return
+            if len(spells) >= MOST_KEPT:
+                first, second, *rest = spells
+                spells = (Spell(min(first.since, second.since), max(first.until, second.until)), *rest)
+            await self._memory.keep("progress", {"gaps": _Spells((*spells, spell))})
+
+    async def note_changes(self, dates: Mapping[int, float]) -> None:
+        async with self._lock:
+            rows = await self._read(dates)
+            later = {number: at for number, at in dates.items() if at > rows[number].changed_at}
+            await self._write({number: replace(rows[number], changed_at=at) for number, at in later.items()})
+
+    async def changed_at(self, numbers: Iterable[int]) -> float:
+        return max(each.changed_at for each in (await self._read(numbers)).values())
+
+    async def told_of(self, number: int) -> float:
+        return (await self._read([number]))[number].told_of
+
+    async def note_told(self, number: int, changed_at: float) -> None:
+        async with self._lock:
+            await self._write({number: replace((await self._read([number]))[number], told_of=changed_at)})
+
+    async def question(self, number: int, commits: Sequence[str], asked_at: float) -> str:
+        """Empty once a person has asked for the pull request after being told of these commits."""
+        # A token has no time of its own, and nobody reads its answer on the pull request.
+        if asked_at < math.inf:
+            async with self._lock:
+                row = (await self._read([number]))[number]
+                now = max(asked_at + 1, int(self._clock.earliest(time.time())))
+                if (named := dict.fromkeys(commits, now) | row.named) != row.named:
+                    await self._write({number: replace(row, named=named)})
+            commits = [each for each in commits if asked_at < named[each]]
+        if not commits:
+            return ""
+        more = f" and {len(commits) - 1} more" if commits[1:] else ""
+        return (
+            f"it brings commit {commits[-1][:10]}{more}, which may have been another pull request's while the"
+            " gate could not see: if that work is to land, comment /merge"
+        )
+
+    async def _read(self, numbers: Iterable[int]) -> dict[int, _Questions]:
+        rows = await self._memory.recall("asked", map(str, numbers), _Questions)
+        return {int(name): row for name, row in rows.items()}
+
+    async def _write(self, rows: Mapping[int, _Questions]) -> None:
+        await self._memory.keep("asked", {str(number): row for number, row in rows.items()})

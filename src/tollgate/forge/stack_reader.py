@@ -1,0 +1,119 @@
+"""Reads from the forge, git and the queue all that `stacks.decide` needs to know about a pull request."""
+
+import time
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.forge import stacks
+from tollgate.forge.claims import AT_ONCE, Claims
+from tollgate.forge.eligibility import Eligibility
+from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, GateService, History, Pull
+from tollgate.forge.stacks import Beneath, Other, Snapshot
+
+MOST_KEPT = 5000
+
+
+class StackReader:
+    def __init__(
+        self,
+        forge: Forge,
+        service: GateService,
+        commits: Commits,
+        claims: Claims,
+        eligibility: Eligibility,
+        branch: str,
+    ) -> None:
+        self._forge, self._service, self._commits, self._claims = forge, service, commits, claims
+        self._eligibility, self._branch = eligibility, branch
+        # Pull requests that were asked for, each with the one beneath it that it waits for.
+        self.held: dict[int, int] = {}
+        # These no longer change.
+        self._merged: dict[int, History] = {}
+        self._duplicates: dict[tuple[int, int, str], bool] = {}
+        self._first_asked: dict[tuple[int, int, str], float] = {}
+
+    async def beneath(self, pull: Pull, asked_at: float, queued_as: int | None = None) -> Beneath:
+        """By the heads that are known. If it is queued, only the changes ahead of it clear anything."""
+        covers = await self._commits.covers(pull.head)
+        while (found := stacks.decide(await self._snapshot(pull, covers, asked_at, queued_as))).obstacle:
+            # A parent that has landed meanwhile is neither in the queue nor yet shown as merged.
+            if (now := await self._commits.covers(pull.head)) == covers:
+                break
+            covers = now
+        return found
+
+    async def _snapshot(
+        self, pull: Pull, covers: Sequence[str], asked_at: float, queued_as: int | None
+    ) -> Snapshot:
+        claims = await self._claims.of([*covers, *pull.past_heads, pull.head])
+        shared = [each for each in covers if claims[each].holders - {pull.number}]
+        bringers = await self._service.bringers(shared, queued_as) if shared else {}
+        standing, awaited = self._forge.standing, self.held.get(pull.number)
+        seen = Snapshot(pull, asked_at, self._branch, standing, covers, claims, bringers, awaited)
+        histories = await self._histories(sorted(set().union(*stacks.owners(seen).values())))
+        others = {each.pull.number: await self._other(each, seen, bool(queued_as)) for each in histories}
+        return replace(seen, others=others)
+
+    async def _other(self, history: History, seen: Snapshot, is_queued: bool) -> Other:
+        theirs, is_landed = history.pull, None
+        is_here = theirs.target == self._branch
+        # GitHub shows a squashed one as closed. Gitea takes the gate's word, even if a push has come since.
+        is_the_gates_word = is_here and theirs.merged_by == seen.standing.account
+        if (theirs.state == "closed" or is_the_gates_word) and theirs.head:
+            latest = await self._service.latest(theirs.head)
+            is_landed = bool(latest and latest.state == "merged")
+        kinds = ("rejection", "approval") if theirs.state == "merged" and not is_here else ("rejection",)
+        people = {each.by for each in theirs.events if each.kind in kinds}
+        if theirs.number > seen.pull.number and theirs.author != seen.pull.author:
+            people.add(theirs.author)
+        is_partner = is_queued or seen.pull.number in self._awaited_by(theirs.number)
+        was_a_twin = theirs.head in seen.claims and seen.pull.number in seen.claims[theirs.head].heads
+        return Other(
+            pull=theirs,
+            commits=frozenset({theirs.head, *history.commits}),
+            writers={each for each in people if await self._forge.may_write(each)},
+            covers={each: await self._covers(each) for each in stacks.commits_to_walk(theirs, seen)},
+            is_landed_by_gate=is_landed,
+            ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
+            was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
+        )
+
+    async def _was_a_duplicate(self, theirs: Pull, pull: Pull) -> bool:
+        closed_at = max((each.at for each in theirs.events if each.kind == "close"), default=0)
+        if theirs.state != "closed" or closed_at < pull.opened_at or theirs.head == pull.head:
+            return False
+        key, now = (theirs.number, pull.number, pull.head), time.monotonic()
+        if key in self._duplicates:
+            return self._duplicates[key]
+        (pushes,) = await self._forge.pushes([pull], closed_at)
+        found = any(each.before == theirs.head and each.at >= closed_at for each in pushes)
+        if found or now > self._first_asked.setdefault(key, now) + LOG_LAG_SECONDS:
+            self._duplicates[key] = found
+        return found
+
+    async def _covers(self, commit: str) -> Sequence[str]:
+        try:
+            return await self._commits.covers(commit)
+        except Unavailable:
+            raise
+        except TollgateError:
+            # As for a commit that was purged.
+            return ()
+
+    def _awaited_by(self, number: int) -> set[int]:
+        awaited = set[int]()
+        while (number := self.held.get(number, 0)) and number not in awaited:
+            awaited.add(number)
+        return awaited
+
+    async def _histories(self, numbers: Sequence[int]) -> list[History]:
+        found = [self._merged[number] for number in numbers if number in self._merged]
+        unknown = [number for number in numbers if number not in self._merged]
+        for first in range(0, len(unknown), AT_ONCE):
+            found += await self._forge.histories(unknown[first : first + AT_ONCE])
+        self._merged |= {each.pull.number: each for each in found if each.pull.state == "merged"}
+        while len(self._merged) > MOST_KEPT:
+            del self._merged[next(iter(self._merged))]
+        return found

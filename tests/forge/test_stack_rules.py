@@ -1,0 +1,253 @@
+"""Whose commit is it? The stories run in memory. `test_stacks.py` holds the main ones to a real forge."""
+
+import pytest
+
+from tests.forge.stack_world import Proposal
+
+FATES = {
+    "pushed": Proposal.push,
+    "amended": Proposal.amend,
+    "closed": Proposal.close,
+    "retargeted": Proposal.retarget,
+    "deleted": Proposal.delete,
+}
+
+
+def waits(top, bottom):
+    assert f"#{bottom.number}" in top.ask()
+
+
+@pytest.mark.parametrize("fate", FATES)
+def test_the_top_waits_whatever_becomes_of_the_bottom(world, fate):
+    bottom = world.open()
+    top = world.open(bottom.head)
+    assert top.ask() == "it is built on #1, which must be queued first"
+    FATES[fate](bottom)
+    waits(top, bottom)
+    world.start()
+    waits(top, bottom)
+
+
+def test_the_top_needs_the_change_of_a_corrected_bottom(world):
+    bottom = world.open()
+    top = world.open(bottom.head)
+    bottom.refuse()
+    bottom.approve(bottom.push())
+    assert (bottom.ask(), top.ask()) == ("", "")
+    assert top.change.needs == (bottom.change.id,)
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_one_on_two_others_waits_for_both(world, order):
+    first, second = (world.open(), world.open())[::order]
+    both = world.open(first.head, second.head)
+    first.ask()
+    waits(both, second)
+    second.ask()
+    assert both.look() == ""
+
+
+def test_work_is_taken_over_by_giving_its_commits_new_ids(world):
+    abandoned = world.open()
+    heir = world.open(abandoned.head)
+    abandoned.close()
+    assert "--force-rebase to take it over" in heir.ask()
+    heir.amend(world.commit())
+    assert heir.ask() == ""
+
+
+def test_a_squash_by_hand_clears_its_commits_and_is_named(world):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.merge(squash=True)
+    assert top.ask() == ""
+    assert top.at_landing().merges == ("merge-1",)
+
+
+def test_a_refused_head_does_not_land_through_a_twin(world):
+    refused = world.open()
+    refused.refuse()
+    twin = world.open_at(refused.head)
+    refused.push()
+    assert "has requested changes" in twin.ask()
+
+
+def test_a_request_for_changes_counts_only_from_one_who_may_write(world):
+    refused = world.open()
+    refused.refuse(by="eve")
+    assert world.open_at(refused.head).ask() == ""
+
+
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_part_that_is_split_off_goes_first(world, is_refused):
+    whole = world.open()
+    first, _ = whole.head, whole.push()
+    if is_refused:
+        whole.refuse()
+    part = world.open_at(first)
+    waits(whole, part)
+    assert (part.ask(), whole.look()) == ("", "")
+
+
+@pytest.mark.parametrize("fate", ["pushed", "amended", "closed"])
+def test_a_part_that_was_split_off_is_a_bottom_whatever_becomes_of_it(world, fate):
+    whole = world.open()
+    first, _ = whole.head, whole.push()
+    part = world.open_at(first)
+    FATES[fate](part)
+    waits(whole, part)
+
+
+def test_a_part_goes_first_though_it_holds_an_earlier_head_of_the_whole(world):
+    whole = world.open()
+    whole.amend(second := world.commit(whole.head))
+    part = world.open_at(second)
+    assert part.ask() == ""
+    whole.amend(part.push())
+    assert part.ask() == ""
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_a_queued_part_stays_when_the_whole_is_aimed_at_it(world, is_closed):
+    whole = world.open()
+    second, _ = whole.push(), whole.push()
+    part = world.open_at(second)
+    assert part.ask() == ""
+    whole.retarget(f"branch-{part.number}")
+    if is_closed:
+        whole.close()
+    assert part.at_landing().obstacle == ""
+
+
+@pytest.mark.parametrize("keeps_first", [False, True])
+def test_a_queued_top_does_not_land_a_bottom_that_has_gone_back_to_its_own_part(world, keeps_first):
+    bottom = world.open()
+    first, top = bottom.head, world.open_at(bottom.push())
+    assert top.ask() == ""
+    bottom.amend(*[first] * keeps_first)
+    assert "it is built on #1" in top.at_landing().obstacle
+
+
+def test_the_halves_of_a_split_pull_request_are_a_stack(world):
+    bottom = world.open(first := world.commit())
+    second, _ = bottom.head, bottom.move_to(first)
+    top = world.open_at(second)
+    waits(top, bottom)
+    bottom.push()
+    waits(top, bottom)
+    assert (bottom.ask(), top.look()) == ("", "")
+
+
+def test_a_duplicate_that_was_closed_does_not_hold_up_a_later_push(world):
+    duplicate = world.open()
+    pull = world.open_at(duplicate.push())
+    duplicate.close()
+    pull.push()
+    assert pull.ask() == ""
+
+
+@pytest.mark.parametrize("was_head", [True, False])
+def test_a_bottom_that_merges_its_top_still_holds_it_back(world, was_head):
+    first = world.commit()
+    bottom = world.open_at(first) if was_head else world.open(first)
+    top = world.open(first)
+    bottom.push()
+    bottom.push(top.head)
+    waits(top, bottom)
+    assert "" in (bottom.ask(), top.look())
+
+
+@pytest.mark.parametrize("size", [2, 3])
+def test_a_ring_goes_once_all_are_asked_for(world, size):
+    ring = [world.open() for _ in range(size)]
+    for pull, merged in zip(ring, [each.head for each in (*ring[1:], ring[0])], strict=True):
+        pull.push(merged)
+    assert all(pull.ask() for pull in ring[:-1])
+    assert ring[-1].ask() == ""
+    assert [pull.look() for pull in reversed(ring[:-1])] == [""] * (size - 1)
+
+
+def test_a_bottom_that_is_opened_after_its_top_was_queued_stops_it_unless_it_may_land(world):
+    top = world.open(commit := world.commit())
+    top.ask()
+    bottom = world.open_at(commit)
+    assert (found := top.at_landing()).obstacle and not found.is_pending
+    bottom.ask()
+    assert top.at_landing().obstacle == ""
+    world.pending.add(bottom.number)
+    assert (found := top.at_landing()).obstacle and found.is_pending
+
+
+def test_a_stranger_cannot_stop_a_pull_request_by_proposing_its_first_commit(world):
+    pull = world.open(first := world.commit())
+    world.open_at(first, author="eve")
+    assert pull.ask() == ""
+
+
+@pytest.mark.parametrize("fate", ["refused and closed", "deleted", "merged elsewhere by a twin"])
+def test_a_top_on_a_middle_commit_waits(world, fate):
+    bottom = world.open(middle := world.commit())
+    if fate == "deleted":
+        bottom.delete()
+    else:
+        bottom.refuse()
+        bottom.close() if "closed" in fate else world.open_at(bottom.head, "release").merge()
+    waits(world.open(middle), bottom)
+
+
+@pytest.mark.parametrize("fate", ["closed", "merged without it"])
+def test_a_middle_commit_that_was_taken_back_does_not_land_on_an_older_request(world, fate):
+    bottom = world.open(middle := world.commit())
+    top = world.open(middle)
+    waits(top, bottom)
+    if fate == "closed":
+        bottom.close()
+    else:
+        bottom.amend()
+        bottom.merge()
+    assert "was closed or moved since it was asked for" in top.look()
+    assert top.ask() == ""
+
+
+def test_one_that_moved_between_two_other_branches_holds_up_nothing(world):
+    backport = world.open(target="older-release")
+    pull = world.open(backport.head)
+    backport.retarget()
+    backport.close()
+    assert pull.ask() == ""
+
+
+def test_a_layer_that_goes_releases_no_top_on_an_older_request(world):
+    layer = world.open(target="feature")
+    top = world.open(layer.head)
+    waits(top, layer)
+    layer.close()
+    assert "was closed or moved" in top.look()
+    assert top.ask() == ""
+
+
+def test_a_layer_that_was_refused_counts_once_it_is_closed(world):
+    layer = world.open(target="feature")
+    layer.refuse()
+    layer.close()
+    waits(world.open(layer.head), layer)
+
+
+def test_a_bottom_is_not_cleared_by_being_moved_and_merged_without_an_approval(world):
+    bottom = world.open()
+    bottom.approve(dismissed=True)
+    bottom.approve(by="eve")
+    bottom.retarget()
+    bottom.merge()
+    waits(world.open(bottom.head), bottom)
+
+
+def test_a_bottom_that_is_moved_approved_and_merged_releases_no_top_on_an_older_request(world):
+    bottom = world.open()
+    top = world.open(bottom.head)
+    top.ask()
+    bottom.retarget()
+    bottom.approve()
+    bottom.merge()
+    assert "was closed or moved" in top.look()
+    assert top.ask() == ""
