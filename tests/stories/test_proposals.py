@@ -263,6 +263,16 @@ def test_the_first_change_of_a_deadly_line_is_named_though_only_its_carrier_is_r
     assert f"change {gate.ids['A']} keep taking workers down" in gate.paused
 
 
+@pytest.mark.parametrize("first_has_died", [False, True])
+def test_changes_ahead_that_had_no_build_hide_no_deadly_one_and_are_named_as_doubtful(gate, first_has_died):
+    for names in ["A"] * 2 * first_has_died + ["ABC"] * DEADLY_LOSSES:
+        start(gate, names)
+        gate.wait(30)
+        gate.loses(names)
+    assert f"change {gate.ids['A' if first_has_died else 'C']} keep taking workers down" in gate.paused
+    assert gate.paused.endswith("or resume" if first_has_died else "yet to pass: 1-2")
+
+
 def test_copies_that_die_in_the_same_order_each_time_count_every_machine(gate):
     for _ in range(DEADLY_LOSSES):
         copies = [start(gate, "A") for _ in range(3)]

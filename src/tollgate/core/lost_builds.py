@@ -9,6 +9,7 @@ pool's own rate of loss explains. That pauses the gate.
 from collections.abc import Iterable, Sequence
 from functools import partial
 
+from tollgate.core.id_lists import listed
 from tollgate.core.loss_rate import seconds_run
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
@@ -106,16 +107,26 @@ def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) 
     )
     if not streak:
         return None
-    lasted = _longest_run(state, [candidate], streak[0], now)
-    # The changes behind a deadly one die with it, and theirs may be the only builds that are retried.
+    return _pause_over(state, candidate, streak[0], now)
+
+
+def _pause_over(state: State, candidate: Candidate, since: Build, now: float) -> Paused:
+    """The changes behind a deadly one die with it, and theirs may be the only builds that are retried."""
+    lasted, untried = _longest_run(state, [candidate], since, now), list[int]()
     for ahead in [*state.lineage(candidate, state.root.depth), state.root][1:]:
-        if _has_passed(state, ahead) or _longest_run(state, [ahead], streak[0], now) > 2 * lasted:
+        if _has_passed(state, ahead) or _longest_run(state, [ahead], since, now) > 2 * lasted:
             break
         if len(_rounds(_deaths(state, ahead))) >= 2:
-            candidate = ahead
+            candidate, untried = ahead, []
+        elif ahead is not state.root:
+            untried.append(ahead.change or MAIN)
     if candidate is state.root:
         return Paused(now, "the builds of main itself keep taking workers down: push a fix, or resume", MAIN)
     reason = f"the builds of change {candidate.change} keep taking workers down: withdraw it, or resume"
+    if untried:
+        reason += (
+            f". The cause may also be a change ahead of it that is yet to pass: {listed(sorted(untried))}"
+        )
     return Paused(now, reason, candidate.change)
 
 
