@@ -178,6 +178,7 @@ class WatchedMirror(Mirror):
     async def push(self, *arguments: str) -> None:
         refspecs = " ".join(each for each in arguments if not each.startswith("--"))
         marks = {"check": ["/check/"], "main": [f":{self.branch}"], "move": [":refs/tollgate/fence"]}
+        marks |= {"lost": ["/@lost/"]}
         marks |= {"unpin": [self.fence_ref, self.pins_folder]}
         marks |= {"fence": [self.fence_ref], "pin": [self.pins_folder], "block": [":refs/tollgate/pins"]}
         kind = next(kind for kind, each in marks.items() if all(mark in refspecs for mark in each))

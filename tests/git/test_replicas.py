@@ -64,6 +64,16 @@ async def test_pins_are_read_only_from_a_fetch_that_has_the_latest_fence(host, l
     assert len(await leader.origin.read_pins()) == 1
 
 
+async def test_a_pin_is_not_confirmed_while_the_replica_hides_a_later_leader(host, leader, leaders, replica):
+    await leader.land(host.change("a"))
+    await leader.origin.read_main(leader.mark)
+    await leader.origin.require_still_leading(leader.mark)
+    replica.copy()
+    await leaders.next()
+    with pytest.raises(Lagging):
+        await leader.origin.require_still_leading(leader.mark)
+
+
 async def test_a_push_that_was_sent_twice_is_not_taken_for_refused(host, leader, replica, monkeypatch):
     async def push_twice(*arguments):
         await Mirror.push(leader.mirror, *arguments)

@@ -46,9 +46,11 @@ LISTED = {
     ("coordinator/landing/orders.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
     ],
+    ("git/origin/fence.py", "tests/coordinator/test_what_is_approved.py"): [
+        ("a restore sees the loss of a push", "(self.orders and self.orders.main) or ", ""),
+        ("a restore sees the loss of a landing", "next(reversed(self.commits), None)", "None"),
+    ],
     ("coordinator/landing/recovery.py", "tests/coordinator/test_what_is_approved.py"): [
-        ("a restore sees the loss of a push", "(fence.orders and fence.orders.main) or ", ""),
-        ("a restore sees the loss of a landing", "next(reversed(fence.commits), None)", "None"),
         ("a known loss keeps its id", "main_now.commit if is_told else None", "None"),
     ],
     ("git/origin/origin.py", "tests/coordinator/test_what_is_approved.py"): [

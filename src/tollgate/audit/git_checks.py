@@ -14,6 +14,7 @@ REWOUND = "someone rewound main"
 RESTORED = "the records were lost in a restore"
 DRY_RUN = "the gate was in a dry run, so the origin tells of another"
 FOREIGN = "a commit that someone pushed has the trailers of a copy, or of another gate"
+MOST_NAMED = 50
 
 
 class GitChecks:
@@ -49,6 +50,7 @@ class GitChecks:
         with self._origin.with_second_parents(list(self._squashes())) as grafted:
             MergeChecks(self._origin, grafted, self._history, self._findings).run(merges)
             self._arrivals(grafted)
+            self._lost_merges(grafted)
         self._endings_on_origin()
         self._main_line()
         self._outside_pushes()
@@ -113,6 +115,23 @@ class GitChecks:
                 own = self._landings[merged_as].changes if merged_as in self._landings else []
                 held = commit in named or (str(id), commit) in own or grafted.holds(merged_as, commit)
                 self._require("on-main", held, f"change {id} is said to be in {merged_as[:12]}, and is not")
+
+    def _lost_merges(self, grafted: Origin) -> None:
+        """Someone may force main on purpose. A host has no such excuse, until the work is back."""
+        history = self._history
+        on_main = grafted.ancestors(self._evidence.main) if history.lost_merges else frozenset()
+        forced_off = []
+        for id, by_host in sorted(history.lost_merges.items()):
+            if id not in history.changes:
+                continue
+            is_back = not on_main.isdisjoint((history.commit_of(id), history.changes[id].merged_as))
+            if by_host:
+                self._require("on-main", is_back, f"change {id} was merged, and the git host has lost it")
+            elif not is_back:
+                forced_off.append(id)
+        if forced_off:
+            latest = ", ".join(map(str, forced_off[-MOST_NAMED:]))
+            self._skip(f"someone forced {len(forced_off)} merged change(s) off main: {latest}")
 
     def _endings_on_origin(self) -> None:
         """The origin's copy is newer than the record, so it may also tell of later changes and endings."""

@@ -123,6 +123,9 @@ class History:
         self.passed_on: dict[str, int] = {}
         # Each time that main was found moved: the record's index, and the commits before and after.
         self.outside_moves: list[tuple[int, str | None, str]] = []
+        # The merged changes that main was found to have lost, and whether the fence had gone back too.
+        self.lost_merges: dict[int, bool] = {}
+        self.paused_for_lost_merges: set[int] = set()
         # The commits of queued changes that were found in main then.
         self.reached: dict[str, int] = {}
         self.restores: list[Event] = []
@@ -178,6 +181,9 @@ class History:
 
     def _on_reached(self, event: Event) -> None:
         self.reached |= dict.fromkeys(event["commits"], event["index"])
+
+    def _on_merges_lost(self, event: Event) -> None:
+        self.lost_merges |= dict.fromkeys(map(int, event["changes"]), bool(event["by_host"]))
 
     def _on_restored(self, event: Event) -> None:
         self.restores.append(event)
@@ -290,6 +296,8 @@ class History:
     def _on_paused(self, event: Event) -> None:
         if event.get("restored"):
             self.paused_by_restore = True
+        elif event.get("lost_merges"):
+            self.paused_for_lost_merges.add(event["index"])
         elif event.get("change") is None:
             self.paused.add(None if event.get("replaces", True) else event.get("first_id") or event["index"])
         else:
@@ -304,6 +312,7 @@ class History:
             if kind == "admin":
                 self.paused.discard(id if id in self.paused else None)
         self.paused_over = None if "deadly_builds" in ended else self.paused_over
+        self.paused_for_lost_merges.difference_update(event.get("ids", ()))
         self.paused_by_restore &= "restored" not in ended
 
     def _on_pause_changed(self, event: Event) -> None:

@@ -171,6 +171,7 @@ class _Checker:
         )
         self._require("paused", urgent or not history.paused, f"{name} began while an admin's pause held")
         self._require("paused", not history.paused_by_restore, f"{name} began before a restore was checked")
+        self._require("paused", not history.paused_for_lost_merges, f"{name} began while merges were lost")
 
     def _selection(self, step: Event) -> None:
         """A pass lands a change only if its diff held all that the change's failed builds did."""

@@ -10,6 +10,7 @@ from tollgate.core import apply_bases, apply_debts, apply_doubt, apply_orders
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
+from tollgate.core.limits import MOST_OFF_MAIN
 from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult, Span
 from tollgate.core.state import BUILD_ID_GAP, State
 
@@ -154,6 +155,12 @@ def apply(state: State, record: r.Record) -> None:
             apply_orders.note_order(state)
         case r.ForcedOff():
             apply_orders.forced_off(state, record)
+        case r.MergesLost():
+            state.off_main = dict(sorted((state.off_main | record.changes).items())[-MOST_OFF_MAIN:])
+            state.off_main_at = record.at
+        case r.MergesBack():
+            for id in record.changes:
+                state.off_main.pop(id, None)
         case r.Learned():
             state.memories[record.policy] = record.memory
         case r.Archived():

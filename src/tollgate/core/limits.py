@@ -3,4 +3,6 @@
 MOST_KEYS = 1000
 # Each fence lists them.
 MOST_FORCED_OFF = 300
+# A rewritten history loses every merge.
+MOST_OFF_MAIN = 5000
 MOST_PAUSES = 50

@@ -26,6 +26,7 @@ PauseKind = Literal[
     "admin",
     "deadly_builds",
     "restored",
+    "lost_merges",
     "origin",
     "main_unread",
     "rereading_main",

@@ -10,6 +10,7 @@ SENTENCES: dict[PauseKind, str] = {
         " Without dry_run, it catches up from the origin and replaces the live gate"
     ),
     "restored": "{detail}",
+    "lost_merges": "{detail}",
     "deadly_builds": "{detail}",
     "admin": "{detail}",
     "origin": "{detail}",

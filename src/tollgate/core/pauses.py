@@ -32,6 +32,7 @@ class Stops(IntEnum):
 STOPS: dict[PauseKind, Stops] = {
     "backup": Stops.BUILDS,
     "restored": Stops.DECISIONS,
+    "lost_merges": Stops.DECISIONS,
     "deadly_builds": Stops.BUILDS,
     "admin": Stops.ROUTINE_DECISIONS,
     "origin": Stops.DECISIONS,

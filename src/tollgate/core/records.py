@@ -301,6 +301,8 @@ class Paused(Fact, frozen=True):
     by: str = ""
     # The queue came back from a backup or another gate, and waits for an admin to check it.
     restored: bool = False
+    # The host has lost merges that the gate could not put back.
+    lost_merges: bool = False
     # An admin's pause from the records that a restore lost.
     came_back: bool = False
     # Whether it takes the place of any other of its kind. Before format 5 an admin's did too.
@@ -311,6 +313,8 @@ class Paused(Fact, frozen=True):
 
     @property
     def kind(self) -> PauseKind:
+        if self.lost_merges:
+            return "lost_merges"
         return "restored" if self.restored else "admin" if self.change is None else "deadly_builds"
 
 
@@ -349,6 +353,20 @@ class ForcedOff(Fact, frozen=True):
     """Main has lost these commits. With each is the id of the first change that was approved after that."""
 
     commits: dict[str, int]
+
+
+class MergesLost(Fact, frozen=True):
+    """Main no longer has these changes. With each is the commit that it merged as."""
+
+    changes: dict[int, str]
+    # The fence went back too, so it was no forced push.
+    by_host: bool
+
+
+class MergesBack(Fact, frozen=True):
+    """A push from outside has brought those commits back."""
+
+    changes: tuple[int, ...]
 
 
 class Learned(Fact, frozen=True):
@@ -400,6 +418,8 @@ Record = (
     | PauseChanged
     | Drained
     | ForcedOff
+    | MergesLost
+    | MergesBack
     | Learned
     | Archived
 )

@@ -134,6 +134,9 @@ class State(Struct, kw_only=True):
     drained: set[str] = field(default_factory=set)
     # As in the record of that name. No retry of an earlier change brings one back.
     forced_off: dict[str, int] = field(default_factory=dict)
+    # The latest merged changes that main no longer has, as in `MergesLost`, and when it last lost any.
+    off_main: dict[int, str] = field(default_factory=dict)
+    off_main_at: float = 0.0
     # By queued change: those of its debts that a restore could not work out from the queue and main.
     widened: dict[int, tuple[Span, ...]] = field(default_factory=dict)
     # The last push to main from outside, as its commit and time.

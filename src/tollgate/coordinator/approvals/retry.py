@@ -83,6 +83,11 @@ class Retry:
                 raise Conflict(f"change {change.id} has not ended: it is still queued")
             latest = await self._latest(change)
             if not self._is_ours(latest) and (merged := await self._merged_in(change)):
+                if merged in self._state.off_main:
+                    raise Conflict(
+                        f"main has lost the merge of change {merged}, and no retry brings that back:"
+                        f" approve {change.commit} again, with a new key"
+                    )
                 how = "it has merged" if merged == change.id else f"its commit has merged, in change {merged}"
                 raise Conflict(f"change {change.id} needs no retry: {how}")
             self._chosen[change.commit] = change

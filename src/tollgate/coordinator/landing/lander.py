@@ -198,6 +198,7 @@ class Lander:
                 log.warning("main was moved from outside the gate", before=self._state.main, now=main.commit)
                 if lost := await ends_of_lost(self._mirror, compared or self._state.main, main):
                     self._engine.submit(Gate.forced_off, lost[:MOST_FORCED_OFF])
+                await self._takeover.lost_merges.follow(main, may_have_lost=bool(lost))
             await self._report_in_turns(main, arrived)
             self._report(main, arrived, reached := sorted(covered.difference(outside)))
             if reached:

@@ -155,8 +155,7 @@ class Recovery:
 
     async def _lost_meanwhile(self, fence: Fence, main: Main) -> list[str]:
         """What was forced off main after the last leader had read it. See `ends_of_lost`."""
-        tip = (fence.orders and fence.orders.main) or next(reversed(fence.commits), None)
-        return (await ends_of_lost(self._mirror, tip, main))[:MOST_FORCED_OFF] if tip else []
+        return (await ends_of_lost(self._mirror, fence.main, main))[:MOST_FORCED_OFF] if fence.main else []
 
     def _shrink_to(self, pins: Sequence[Pin]) -> None:
         """A pin is made again when main gets a commit that its change covered."""

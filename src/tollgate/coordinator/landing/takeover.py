@@ -13,6 +13,7 @@ from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DO
 from tollgate.coordinator.landing.format_1 import Format1Upgrade
 from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lineage import Lineage, holder_of, next_change_of
+from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.recovery import Recovery, Trace
 from tollgate.coordinator.landing.restore_notes import RestoreNotes
@@ -59,11 +60,12 @@ class Takeover:
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
         archive = Archive(store, engine.state)
         self._lineage = Lineage(engine.state, archive, mirror, origin, identity)
+        self.lost_merges = LostMerges(engine, archive, mirror, origin)
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
         self._branch = BranchState.COMPARING
         self._changed = Notifier()
-        self._asked_to_take_over = self._fence_was_missing = False
+        self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence = True
         # Whose fence this leader may replace, besides its own.
         self._replacing: Owner | None = None
@@ -115,6 +117,7 @@ class Takeover:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
         self._must_move_fence |= not isinstance(error, Lagging)
         if isinstance(error, FenceLost):
+            self._fence_was_lost = True
             self.retake()
         self._changed.notify()
 
@@ -141,6 +144,7 @@ class Takeover:
                 await self._take_fence()
                 self._must_move_fence = False
             compared = await self._adopt()
+            self._fence_was_missing = self._fence_was_lost = False
         elif await self._is_copy_of_live_gate():
             self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
             self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
@@ -321,8 +325,14 @@ class Takeover:
 
     async def _adopt(self) -> str | None:
         """Returns what `Recovery.catch_up` does."""
-        # Read again: an old leader could drop pins until the fence moved.
         state, origin, compared = self._state, self._origin, None
+        if state.known_below is None:
+            await self.lost_merges.mend(
+                self._lineage.made_here,
+                fence_was_set_back=self._fence_was_lost,
+                fence_was_missing=self._fence_was_missing,
+            )
+        # Read again: an old leader could drop pins until the fence moved.
         pins, fence = await origin.read_pins(), await origin.last_fence()
         if state.known_below is not None:
             pins_tell_all = self._format_1.origin_lacks_endings and not (
@@ -338,6 +348,8 @@ class Takeover:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
             unrecorded = self._last_epoch, state.next_change
             await self._recovery.approve([p for p in pins if (p.epoch, p.approval.id) >= unrecorded])
+        if self._branch is BranchState.CATCHING_UP:
+            await self.lost_merges.follow(await origin.read_main(), may_have_lost=True)
         await self._recovery.add_keys(pins)
         self._pins.outbox.fence_taken(fence)
         await self._pins.adopt(pins)

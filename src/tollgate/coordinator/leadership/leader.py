@@ -326,6 +326,7 @@ class Leader:
             self.handicap and f"the leader {self.handicap}",
             self._host_problem,
             self._outbox.notice,
+            *self._takeover.lost_merges.notices,
             self._assembler.trouble,
             *self.engine.faults.notices,
             *(self.bridge.notices if self.bridge else ()),

@@ -1,6 +1,7 @@
 """Puts the state into the API's words: where a change stands, and what it waits for."""
 
 import structlog
+from msgspec.structs import replace
 
 from tollgate.api.schemas import BuildView, ChangeView, MainFailure, ShardView
 from tollgate.base.config import Config
@@ -14,6 +15,8 @@ from tollgate.core.records import MAIN
 from tollgate.core.state import State
 
 log = structlog.get_logger()
+
+OFF_MAIN = "main has since lost that commit"
 
 
 def describe_approval(change: Change) -> ChangeView:
@@ -47,6 +50,8 @@ def describe_change(
     config: Config, gate: GateView, forecast: Forecast, change: Change, now: float
 ) -> ChangeView:
     view = describe_approval(change)
+    if change.id in gate.state.off_main:
+        change = replace(change, note=OFF_MAIN)
     if change.state != "queued":
         view.state, view.ended_at, view.note = change.state, change.ended_at, change.note
         view.build, view.reason, view.merged_as = change.build, change.reason, change.merged_as

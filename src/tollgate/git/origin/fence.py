@@ -88,6 +88,11 @@ class Fence(Struct, frozen=True):
     doubts_pins: bool = False
     version: Literal[1] = 1
 
+    @property
+    def main(self) -> str | None:
+        """As the gate knew it."""
+        return (self.orders and self.orders.main) or next(reversed(self.commits), None)
+
 
 class FenceCommit(Struct, frozen=True):
     fence: Fence = Fence()

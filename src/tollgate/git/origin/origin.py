@@ -227,7 +227,7 @@ class Origin:
 
     async def require_still_leading(self, mark: Mark) -> None:
         """A pin has no lease. If the fence is unmoved after it, whoever moves that next will find the pin."""
-        self._require_leading(mark, self._parse_fence(await self._mirror.peek_fence()))
+        self._require_leading(mark, self._parse_fence(await self._replicas.peek_fence()))
 
     async def unpin(
         self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = (), orders: Orders | None = None

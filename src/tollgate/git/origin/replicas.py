@@ -35,8 +35,8 @@ class Replicas:
         # As last believed or pushed.
         self._known: Tips | None = None
         self._has_pushed_unseen = False
-        # Whether the last fetch was older than that.
-        self.lag = False
+        # Whether the last fetch was older than that, and whether any has been.
+        self.lag = self._has_lagged = False
 
     def push_begins(self) -> None:
         self._has_pushed_unseen = True
@@ -59,6 +59,7 @@ class Replicas:
                 if is_late or not (shown.fence and self._is_set_back(shown.fence)):
                     return self._know(shown)
             elif taken == self._known:
+                self._has_lagged = True
                 if not pins and all(map(self._mirror.has, filter(None, taken))):
                     self.lag = True
                     return self._know(taken)
@@ -68,6 +69,16 @@ class Replicas:
             if is_late:
                 raise Lagging("the origin's fetches lag behind its pushes: waiting for them to catch up")
             await asyncio.sleep(POLL_SECONDS)
+
+    async def peek_fence(self) -> str | None:
+        """As the mirror's. The primary lists all its refs, so it is asked only on a host that has lagged."""
+        mirror = self._mirror
+        if not self._has_lagged:
+            return await mirror.peek_fence()
+        fence = (await values_for_a_push(mirror, [mirror.fence_ref])).get(mirror.fence_ref)
+        if fence and not mirror.has(fence):
+            raise Lagging("the origin's fence has moved, and is being read: try again")
+        return fence
 
     def _know(self, tips: Tips) -> Tips:
         self._known, self._has_pushed_unseen = tips, False

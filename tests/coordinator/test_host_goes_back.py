@@ -1,0 +1,268 @@
+"""The git host lags, or fails over to a copy that lacks pushes which it had acknowledged."""
+
+import pytest
+
+from tests.coordinator.backups import catch_up_from, endings_on_origin, resume, take_backup
+from tests.coordinator.rig import until
+from tests.git.replica import Replica, fail_over, snapshot
+from tests.git.rig import FENCE
+from tollgate.api.schemas import RetryRequest
+from tollgate.audit.checks import audit
+from tollgate.audit.evidence import Evidence
+from tollgate.audit.shell import Git
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.landing import lost_merges
+from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.git.origin import replicas
+
+
+@pytest.fixture(autouse=True)
+def no_wait_for_replicas(monkeypatch):
+    monkeypatch.setattr(replicas, "CATCH_UP_SECONDS", 0)
+
+
+async def land(site, name, parent=None):
+    landed = await site.verdict((await site.approve(site.host.change(name, parent))).id)
+    assert landed.state == "merged"
+    return landed
+
+
+async def two_landings_after_a_copy(site, method="merge"):
+    site.configure("repo", merge_method=method)
+    await site.elect()
+    await land(site, "A")
+    copy = snapshot(site.host)
+    return copy, [await land(site, "B"), await land(site, "C")]
+
+
+async def findings_of(site):
+    main = site.host.main
+    return audit(Evidence(await site.events(), Git(site.host.path), main, main))[1]
+
+
+async def notices(site):
+    return " ".join((await site.ask(lambda service: service.status())).notices)
+
+
+async def until_paused_for_lost_merges(site):
+    await until(lambda: site.current.leader.engine.state.pause_of("lost_merges"))
+    await until_main_is_read(site)
+    return await site.paused()
+
+
+async def until_main_is_read(site):
+    await until(lambda: site.current.leader.engine.state.main == site.host.main)
+
+
+async def elect_with_the_last_mirror(site, *traps):
+    """A standby keeps its own up to date."""
+    old = site.current
+    await old.kill()
+    await old.leader._mirror.refresh()
+    await old.leader._mirror.close()
+    number = int(old.term.name.rpartition("-")[2])
+    (site.folder / old.term.name).rename(site.folder / f"coordinator-{number + 1}")
+    return await site.elect(*traps)
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_the_very_commits_are_put_back_with_their_endings_and_the_pins(site, method, new_leader):
+    copy, landed = await two_landings_after_a_copy(site, method)
+    host, site.farm.held = site.host, True
+    undoing = await site.approve(host.commit(landed[0].commit, {"src/B.txt": None}))
+    if new_leader:
+        await site.current.kill()
+    fail_over(host, copy)
+    if new_leader:
+        await elect_with_the_last_mirror(site)
+
+    await until(lambda: host.main == landed[-1].merged_as and host.pins() == [undoing.id])
+    await until(lambda: endings_on_origin(site) == dict.fromkeys([1, 2, 3], "merged"))
+    assert "has put main back, with changes 2-3" in await notices(site)
+    site.farm.held = False
+    assert (await site.verdict(undoing.id)).state == "merged"
+    assert "src/B.txt" not in host.git("ls-tree", "-r", "--name-only", "main")
+    assert len(await site.events("main_moved")) == 1
+    await site.check()
+
+
+@pytest.mark.parametrize("point", ["after push fence", "before push main", "after push main"])
+async def test_a_leader_that_dies_while_it_mends_leaves_the_rest_to_the_next(site, point):
+    copy, landed = await two_landings_after_a_copy(site)
+    trap = site.current.trap(point)
+    fail_over(site.host, copy)
+    await until(lambda: trap.sprung)
+    site.current.checkpoints.awake.set()
+    await elect_with_the_last_mirror(site)
+    await land(site, "D")
+    assert site.host.git("rev-parse", "main^") == landed[-1].merged_as
+    await site.check()
+
+
+async def test_failing_back_to_the_old_primary_is_mended_too(site):
+    copy, landed = await two_landings_after_a_copy(site)
+    fail_over(site.host, copy)
+    await until(lambda: site.host.main == landed[-1].merged_as)
+    later = await land(site, "D")
+    fail_over(site.host, copy)
+    await until(lambda: site.host.main == later.merged_as)
+    await land(site, "E")
+    await site.check()
+
+
+async def test_a_lost_push_from_outside_is_put_back(site):
+    await site.elect()
+    await land(site, "A")
+    host, copy = site.host, snapshot(site.host)
+    host.set_main(hotfix := host.change("hotfix", host.main))
+    await until(lambda: hotfix in host.git("log", "-1", "--format=%b", FENCE))
+    fail_over(host, copy)
+    await until(lambda: host.main == hotfix)
+
+
+@pytest.mark.parametrize("remedy", ["merge", "approve"])
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_if_someone_has_pushed_since_the_gate_pauses_and_names_what_is_lost(site, method, remedy):
+    copy, landed = await two_landings_after_a_copy(site, method)
+    host = site.host
+    host.path, primary = copy, host.path
+    host.set_main(hotfix := host.change("hotfix", host.main))
+    host.path = primary
+    fail_over(host, copy)
+
+    reason = await until_paused_for_lost_merges(site)
+    (ref,) = host.refs("refs/tollgate/branches/main/@lost")
+    assert "lost the merges of changes 2-3" in reason and ref in reason
+    assert (host.main, host.git("rev-parse", ref)) == (hotfix, landed[-1].merged_as)
+    assert "main has since lost that commit" in (await site.change(2)).verdict
+    assert not (await site.change(1)).note
+    with pytest.raises(Conflict, match="main has lost the merge of change 2"):
+        await site.ask(lambda service: service.retry(RetryRequest(changes=[2], key="again"), THE_GATE))
+    assert [each.text for each in (await findings_of(site)).breaches] == [
+        f"change {id} was merged, and the git host has lost it" for id in (2, 3)
+    ]
+
+    leader = await elect_with_the_last_mirror(site)
+    state, waiting = leader.leader.engine.state, await site.approve(host.change("D"))
+    await until(lambda: any(each.state == "passed" for each in state.builds_of(state.changes[waiting.id])))
+    await leader.checkpoints.lander_has_had_its_turn()
+    assert await site.paused() == reason and host.main == hotfix
+    if remedy == "merge":
+        files = {f"src/{name}.txt": f"{name}\n" for name in "BC"}
+        host.set_main(host.commit(hotfix, files, extra=f"merge {landed[-1].merged_as}\n"))
+        await until_main_is_read(site)
+        assert not (await site.change(2)).note
+    else:
+        host.git("fetch", "--quiet", str(copy), "refs/heads/topic-*:refs/heads/topic-*")
+        waiting = [await site.approve(each.commit, f"again-{each.id}") for each in landed][-1]
+    await resume(site)
+    assert (await site.verdict(waiting.id)).state == "merged"
+    await site.check()
+
+
+async def test_a_new_leader_that_never_had_the_commits_pauses_and_failing_back_is_followed(site):
+    copy, landed = await two_landings_after_a_copy(site)
+    await site.current.kill()
+    fail_over(site.host, copy)
+    await site.elect()
+    assert f"changes 2-3, and the gate can't put them back. Merge {landed[-1].merged_as}" in (
+        await until_paused_for_lost_merges(site)
+    )
+    await resume(site)
+    await land(site, "D")
+
+    for lost, kept in (("change 4,", 2), ("changes 2-3,", 4)):
+        fail_over(site.host, copy)
+        assert f"the merges of {lost}" in await until_paused_for_lost_merges(site)
+        assert not (await site.change(kept)).note
+        await resume(site)
+
+
+async def test_a_host_that_refuses_the_commits_pauses_the_gate(site):
+    copy, _ = await two_landings_after_a_copy(site)
+    (copy / "hooks").mkdir(exist_ok=True)
+    site.host.hook("update", '[ "$1" != refs/heads/main ]').rename(copy / "hooks/update")
+    fail_over(site.host, copy)
+    assert "changes 2-3" in await until_paused_for_lost_merges(site)
+
+
+@pytest.mark.parametrize("fence", ["deleted", "older"])
+async def test_a_rewind_past_what_the_fence_knew_or_without_a_fence_is_not_undone(site, fence):
+    copy, _ = await two_landings_after_a_copy(site)
+    host = site.host
+    host.git(f"--git-dir={copy}", "update-ref", "refs/heads/main", host.first)
+    if fence == "deleted":
+        host.git(f"--git-dir={copy}", "update-ref", "-d", FENCE)
+        await site.current.kill()
+    fail_over(host, copy)
+    if fence == "deleted":
+        await elect_with_the_last_mirror(site)
+    assert "changes 1-3" in await until_paused_for_lost_merges(site)
+    assert host.main == host.first
+    assert bool(host.refs("refs/tollgate/branches/main/@lost")) == (fence == "older")
+
+
+@pytest.mark.parametrize("noticed_by", ["the leader", "a new leader", "a restore"])
+async def test_a_forced_push_is_not_undone_and_its_lost_changes_are_named(site, monkeypatch, noticed_by):
+    monkeypatch.setattr(lost_merges, "CHANGES_AT_ONCE", 1)
+    await site.elect()
+    kept = await land(site, "A")
+    backup = await take_backup(site)
+    await land(site, "B"), await land(site, "C")
+    if noticed_by != "the leader":
+        await site.current.kill()
+    site.host.set_main(kept.merged_as)
+    if noticed_by == "a new leader":
+        await elect_with_the_last_mirror(site)
+    elif noticed_by == "a restore":
+        await catch_up_from(site, backup)
+        await resume(site)
+    await until_main_is_read(site)
+
+    assert "main has lost the merges of changes 2-3" in await notices(site)
+    assert [bool((await site.change(id)).note) for id in (1, 2, 3)] == [False, True, True]
+    await land(site, "D")
+    assert site.titles() == ["A", "D"]
+    findings = await findings_of(site)
+    assert not findings.breaches
+    assert "someone forced 2 merged change(s) off main: 2, 3" in findings.unchecked
+
+
+async def test_a_promoted_change_does_not_hide_the_lost_ones_that_it_passed(site, monkeypatch):
+    monkeypatch.setattr(lost_merges, "CHANGES_AT_ONCE", 1)
+    await site.elect()
+    site.farm.held = True
+    passed, promoted = [await site.approve(site.host.change(name)) for name in "AB"]
+    await site.ask(lambda service: service.promote(promoted.id, urgent=False))
+    site.configure("queue", max_carry=1)
+    await site.elect()
+    site.farm.held = False
+    await site.verdict(passed.id)
+    site.host.set_main((await site.verdict(promoted.id)).merged_as)
+    await until_main_is_read(site)
+    assert f"main has lost the merges of change {passed.id}" in await notices(site)
+
+
+async def test_merging_goes_on_while_fetches_lag_and_a_new_leader_moves_the_fence_once(site, monkeypatch):
+    await site.elect()
+    await land(site, "A")
+    host, site.farm.held = site.host, True
+    commits = [host.change(name) for name in "BCD"]
+    replica = Replica(host, monkeypatch)
+    site.farm.held = False
+    for commit in commits[:2]:
+        assert (await site.verdict((await site.approve(commit)).id)).state == "merged"
+    assert site.current.checkpoints.done["push fence"] == 1
+
+    await site.current.kill()
+    replica.copy()
+    checkpoints = (await site.elect()).checkpoints
+    await until(lambda: checkpoints.done["push fence"])
+    reads = checkpoints.reads_of_origin
+    await until(lambda: checkpoints.reads_of_origin > reads + 4)
+    assert "lag behind" in await site.paused()
+    replica.copy()
+    assert (await site.verdict((await site.approve(commits[2])).id)).state == "merged"
+    assert checkpoints.done["push fence"] == 1 and len(await site.events("main_moved")) == 1
+    await site.check()
