@@ -215,10 +215,10 @@ LISTED = {
         ("a row tells only of a stored ending", "undo.\n        await engine.stored()", ""),
         (
             "a snapshot is not ahead of the record",
-            "await load_state(self._store, through=engine.stored_index)",
-            "engine.state",
+            "await self._loader.load(through=self._engine.stored_index)",
+            "self._engine.state",
         ),
-        ("a gap in the record is refused", "index != state.index + 1", "False"),
+        ("a gap in the record is refused", "index != after + 1", "False"),
     ],
     "core/state.py": [("retention passes over skipped ids", "oldest -= end - first", "pass")],
 }

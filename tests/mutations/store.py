@@ -47,6 +47,8 @@ LISTED = {
         ),
         ("saves take turns", "async with self._saving:", "if True:"),
         ("a save goes to the other slot", "slot = 1 - decode", "slot = decode"),
+        ("only the same save goes on", "if last == (term, snapshot) else 0", "if last else 0"),
+        ("and only in the same term", "last == (term, snapshot)", "last and last[1] == snapshot"),
         ("a snapshot matches its hash", "await _digest(data) == snapshot.sha256", "True"),
     ],
     "store/layout.py": [

@@ -29,7 +29,7 @@ class Peers:
     def __init__(self):
         self.urls, self.asked, self.refused, self.changes = dict.fromkeys(NAMES, ""), [], None, {}
 
-    async def ask(self, name, path, body, reply, seconds):
+    async def ask(self, name, path, body, reply, seconds, *_):
         if path == peers.REPORT_PATH:
             return replace(Report(name=name, nonce=name, state="running", quorum=True), **self.changes)
         self.asked.append((name, verb := path.rpartition("/")[2], body))

@@ -149,7 +149,7 @@ async def test_a_backup_that_lacks_a_row_is_refused(sqlite, connect, tmp_path, l
         page = msgspec.msgpack.encode(rows)
         path.write_bytes(gzip.compress(backup.FIRST_LINE + len(page).to_bytes(8) + page))
 
-    write([*rows, (b"s/0/00000009", b"of a save that was cut short")])
+    write([*rows, (b"s/0/00000099", b"of a save that was cut short")])
     assert backup.Contents(path).summary.last_index == 3
     write([row for row in rows if row[0] != lost])
     with pytest.raises(TollgateError, match="damaged or incomplete"):

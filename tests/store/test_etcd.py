@@ -9,7 +9,7 @@ import shlex
 import pytest
 
 from tests.store.rig import NAMES, Writer, eventually, lead, read_all
-from tollgate.store.backend import BATCH_BYTES, Write
+from tollgate.store.backend import PIECE_BYTES, Write
 from tollgate.store.backup import Contents, back_up, restore
 from tollgate.store.connect import open_backend
 from tollgate.store.etcd import (
@@ -103,13 +103,13 @@ async def test_a_slow_part_of_a_snapshot_is_not_slowed_further_by_copies():
     large = []
 
     class Slow:
-        async def ask(self, name, path, body, reply, seconds):
-            if len(str(body)) > BATCH_BYTES:
+        async def ask(self, name, path, body, reply, seconds, *more):
+            if len(str(body)) > PIECE_BYTES:
                 large.append(name)
                 await asyncio.sleep(2 * HEDGE_SECONDS)
             return TxnReply(succeeded=True, responses=[Step()])
 
-    await FencedStore(EtcdBackend(Slow(), NAMES), 1).save_snapshot(Term(1, "a", "url"), bytes(BATCH_BYTES))
+    await FencedStore(EtcdBackend(Slow(), NAMES), 1).save_snapshot(Term(1, "a", "url"), bytes(PIECE_BYTES))
     assert large == ["a"]
 
 
@@ -120,10 +120,10 @@ async def test_a_restore_gives_its_scans_and_writes_the_time_that_a_large_store_
     await back_up(backend, file := tmp_path / "backup", lambda _: None)
     ask, allowed = backend._members.ask, []
 
-    async def noted(name, path, body, reply, seconds):
+    async def noted(name, path, body, reply, seconds, *more):
         if "range_end" in body or body.get("compare"):
             allowed.append(seconds)
-        return await ask(name, path, body, reply, seconds)
+        return await ask(name, path, body, reply, seconds, *more)
 
     backend._members.ask = noted
     await restore(backend, Contents(file), True, lambda _: None)

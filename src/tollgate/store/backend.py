@@ -14,6 +14,9 @@ Scan = Callable[[bytes, bytes, int], Awaitable[list[Row]]]
 # etcd takes 128 operations in a transaction. A large one also holds up the writes behind it.
 BATCH_ROWS = 120
 BATCH_BYTES = 512 * 2**10
+# What a leader writes at once over a slow link, unless one record or row is larger. Its lease is renewed
+# behind each write, and this much crosses 2 Mbit/s in a third of a second.
+PIECE_BYTES = 64 * 2**10
 MAX_VALUE_BYTES = 4 * 2**20
 DELETE_ROWS = 2000
 EVERY_KEY = (b"\x00", b"\xff")
@@ -51,12 +54,12 @@ class Backend(Protocol):
     async def close(self) -> None: ...
 
 
-def batches(rows: Iterable[Row]) -> Iterator[list[Row]]:
+def batches(rows: Iterable[Row], most_bytes: int = BATCH_BYTES) -> Iterator[list[Row]]:
     """Groups rows so that each group fits one write."""
     batch: list[Row] = []
     size = 0
     for key, value in rows:
-        if batch and (len(batch) == BATCH_ROWS or size + len(key) + len(value) > BATCH_BYTES):
+        if batch and (len(batch) == BATCH_ROWS or size + len(key) + len(value) > most_bytes):
             yield batch
             batch, size = [], 0
         batch.append((key, value))

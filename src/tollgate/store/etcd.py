@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import functools
 import itertools
+import time
 from collections.abc import AsyncIterator, Callable, Collection, Mapping, Sequence
 from typing import Protocol, TypeVar
 
@@ -17,14 +19,23 @@ from tollgate.store.interface import StoreUnavailable
 from tollgate.store.layout import BARRIER
 
 T = TypeVar("T")
+# Called once the first bytes of an answer have come.
+Begun = Callable[[], object]
 
 # A request with no answer after this long is also sent to the next member. The first answer wins.
 HEDGE_SECONDS = 0.5
 RETRY_SECONDS = 0.03
+# For an answer to begin, and then for each silence in it. So a long one may take as long as its link needs.
 CALL_SECONDS = 4.0
+# After a call that was this slow, the next has longer. On a distant link a new connection alone may take most
+# of the time, and one that is given up is closed.
+SLOW_SECONDS, EXTRA_SECONDS = 1.0, 4.0
+# Nothing tells how far a write has come, so its time and its hedge grow with its size, as for this rate.
+SLOW_BYTES_PER_SECOND = 32 * 2**10
 # A large write waits longer for its answer, and so for its hedge: copies would slow a slow store further.
 BULK_WRITE_SECONDS = 20.0
 DUMP_PAGE_SECONDS = 60.0
+NO_ANSWER = "no answer"
 COMPACTED = "required revision has been compacted"
 # Tells a guard that the other two members agree on a row that its own has differently.
 OUTVOTED_PATH = "/guard/outvoted"
@@ -84,18 +95,23 @@ async def ask(
     reply: type[T],
     seconds: float,
     headers: Mapping[str, str],
+    begun: Begun = object,
 ) -> T:
-    """One request to one guard, or to an etcd."""
+    """One request to one guard, or to an etcd. Its answer must begin within `seconds`."""
+    parts = []
     try:
         async with (
-            asyncio.timeout(seconds),
+            asyncio.timeout(seconds) as limit,
             session.post(url, data=msgspec.json.encode(body), headers=headers) as response,
         ):
-            data = await response.read()
-        require_success(response.status, data)
+            begun()
+            async for part in response.content.iter_any():
+                parts.append(part)
+                limit.reschedule(asyncio.get_running_loop().time() + max(seconds, CALL_SECONDS))
+        require_success(response.status, data := b"".join(parts))
         return msgspec.json.decode(data, type=reply, strict=False)
     except TimeoutError:
-        raise MemberError("no answer") from None
+        raise MemberError(NO_ANSWER) from None
     except aiohttp.ClientSSLError as error:
         raise MemberError(f"TLS failed: {error.os_error}") from None
     except (aiohttp.ClientError, OSError):
@@ -107,7 +123,9 @@ async def ask(
 class Route(Protocol):
     """A way to reach etcd members by name."""
 
-    async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T: ...
+    async def ask(
+        self, name: str, path: str, body: object, reply: type[T], seconds: float, begun: Begun = object
+    ) -> T: ...
 
     async def close(self) -> None: ...
 
@@ -121,11 +139,13 @@ class Members:
         self.tokens.own("cluster")
         self.session = client_session(security.tls_ca)
 
-    async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
+    async def ask(
+        self, name: str, path: str, body: object, reply: type[T], seconds: float, begun: Begun = object
+    ) -> T:
         if self.session.closed:
             raise StoreUnavailable("the store is closed")
         headers = self.tokens.header("cluster")
-        return await ask(self.session, self.urls[name] + path, body, reply, seconds, headers)
+        return await ask(self.session, self.urls[name] + path, body, reply, seconds, headers, begun)
 
     async def close(self) -> None:
         await self.session.close()
@@ -139,6 +159,7 @@ class EtcdBackend:
         self._in_turn = list(names)
         # By cluster: the latest revision of any answer.
         self._revisions: dict[int, int] = {}
+        self._was_slow = False
 
     async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
         # A transaction that only reads does not go through the log.
@@ -169,6 +190,7 @@ class EtcdBackend:
         puts = [{"request_put": {"key": key, "value": value}} for key, value in write.put]
         body = {"compare": compare, "success": deletes + puts}
         seconds = BULK_WRITE_SECONDS if write.is_bulk else CALL_SECONDS
+        seconds += sum(len(value) for _, value in write.put) / SLOW_BYTES_PER_SECOND
         reply = await self.call("/v3/kv/txn", body, TxnReply, seconds)
         return reply.succeeded
 
@@ -222,38 +244,45 @@ class EtcdBackend:
     async def _first_answer(
         self, besides: Collection[str], path: str, body: object, reply: type[Answer], seconds: float
     ) -> tuple[str, Answer]:
-        """Asks members in turn until one answers. A slow one is not given up, as all may be that slow."""
+        """Asks members in turn for `seconds`. A slow one is not given up, as all may be that slow.
+
+        Nor is one asked again while its answer is on the way, since copies would share a slow link.
+        """
         names = [name for name in self._in_turn if name not in besides]
-        reasons = {name: "no answer" for name in self._names if name not in besides}
-        hedge_seconds = HEDGE_SECONDS * seconds / CALL_SECONDS
+        reasons = {name: NO_ANSWER for name in self._names if name not in besides}
+        hedge_seconds, turns = HEDGE_SECONDS * seconds / CALL_SECONDS, itertools.cycle(names)
         asked: dict[asyncio.Task[Answer], str] = {}
+        answering, began = set[str](), time.monotonic()
+        deadline = began + seconds + self._was_slow * EXTRA_SECONDS
         try:
-            async with asyncio.timeout(seconds):
-                turns = itertools.cycle(names)
-                while True:
-                    name = next(turns)
-                    asked[asyncio.create_task(self._ask(name, path, body, reply, seconds))] = name
-                    done, _ = await asyncio.wait(asked, timeout=hedge_seconds, return_when="FIRST_COMPLETED")
-                    for task in done:
-                        name = asked.pop(task)
-                        if not isinstance(error := task.exception(), MemberError):
-                            self._send_back(names[: names.index(name)])
-                            return name, task.result()
+            while (left := deadline - time.monotonic()) > 0 or asked:
+                if left > 0 and (name := next(turns)) not in answering:
+                    begun = functools.partial(answering.add, name)
+                    asked[asyncio.create_task(self._ask(name, path, body, reply, left, begun))] = name
+                done, _ = await asyncio.wait(asked, timeout=hedge_seconds, return_when="FIRST_COMPLETED")
+                for task in done:
+                    answering.discard(name := asked.pop(task))
+                    if not isinstance(error := task.exception(), MemberError):
+                        self._send_back(names[: names.index(name)])
+                        return name, task.result()
+                    if str(error) != NO_ANSWER:
                         reasons[name] = str(error)
-                    await asyncio.sleep(RETRY_SECONDS if done else 0)
-        except TimeoutError:
-            details = "; ".join(f"{name}: {reason}" for name, reason in reasons.items())
-            raise StoreUnavailable(f"no quorum of the store can serve ({details})") from None
+                await asyncio.sleep(RETRY_SECONDS if done else 0)
         finally:
+            self._was_slow = time.monotonic() - began > SLOW_SECONDS
             for task in asked:
                 if not task.cancel() and not task.cancelled():
                     task.exception()
+        details = "; ".join(f"{name}: {reason}" for name, reason in reasons.items())
+        raise StoreUnavailable(f"no quorum of the store can serve ({details})")
 
-    async def _ask(self, name: str, path: str, body: object, reply: type[Answer], seconds: float) -> Answer:
+    async def _ask(
+        self, name: str, path: str, body: object, reply: type[Answer], seconds: float, begun: Begun
+    ) -> Answer:
         """Before 3.4.42, 3.5.28 and 3.6.9, a member that was paused can answer a read from the past."""
         known = self._revisions.copy()
         try:
-            answer = await self._members.ask(name, path, body, reply, seconds)
+            answer = await self._members.ask(name, path, body, reply, seconds, begun)
         except MemberError as error:
             if COMPACTED in str(error):
                 raise StoreUnavailable("etcd dropped the history that was being read: run it again") from None

@@ -16,6 +16,7 @@ from tollgate.store.backend import (
     BATCH_BYTES,
     BATCH_ROWS,
     MAX_VALUE_BYTES,
+    PIECE_BYTES,
     Backend,
     Row,
     Write,
@@ -25,8 +26,11 @@ from tollgate.store.backend import (
 )
 from tollgate.store.interface import Deposed, StoreUnavailable, Term
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
+from tollgate.store.stride import Stride
 
 ATTEMPTS = 5
+# Of a snapshot, in one request.
+MOST_CHUNKS = BATCH_BYTES // PIECE_BYTES
 
 
 class FencedStore:
@@ -37,7 +41,11 @@ class FencedStore:
         self._lease_seen: tuple[bytes | None, float] = (None, 0.0)
         self._serial: bytes | None = None
         self._in_order = asyncio.Lock()
-        self._saving = asyncio.Lock()
+        self._saving, self._loading = asyncio.Lock(), asyncio.Lock()
+        # So that a transfer that broke off goes on from there: for the last save, how many of its chunks
+        # are written, and for the last load, the chunks that were read.
+        self._written: tuple[tuple[Term, layout.Snapshot] | None, int] = (None, 0)
+        self._fetched: tuple[layout.Snapshot | None, list[bytes]] = (None, [])
 
     async def leader(self) -> Term | None:
         rows, live = await self._observe()
@@ -99,7 +107,7 @@ class FencedStore:
         stored = [(layout.archive_key(key), value) for key, value in rows.items()]
         for row in stored:
             _require_fits(*row)
-        for batch in batches(stored):
+        for batch in batches(stored, PIECE_BYTES):
             await self._write_in_order(term, put=batch)
 
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
@@ -117,25 +125,46 @@ class FencedStore:
             await self._write_in_order(term)
             [current] = await self._backend.get([SNAPSHOT])
             slot = 1 - decode(current, type=layout.Snapshot).slot if current else 0
-            offsets = range(0, len(data), BATCH_BYTES)
-            for number, offset in enumerate(offsets):
-                chunk = (layout.chunk_key(slot, number), data[offset : offset + BATCH_BYTES])
-                await self._write_in_order(term, put=[chunk])
-            pointer = encode(layout.Snapshot(slot, len(offsets), await _digest(data)))
-            await self._write_in_order(term, put=[(SNAPSHOT, pointer)], delete=[layout.slot_range(1 - slot)])
+            offsets = range(0, len(data), PIECE_BYTES)
+            snapshot = layout.Snapshot(slot, len(offsets), await _digest(data))
+            last, written = self._written
+            self._written = (term, snapshot), written if last == (term, snapshot) else 0
+            stride = Stride(1, MOST_CHUNKS, writes=True)
+            while (first := self._written[1]) < len(offsets):
+                with stride.piece() as count:
+                    chunks = [
+                        (layout.chunk_key(slot, number), data[offset : offset + PIECE_BYTES])
+                        for number, offset in enumerate(offsets[first : first + count], first)
+                    ]
+                    await self._write_in_order(term, put=chunks)
+                self._written = (term, snapshot), first + len(chunks)
+            pointer = (SNAPSHOT, encode(snapshot))
+            await self._write_in_order(term, put=[pointer], delete=[layout.slot_range(1 - slot)])
 
     async def load_snapshot(self) -> bytes | None:
-        for _ in range(ATTEMPTS):
-            identity, pointer = await self._backend.get([IDENTITY, SNAPSHOT])
-            self._require_same_store(identity)
-            if pointer is None:
-                return None
-            snapshot = decode(pointer, type=layout.Snapshot)
-            keys = [layout.chunk_key(snapshot.slot, number) for number in range(snapshot.chunks)]
-            data = b"".join([(await self._backend.get([key]))[0] or b"" for key in keys])
-            if await _digest(data) == snapshot.sha256:
-                return data
+        async with self._loading:
+            for _ in range(ATTEMPTS):
+                identity, pointer = await self._backend.get([IDENTITY, SNAPSHOT])
+                self._require_same_store(identity)
+                if pointer is None:
+                    return None
+                snapshot = decode(pointer, type=layout.Snapshot)
+                data = b"".join(await self._chunks_of(snapshot))
+                if await _digest(data) == snapshot.sha256:
+                    return data
+                self._fetched = (None, [])
         raise StoreUnavailable("the store's snapshot is damaged, or is replaced faster than it can be read")
+
+    async def _chunks_of(self, snapshot: layout.Snapshot) -> list[bytes]:
+        if self._fetched[0] != snapshot:
+            self._fetched = (snapshot, [])
+        chunks, stride = self._fetched[1], Stride(1, MOST_CHUNKS)
+        while len(chunks) < snapshot.chunks:
+            with stride.piece() as count:
+                numbers = range(len(chunks), snapshot.chunks)[:count]
+                found = await self._backend.get([layout.chunk_key(snapshot.slot, each) for each in numbers])
+            chunks += (each or b"" for each in found)
+        return chunks
 
     async def close(self) -> None:
         await self._backend.close()
@@ -185,7 +214,7 @@ class FencedStore:
     ) -> None:
         """Once this returns, no copy of this write or of an earlier one can take effect."""
         serial = layout.nonce().encode()
-        is_bulk = sum(len(value) for _, value in put) > BATCH_BYTES // 4
+        is_bulk = sum(len(value) for _, value in put) > PIECE_BYTES // 2
         write = Write(put=[*put, (SERIAL, serial)], delete=delete, is_bulk=is_bulk)
         async with self._in_order:
             for _ in range(ATTEMPTS):

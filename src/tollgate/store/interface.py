@@ -58,9 +58,10 @@ class Store(Protocol):
         """Deletes the archive rows with `start <= key < end`."""
 
     async def save_snapshot(self, term: Term, data: bytes) -> None:
-        """Replaces the snapshot, of any size, atomically."""
+        """Replaces the snapshot, of any size, atomically. Repeated after a failure, it goes on from there."""
 
-    async def load_snapshot(self) -> bytes | None: ...
+    async def load_snapshot(self) -> bytes | None:
+        """It does not fetch again what the last call did, even if that one failed."""
 
     async def close(self) -> None: ...
 

@@ -16,7 +16,7 @@ from tollgate.coordinator.leadership.handicap import make_way_for_commits
 from tollgate.coordinator.leadership.health import MISSES_TO_REPORT, CoordinatorHealth, ask_health
 from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
-from tollgate.coordinator.storage.snapshots import load_state
+from tollgate.coordinator.storage.snapshots import Loader
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import StoreUnavailable, Term
@@ -31,6 +31,7 @@ RESIGN_SECONDS = 1.0
 LOOK_SECONDS = 1.0
 # A leader says that the store is gone once it has renewed no lease for the length of so many.
 SILENT_LEASES = 2
+ELECTING = "a leader is being elected"
 
 
 class Election:
@@ -42,10 +43,11 @@ class Election:
         self.leader: Leader | None = None
         # Another coordinator's term.
         self.other: Term | None = None
-        self.why_leaderless = "a leader is being elected"
+        self.why_leaderless = ELECTING
         # Notified when either of those changes.
         self.changed = Notifier()
         self._renewed_at = 0.0
+        self._loader = Loader(context.store)
         # A standby's last look at the other's term: its answer, or None if it has stopped giving any.
         self._looked: tuple[Term, CoordinatorHealth | None] | None = None
 
@@ -94,7 +96,7 @@ class Election:
                 self._announce(None, current if current and current.name != self.name else None)
                 if not current and (term := await self._campaign()):
                     return term
-                self.why_leaderless = "a leader is being elected"
+                self.why_leaderless = ELECTING
             except StoreUnavailable as error:
                 self.why_leaderless = str(error)
                 self._announce(None, None)
@@ -156,7 +158,12 @@ class Election:
     async def _serve(self, term: Term) -> None:
         if term.epoch > 1:
             self._context.mirror.pace.note_other_pusher()
-        leader = Leader(self._context, term, await load_state(self._store))
+        self.why_leaderless = f"the new leader, {self.name}, is reading the queue from the store"
+        try:
+            state = await self._loader.load()
+        finally:
+            self.why_leaderless = ELECTING
+        leader = Leader(self._context, term, state)
         self._announce(leader, None)
         await race(
             leader.run(),

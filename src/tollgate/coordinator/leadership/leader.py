@@ -316,7 +316,9 @@ class Leader:
         }
 
     def _stall(self) -> str | None:
-        return self.engine.view.stall(self.engine.now(), self.engine.trouble or self._assembler.trouble)
+        engine = self.engine
+        slow_store = None if engine.view.pauses.current else engine.write_times.stall(engine.state)
+        return slow_store or engine.view.stall(engine.now(), engine.trouble or self._assembler.trouble)
 
     def _notices(self) -> list[str]:
         push_trouble = None if self.engine.view.pauses.find("origin") else self._mirror.push_trouble
@@ -324,6 +326,7 @@ class Leader:
             push_trouble and f"the leader can't push to the origin: {push_trouble}",
             self.own_problem and f"the leader {self.own_problem}",
             self.handicap and f"the leader {self.handicap}",
+            self.engine.write_times.notice,
             self._host_problem,
             self._outbox.notice,
             *self._takeover.lost_merges.notices,

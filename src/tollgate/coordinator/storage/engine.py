@@ -14,6 +14,7 @@ import structlog
 
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.faults import Faults
+from tollgate.coordinator.storage.write_times import WriteTimes
 from tollgate.core.effects import Effect
 from tollgate.core.gate import Gate
 from tollgate.core.gate_view import GateView
@@ -21,14 +22,15 @@ from tollgate.core.ledger import BrokenInvariant
 from tollgate.core.records import Record, encode_record
 from tollgate.core.requests import Requests
 from tollgate.git.origin.origin import Mark
+from tollgate.store.backend import BATCH_BYTES, PIECE_BYTES
 from tollgate.store.interface import Store, StoreUnavailable, Term
+from tollgate.store.stride import Stride
 
 log = structlog.get_logger()
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
-APPEND_BYTES = 2**19
 RETRY_SECONDS = 0.2
 # Planning rests for a multiple of the time that it took, so that it can't starve merges and requests.
 REST_FACTOR = 4
@@ -52,6 +54,7 @@ class Engine:
         self.stored_index = stored_index
         # Why the store can't be written, while it can't.
         self.trouble: str | None = None
+        self.write_times = WriteTimes()
         self.faults = Faults()
         self.slowest_step_seconds = 0.0
         self._store, self._term = store, term
@@ -142,8 +145,7 @@ class Engine:
                 records, effects, waiters = self._records, self._effects, self._waiters
                 self._records, self._effects, self._waiters = [], [], []
                 if records or waiters:
-                    for batch in _batches(records):
-                        await self._append(batch)
+                    await self._append_all(records)
                 act(records, effects)
                 for waiter in waiters:
                     with contextlib.suppress(asyncio.InvalidStateError):
@@ -155,8 +157,18 @@ class Engine:
                 if not waiter.done():
                     waiter.set_exception(Unavailable("this coordinator no longer leads: try again"))
 
+    async def _append_all(self, records: Sequence[Record]) -> None:
+        """With none, it still checks that the term goes on."""
+        stride, done = Stride(PIECE_BYTES, BATCH_BYTES, writes=True), 0
+        while True:
+            with stride.piece() as most_bytes:
+                await self._append(batch := _batch(records, done, most_bytes))
+            if (done := done + len(batch)) == len(records):
+                return
+
     async def _append(self, batch: Sequence[bytes]) -> None:
         """Outlasts a loss of quorum: if nobody else has led meanwhile, the term just goes on."""
+        began = time.monotonic()
         while True:
             try:
                 await self._store.append(self._term, self.stored_index + 1, batch)
@@ -165,6 +177,7 @@ class Engine:
                 await asyncio.sleep(RETRY_SECONDS)
             else:
                 self.stored_index += len(batch)
+                self.write_times.note(time.monotonic() - began)
                 self.trouble = None
                 return
 
@@ -180,13 +193,11 @@ def _in_core() -> Iterator[None]:
         raise BrokenInvariant(f"the gate's core raised {error!r}") from error
 
 
-def _batches(records: Sequence[Record]) -> Iterator[list[bytes]]:
+def _batch(records: Sequence[Record], first: int, most_bytes: int) -> list[bytes]:
     batch: list[bytes] = []
-    size = 0
-    for data in map(encode_record, records):
-        if batch and size + len(data) > APPEND_BYTES:
-            yield batch
-            batch, size = [], 0
+    for number in range(first, len(records)):
+        most_bytes -= len(data := encode_record(records[number]))
+        if batch and most_bytes < 0:
+            break
         batch.append(data)
-        size += len(data)
-    yield batch
+    return batch

@@ -6,6 +6,7 @@ import itertools
 import math
 import zlib
 from collections.abc import AsyncIterator, Iterator
+from typing import NamedTuple
 
 import msgspec
 import structlog
@@ -21,10 +22,13 @@ from tollgate.core.records import Elected, Record, record_decoder
 from tollgate.core.state import State
 from tollgate.runtime.turns import Turns
 from tollgate.store.interface import Store, StoreUnavailable, Term
+from tollgate.store.stride import Stride
 
 log = structlog.get_logger()
 
-PAGE = 5000
+_Page = list[tuple[int, bytes]]
+
+LEAST_PAGE, MOST_PAGE = 100, 5000
 CHECK_SECONDS = 1.0
 RECORDS_BETWEEN_SNAPSHOTS = 5000
 CHANGES_PER_BATCH = 500
@@ -58,29 +62,64 @@ async def load_snapshot(store: Store) -> State:
     return state
 
 
-async def load_state(store: Store, through: float = math.inf) -> State:
-    """Reads on until it has the record `through`, or the last."""
-    state = await load_snapshot(store)
-    async for _ in replay(store, state, through):
-        pass
-    return state
+async def load_state(store: Store) -> State:
+    return await Loader(store).load()
 
 
-async def replay(store: Store, state: State, through: float = math.inf) -> AsyncIterator[Record]:
+async def replay(store: Store, state: State) -> AsyncIterator[Record]:
     """The records that the state lacks, each once it is applied."""
-    turns = Turns()
-    while state.index < through and (page := await store.read(state.index, PAGE)):
-        for index, data in page:
-            if index != state.index + 1:
-                raise TollgateError(
-                    f"the store lacks records {state.index + 1} to {index - 1}: restore a backup"
-                )
-            record = record_decoder.decode(data)
-            if isinstance(record, Elected):
-                require_format(record.format)
-            apply(state, record)
+    async for page in _pages(store, state.index, math.inf):
+        async for record in _apply_all(state, page):
             yield record
-            await turns.take()
+
+
+class Loader:
+    """Keeps the records that it has fetched, so that after a failure or a lost term it goes on from there."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._fetched: _Page = []
+
+    async def load(self, through: float = math.inf) -> State:
+        """Reads on until it has the record `through`, or the last."""
+        state = await load_snapshot(self._store)
+        self._fetched = fetched = [each for each in self._fetched if each[0] > state.index]
+        async for page in _pages(self._store, state.index + len(fetched), through):
+            fetched += page
+        async for _ in _apply_all(state, fetched):
+            pass
+        return state
+
+
+async def _pages(store: Store, after: int, through: float) -> AsyncIterator[_Page]:
+    stride = Stride(LEAST_PAGE, MOST_PAGE)
+    while after < through:
+        with stride.piece() as limit:
+            page = await store.read(after, limit)
+        if not page:
+            return
+        for index, _ in page:
+            if index != after + 1:
+                raise TollgateError(f"the store lacks records {after + 1} to {index - 1}: restore a backup")
+            after = index
+        yield page
+
+
+async def _apply_all(state: State, page: _Page) -> AsyncIterator[Record]:
+    turns = Turns()
+    for _, data in page:
+        record = record_decoder.decode(data)
+        if isinstance(record, Elected):
+            require_format(record.format)
+        apply(state, record)
+        yield record
+        await turns.take()
+
+
+class _Packed(NamedTuple):
+    last_index: int
+    oldest_build: int
+    data: bytes
 
 
 class Snapshots:
@@ -89,6 +128,9 @@ class Snapshots:
     ) -> None:
         self._store, self._term, self._engine = store, term, engine
         self._archive, self._retention = archive, retention
+        self._loader = Loader(store)
+        # A save that failed is repeated with the same bytes, so that the store can go on from there.
+        self._unsaved: _Packed | None = None
 
     async def run(self) -> None:
         state, saved_index = self._engine.state, 0
@@ -105,21 +147,26 @@ class Snapshots:
                     log.warning("can't save a snapshot", error=str(error))
 
     async def save(self) -> int:
-        engine = self._engine
         while await self._archive_ended():
             pass
-        await engine.stored()
-        # Not the live state: it would have to stand still, and the loop with it, until all was encoded.
-        state = await load_state(self._store, through=engine.stored_index)
-        index, packer, packed = state.index, zlib.compressobj(1), []
-        for line in snapshot_lines(state):
-            packed.append(await asyncio.to_thread(packer.compress, line + b"\n"))
-        await self._store.save_snapshot(self._term, b"".join([*packed, packer.flush()]))
-        if (through := index - self._retention.records) > 0:
+        packed = self._unsaved = self._unsaved or await self._pack()
+        await self._store.save_snapshot(self._term, packed.data)
+        self._unsaved = None
+        if (through := packed.last_index - self._retention.records) > 0:
             await self._store.trim(self._term, through)
-        if (below := state.oldest_of_last_builds(self._retention.builds)) > 1:
-            await self._archive.forget_builds(self._term, below)
-        return index
+        if packed.oldest_build > 1:
+            await self._archive.forget_builds(self._term, packed.oldest_build)
+        return packed.last_index
+
+    async def _pack(self) -> _Packed:
+        await self._engine.stored()
+        # Not the live state: it would have to stand still, and the loop with it, until all was encoded.
+        state = await self._loader.load(through=self._engine.stored_index)
+        packer, parts = zlib.compressobj(1), []
+        for line in snapshot_lines(state):
+            parts.append(await asyncio.to_thread(packer.compress, line + b"\n"))
+        oldest_build = state.oldest_of_last_builds(self._retention.builds)
+        return _Packed(state.index, oldest_build, b"".join([*parts, packer.flush()]))
 
     async def _archive_ended(self) -> bool:
         """Archives one batch. Returns whether there may be another."""

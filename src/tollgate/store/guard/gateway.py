@@ -8,7 +8,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from tollgate.store.etcd import DUMP_PAGE_SECONDS, MemberError, ask, require_success
+from tollgate.store.etcd import DUMP_PAGE_SECONDS, Begun, MemberError, ask, require_success
 from tollgate.store.guard.peers import Status
 from tollgate.store.guard.process import CLIENT_SOCKET
 from tollgate.store.layout import BARRIER
@@ -76,5 +76,7 @@ class Gateway:
     async def close(self) -> None:
         await self._session.close()
 
-    async def ask(self, name: str, path: str, body: object, reply: type[T], seconds: float) -> T:
-        return await ask(self._session, path, body, reply, seconds, NEEDS_LEADER)
+    async def ask(
+        self, name: str, path: str, body: object, reply: type[T], seconds: float, begun: Begun = object
+    ) -> T:
+        return await ask(self._session, path, body, reply, seconds, NEEDS_LEADER, begun)
