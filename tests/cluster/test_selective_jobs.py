@@ -6,6 +6,8 @@ from tests.cluster.harness import Gate, Project, until
 
 PACKAGES = {"a/test.sh": "true\n", "b/test.sh": "true\n", "b/old": "", "news/first.md": "First\n"}
 CHANGED = "git diff --name-only origin/main...HEAD"
+# What the build's changes really did, for lints and rules about a diff.
+OWN = "git diff --name-only $TOLLGATE_TRUE_BASE HEAD"
 
 
 @pytest.fixture
@@ -152,22 +154,82 @@ def test_a_new_package_waits_while_one_that_stands_in_for_it_fails(gate, project
     gate.check_promises()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells these stand-ins from an outage")
-@pytest.mark.parametrize("cause", ["a red package", "a lint of changed files", "a demand that no file meets"])
+def ending_or_pause(api, change):
+    until(lambda: api.status()["main_health"] == "red" or api.change(change)["state"] != "queued")
+    return api.change(change)["state"]
+
+
+LIKE_AN_OUTAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage looks the same")
+
+
+@pytest.mark.parametrize(
+    "cause",
+    [
+        pytest.param("a red package", marks=LIKE_AN_OUTAGE),
+        *("a lint of changed files", "a demand that no file meets", "a ban on edits"),
+    ],
+)
 def test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause(gate, project, cause):
+    files = {"new/test.sh": "false\n"}
     if cause == "a red package":
         project.branch("red", {"a/test.sh": "false\n"})
         project.git("push", "origin", "red:main")
     elif cause == "a lint of changed files":
         project.branch("unclean", {"a/test.sh": "true # FIXME\n"})
         project.git("push", "origin", "unclean:main")
-        gate.job += f"; ! grep -qs FIXME /dev/null $({CHANGED})"
+        gate.job += f"; ! grep -qs FIXME /dev/null $({OWN})"
+    elif cause == "a demand that no file meets":
+        gate.job += f'; test -z "$({OWN})" || {OWN} | grep -q ^notes/'
     else:
-        gate.job += f'; test -z "$({CHANGED})" || {CHANGED} | grep -q ^notes/'
+        gate.job += f"; ! {OWN} --diff-filter=M | grep -q ^news/"
+        files = {"news/first.md": "Edited\n"}
     api = gate.up()
-    new = api.approve(project.branch("new", {"new/test.sh": "false\n"}))
-    until(lambda: api.status()["main_health"] == "red" or api.change(new)["state"] != "queued")
-    assert api.change(new)["state"] == "failed"
+    assert ending_or_pause(api, api.approve(project.branch("new", files))) == "failed"
+    gate.check_promises()
+
+
+@pytest.mark.parametrize("history", ["false", "true"])
+def test_the_true_base_is_a_commit_of_main_that_the_checkout_has(gate, project, tmp_path, history):
+    """The second change fails, and so gets controls on bases that the gate has made."""
+    facts = "$TOLLGATE_TRUE_BASE $TOLLGATE_BASE $(git diff --name-only $TOLLGATE_TRUE_BASE...HEAD 2>&1)"
+    gate.job = f"echo $TOLLGATE_KIND {facts} $(git fsck 2>&1 >/dev/null) >>{tmp_path}/bases; {gate.job}"
+    api = gate.up(settings=f"[checkout]\nhistory = {history}")
+    main = api.verdict(api.approve(edits(project, 1)[0]))["merged_as"]
+    assert api.endings(api.approve(project.branch("bad", {"b/test.sh": "false\n"}))) == ["failed"]
+    builds = [line.split() for line in (tmp_path / "bases").read_text().splitlines()]
+    assert {true_base for _, true_base, *_ in builds} == {project.root, main}
+    made = [(kind, true_base, diff) for kind, true_base, base, *diff in builds if base != true_base]
+    assert made and all(each == ("main", main, []) for each in made)
+    assert ["chain", main, main, "b/test.sh"] in builds
+
+
+def test_an_outage_of_a_linter_that_always_starts_fails_nobody(gate, project, tmp_path):
+    """A control's true diff is empty, so the manual has the job start its tool even then."""
+    gate.job += f"; test ! -e {tmp_path}/linter-down && ! grep -qs FIXME /dev/null $({OWN})"
+    api = gate.up()
+    assert api.endings(api.approve(project.branch("warm", {"b/warm": ""}))) == ["merged"]
+    (tmp_path / "linter-down").touch()
+    assert ending_or_pause(api, good := api.approve(edits(project, 1)[0])) == "queued"
+    (tmp_path / "linter-down").unlink()
+    assert api.endings(good) == ["merged"]
+
+
+def test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rule(gate, project):
+    project.branch("red", {"a/test.sh": "false\n"})
+    project.git("push", "origin", "red:main")
+    gate.job += f"; ! {OWN} | grep -q ^b/ || {OWN} | grep -q ^news/"
+    api = gate.up()
+    gate.cli("pause")
+    gate.hold()
+    lacking = api.approve(project.branch("lacking", {"b/old": "new\n"}))
+    fix = api.approve(project.branch("fix", {"a/test.sh": "true # mended\n"}, on="red"))
+    gate.chain_builds(2)
+    gate.release()
+    until(lambda: any(each["state"] == "failed" for each in api.get(f"/v1/changes/{fix}/story")["builds"]))
+    gate.cli("withdraw", lacking)
+    gate.cli("resume")
+    assert ending_or_pause(api, fix) == "merged"
+    gate.check_promises()
 
 
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
@@ -205,9 +267,9 @@ def test_the_files_of_such_a_change_fail_no_other_that_needs_no_news(gate, proje
     gate.check_promises()
 
 
-def state_of_a_release_behind_a_broken_change(gate, project):
-    """It deletes the last news file. No diff of its tree that shows the other's files can pass."""
-    gate.job += f"; ! {CHANGED} | grep -q ^a/ || {CHANGED} --diff-filter=d | grep -q ^news/"
+def state_of_a_release_behind_a_broken_change(gate, project, judged):
+    """It deletes the last news file. No diff of its tree that shows the other's files can meet the rule."""
+    gate.job += f"; ! {judged} | grep -q ^a/ || {judged} --diff-filter=d | grep -q ^news/"
     api = gate.up()
     lacking = project.branch("lacking", {"a/test.sh": "true # edited\n"})
     project.git("checkout", "--quiet", project.root)
@@ -226,14 +288,12 @@ def state_of_a_release_behind_a_broken_change(gate, project):
 
 
 def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
-    assert state_of_a_release_behind_a_broken_change(gate, project) == "queued"
+    assert state_of_a_release_behind_a_broken_change(gate, project, CHANGED) == "queued"
+    assert "compare with $TOLLGATE_TRUE_BASE" in gate.api.status()["paused"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it can't pass what it owes, so the gate pauses"
-)
-def test_such_a_release_lands(gate, project):
-    assert state_of_a_release_behind_a_broken_change(gate, project) == "merged"
+def test_such_a_release_lands_if_the_rule_goes_by_the_true_base(gate, project):
+    assert state_of_a_release_behind_a_broken_change(gate, project, OWN) == "merged"
 
 
 @pytest.mark.parametrize("kept", [{}, {"b/first.md": "Recent\n"}], ids=["deletes", "moves"])
@@ -331,18 +391,11 @@ def test_nor_under_one_that_selects_by_what_was_done_to_a_file(gate, project, tm
 
 
 @pytest.mark.parametrize(
-    "main",
-    [
-        "green",
-        pytest.param(
-            "red elsewhere",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage looks the same"),
-        ),
-    ],
+    ("main", "base"), [("green", "origin/main"), ("red elsewhere", "$TOLLGATE_TRUE_BASE")]
 )
-def test_a_broken_change_fails_under_a_job_that_lets_no_line_go(gate, project, main):
-    """Its narrower controls look like the change undone."""
-    gate.job += "; ! git diff -w origin/main...HEAD -- b | grep -q '^-[^-]'"
+def test_a_broken_change_fails_under_a_job_that_lets_no_line_go(gate, project, main, base):
+    """Against a made base, its narrower controls look like the change undone."""
+    gate.job += f"; ! git diff -w {base} HEAD -- b | grep -q '^-[^-]'"
     if main != "green":
         project.branch("red", {"a/test.sh": "false\n"})
         project.git("push", "origin", "red:main")
