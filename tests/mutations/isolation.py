@@ -145,6 +145,7 @@ LISTED = {
     ),
     "worker/checkout/slots.py": (
         (LIKE_A_SHELL,),
+        ("outsiders can't reach a checkout", "os.fchmod(lock, 0o700)", "os.fchmod(lock, 0o711)"),
         (
             "only the checkout itself is moved back",
             "os.path.samestat(self.checkout.lstat(), self._facts) and not self.checkout.is_symlink()",

@@ -13,9 +13,10 @@ from pathlib import Path
 import pytest
 
 from tests.pool.rig import until
-from tests.worker.jobs import start
+from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import small_disk
 from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.claims import MACHINE
 from tollgate.worker.sandbox.sandbox import Isolation
 
 MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
@@ -54,6 +55,7 @@ JOBS = {
         f"{sys.executable} -c 'import multiprocessing, os; os.openpty(); multiprocessing.Lock()'"
     ),
     "the disks are listed": "df . > /dev/null; df > /dev/null",
+    "it keeps its own account": f"{sys.executable} -c 'import os; os.seteuid(os.getuid())'",
     "the machine's names": "id -u; uname -n; getent hosts localhost; cat /etc/hosts",
 }
 NEEDS = {"npm": "npm", "make": "cc", "ssh-keygen": "ssh-keygen", "pkill": "pkill"}
@@ -138,22 +140,94 @@ async def test_a_job_of_another_account_opens_its_output_and_gets_its_own_folder
         assert (await job, output) == (Verdict(True), b"x\nx\n")
 
 
+def passes_in_user_namespace(id, folder, command, *shown):
+    script = (
+        "import asyncio, pathlib, sys; from tests.worker.jobs import Isolation, run, shell_runner\n"
+        "isolation = Isolation(show=tuple(map(pathlib.Path, sys.argv[3:])))\n"
+        "print(asyncio.run(run(shell_runner(pathlib.Path(sys.argv[1]), sys.argv[2], isolation), len)).passed)"
+    )
+    worker = ["unshare", f"--map-user={id}", f"--map-group={id}", sys.executable, "-c", script]
+    return (
+        subprocess.check_output([*worker, folder, command, *shown], cwd=Path(__file__).parents[2])
+        == b"True\n"
+    )
+
+
+OVERLAYS_LIMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an ordinary account's overlay can do neither"
+)
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a folder to another group")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ordinary account's overlay can do neither")
+@pytest.mark.parametrize("shown", [pytest.param((), marks=OVERLAYS_LIMIT), ("team", "venv")])
 @pytest.mark.parametrize(
     "command", ["touch ~/team/new", f"{MOVE} ~/venv/lib ~/venv/old"], ids=["group", "rename"]
 )
-def test_an_ordinary_accounts_job_changes_any_folder_of_its_home(tmp_path, monkeypatch, command):
+def test_an_ordinary_accounts_job_changes_any_folder_of_its_home(tmp_path, monkeypatch, command, shown):
     make_home(tmp_path, monkeypatch)
     (tmp_path / "home/team").mkdir()
     os.chown(tmp_path / "home/team", -1, 12345)
-    script = (
-        "import asyncio, pathlib, sys; from tests.worker.jobs import run, shell_runner\n"
-        "print(asyncio.run(run(shell_runner(pathlib.Path(sys.argv[1]), sys.argv[2]), len)).passed)"
-    )
-    ordinary = ["unshare", "--map-user=1000", "--map-group=1000", sys.executable, "-c", script]
-    passed = subprocess.check_output([*ordinary, tmp_path, command], cwd=Path(__file__).parents[2])
-    assert passed == b"True\n"
+    assert passes_in_user_namespace(1000, tmp_path, command, *(tmp_path / "home" / name for name in shown))
+
+
+@pytest.mark.parametrize("id", [0, 1000])
+@pytest.mark.parametrize("folder", ["home/venv", "tools/old"])
+def test_a_job_in_a_user_namespace_makes_an_old_folder_anew(tmp_path, monkeypatch, id, folder):
+    make_home(tmp_path, monkeypatch)
+    (tmp_path / folder / "inner").mkdir(parents=True)
+    monkeypatch.setenv("PATH", f"{tmp_path}/tools:{os.environ['PATH']}")
+    command = f'cd $OUTSIDE && rm -r {folder} && mkdir {folder} && test -z "$(ls {folder})"'
+    assert passes_in_user_namespace(id, tmp_path, command)
+    assert (tmp_path / folder / "inner").exists()
+
+
+async def test_it_does_so_on_disk_where_memory_has_no_attributes(tmp_path):
+    """As with tmpfs before Linux 6.6. Ramfs has none on any."""
+    for name in ("stage", "disk", "tools/old/inner"):
+        (tmp_path / name).mkdir(parents=True)
+    script = """import os, subprocess, sys
+from tollgate.worker.sandbox.namespaces import _Mounter
+subprocess.run(["mount", "-t", "ramfs", "ramfs", sys.argv[1] + "/stage"], check=True)
+os.chdir(sys.argv[1] + "/stage")
+_Mounter([("use_disk", sys.argv[1] + "/disk", ""), ("copy", sys.argv[1] + "/tools", "")]).run()
+subprocess.run("rm -r old && mkdir old", shell=True, cwd=sys.argv[1] + "/tools", check=True)"""
+    worker = await asyncio.create_subprocess_exec("unshare", "-Urm", sys.executable, "-c", script, tmp_path)
+    assert await worker.wait() == 0
+    assert (tmp_path / "tools/old/inner").exists()
+
+
+AS_NOBODY = "setpriv --reuid=65534 --regid=65534 --clear-groups"
+SWITCHES = {
+    "setpriv": f'{AS_NOBODY} cat "$PWD/file"',
+    "su": 'su nobody -s /bin/sh -c "cat $PWD/file"',
+    **{
+        call: f"{sys.executable} -c \"import os; os.{call}; print(open('$PWD/file').read(), end='')\""
+        for call in ("setuid(4242)", "seteuid(4242)", "setreuid(-1, 4242)")
+    },
+}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
+@pytest.mark.parametrize("is_alone", [False, True])
+@pytest.mark.parametrize("switch", SWITCHES.values(), ids=SWITCHES)
+async def test_other_accounts_reach_a_checkout_only_from_inside_its_job(
+    tmp_path, monkeypatch, switch, is_alone
+):
+    monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
+    command = f"umask 22; echo source > file; {switch} && mkdir ../build && pwd > $OUTSIDE/new &&"
+    command += " mv $OUTSIDE/new $OUTSIDE/path && until [ -e $OUTSIDE/done ]; do sleep 0.02; done"
+    runner = shell_runner(tmp_path, command)
+    runner.workspace.checkout.chmod(0o755)
+    runner._needs = [MACHINE] * is_alone
+    job = asyncio.create_task(run_to_the_end(runner))
+    await until(lambda: job.done() or (tmp_path / "path").exists())
+    assert not job.done(), job.result()
+    file = Path((tmp_path / "path").read_text().strip(), "file")
+    outsider = await asyncio.create_subprocess_shell(f"{AS_NOBODY} test -r {file}")
+    assert (await outsider.wait(), file.exists()) == (1, True)
+    (tmp_path / "done").touch()
+    verdict, output = await job
+    assert (verdict, output.rpartition("starts again]")[2]) == (Verdict(True), "source\n")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache in the home is a mount of its own")

@@ -85,6 +85,7 @@ class JobProcess:
             "launcher": launch.launcher,
             "steps": launch.steps,
             "own_home": launch.own_home,
+            "is_closed": launch.is_closed,
             "cwd": str(launch.checkout),
             "check": check,
             "command": command,

@@ -189,8 +189,9 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             start_new_session=True,
         )
         with its_input:
-            is_watched = given["steps"] and widest_name != MACHINE
-            job = addresses.start(launch, clients=widest_name < EVERY_ADDRESS) if is_watched else launch()
+            is_watched, is_closed = bool(given["steps"]) and widest_name != MACHINE, given["is_closed"]
+            calls = {"clients": widest_name < EVERY_ADDRESS, "servers": is_watched, "accounts": is_closed}
+            job = addresses.start(launch, **calls) if is_watched or is_closed else launch()
         ending = INTERRUPTED
         try:
             if given["steps"]:
