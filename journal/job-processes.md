@@ -47,3 +47,24 @@ keeper's interpreter. So a keeper now waits for the next job, once it has no chi
 
 In the storm on 32 cores, the workers were free in 0.13-0.14 s, against 0.63-1.05 s. Forking the worker instead was not built: it has threads, and
 holds the token.
+
+## A grace before SIGKILL
+
+SIGKILL alone [left locks behind](bugs/119-no-sigterm.md). These ways to send SIGTERM first were weighed, and the last was built:
+
+| option | why not |
+| --- | --- |
+| Signal the job's shell, or its process group | Misses whatever runs under `setsid`, such as a database. |
+| Signal each process that a scan of `/proc` finds | A storm would scan the machine once for each job. A fork during the scan is missed, and a trap's own `rmdir` may be hit. |
+| Walk the reaper's descendants once, signal their groups, and wait until those are empty | Chosen. |
+
+A signal alone is not enough. The job's top shell dies at once, and with it the sandbox, whose end kills the script that is still clearing up. Freezing the sandbox's first process would prevent that,
+but then nobody reaps orphans, and a trap that waits for a daemon never ends. So that process traps SIGURG, which bubblewrap ignores, and lingers.
+The reaper also goes on answering the job's calls to `bind` and `connect`, and holds its output open in case the worker has died. Tests that fail during the grace are not reported.
+
+| Cancelling 100 isolated jobs in one process, three alternating runs on 7 busy cores | 0.4.0 | now |
+| --- | --- | --- |
+| They end on SIGTERM | 0.43-0.53 s | 0.49-0.63 s |
+| They ignore it | 0.41-0.50 s | 3.50-3.52 s |
+
+The grace is 3 s, so that even the second kind of storm frees its workers within the target of 5 s. The daemons of a job that ends by itself get none, since that would slow every pass.

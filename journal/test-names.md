@@ -17,7 +17,10 @@ Plain pytest prints an `F`, and the name only in its summary. All of these were 
 | A plugin that pytest finds by an entry point on `PYTHONPATH` | Chosen. Where the path is lost, pytest simply runs without it, and the `-v` lines or the summary give the same names. |
 
 The second was the first choice, until the listing came to mind. With the plugin, a failure in a 2.3 s run was reported after 0.2 s on
-pytest 6.2, 7.4 and 8.3. Its one trace in a passing job is a line in `pip freeze` and in pytest's header.
+pytest 6.2, 7.4 and 8.3. Its one trace in a passing job is a line in pytest's header.
+
+At first it also showed in `pip freeze`, which fails a job that compares that list with its requirements. Pip skips a wheel on the path, and pytest does not. So the worker now writes the plugin into `.git` as a wheel.
+Other programs that list packages through `importlib.metadata` still see it.
 
 ## One name
 

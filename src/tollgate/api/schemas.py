@@ -133,7 +133,7 @@ class ShardView(Struct, kw_only=True):
     machine: str
     outcome: Outcome | None = None
     seconds: float | None = None
-    # The first test that it named as failed, and all those on record. It may have been stopped since.
+    # The test that failed it, or else the first that it named, and all those on record.
     test: str | None = None
     tests: list[str] = []
     excerpt: str = ""
@@ -158,7 +158,7 @@ class BuildView(Struct, kw_only=True):
     why: str
     note: str
     reason: Reason | None
-    # The first test that failed, if the job says.
+    # The test that failed it, if the job says.
     test: str | None
     conflicts: tuple[str, ...]
     planned_at: float

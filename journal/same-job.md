@@ -1,0 +1,57 @@
+# Turning caches off without changing the job
+
+## The problem
+
+A control must run its tests, and it must be the same job as the build that it is compared with. Release 0.4.0 gave builds of main
+`GOFLAGS=-count=1`, `GRADLE_OPTS` and `BAZELRC`. An independent, model-run tester showed [three ways](bugs/114-control-is-another-job.md) in which that fails.
+A variable is read by every program, and not only by its tool, and any wrapper may drop it.
+
+## Options
+
+| option | result |
+| --- | --- |
+| The same variables in every build | On paper. Every Makefile that passes `$(GOFLAGS)` to `go build` would fail always, and no build would have a cache. |
+| A script before `go` on `PATH` | On paper. It misses `./gradlew`, and any job that installs its own tool. |
+| A new word in `GODEBUG`, which Go hashes into each result's key | This was the first choice, since it needs no path. A search of public code then found several Makefiles with `GODEBUG ?= ...`. Their default would vanish in controls alone: the same bug under another name. |
+| Go's `testexpire.txt`, as `go clean -testcache` writes it | Chosen. Nothing but Go's test cache reads it. It misses a cache whose path only the job knows. |
+| `-count=1` first in the job's own `go env` file | Chosen too, for that case. Make does not import it, and the team's later `-count` wins. A `GOFLAGS` variable hides it. |
+| Gradle: `gradle.properties` in its home | On paper. `--build-cache` overrides it, and a home that jobs share can't hold it for one job. |
+| Gradle: an init script that turns off only tasks of type `Test` | On paper. It would keep compiled classes, but miss every other task that checks something. |
+| Gradle: an init script that turns the build cache off if the checkout has a marker | Chosen. It does nothing in other builds, so it can stay in a shared home. |
+
+Turborepo, Nx and Pants keep their variables, which mean nothing else. Without a home of its own, Bazel keeps `BAZELRC`, since the other choice was to edit the account's real `~/.bazelrc`.
+The marker, `.git/tollgate-run-all-tests`, also serves jobs whose wrapper hides `TOLLGATE_KIND`.
+
+## With the real tools
+
+Each ran a tree that passed, and then the same tree twice while a service was down: as a chain build, which replayed the pass, and as a build of main, which failed.
+
+| tool | tried with |
+| --- | --- |
+| Go 1.26.3 | `env -i`, a `GOFLAGS` of the job's own, and a cache named by the worker or the job. These are in `tests/worker/test_result_caches.py`. |
+| Turborepo 2.11.20 | Strict mode, around `go test`. It is in that file too. |
+| Gradle 9.3 | By hand, under `env -i`, in a subfolder. Once isolated, and once not, with `--build-cache --configuration-cache`. |
+| Nx 24.2.1 | By hand. |
+
+Bazel 9.0.0 was only seen to read its switch, since it runs no test offline. Pants was not run.
+
+## What it costs, and what is left
+
+An expiry empties the machine's cache of Go results, so the next builds there run their tests once more. Compiled packages stay.
+A Makefile that passes the output of `go env GOFLAGS` to `go build` still gets `-count=1`, and so fails its controls. That pauses the gate and fails no change.
+A job that sets `GRADLE_USER_HOME` itself is no longer covered. Nor is one that sets `GOCACHE`, if it also has a `GOFLAGS` variable or no isolation.
+
+## Why no fix covers every tool
+
+An outside study held that a replayed pass can't be told from a real one. Take two days. On one, a good change meets an outage, and the job has a cache. On the other, the change
+is broken and all is well. On both, every tree that has passed before passes again, and every tree with the change fails. These ways to tell them apart were weighed on paper:
+
+| idea | why not |
+| --- | --- |
+| Distrust a control that is much quicker than usual | With a cache, most honest passes are quick too. One replayed test among a thousand real ones does not show. |
+| Demand that the control's output shows the failed test running | Turborepo and Nx replay the output too, and many jobs name no tests. |
+| Give the control empty caches | It misses remote caches, and takes away installed tools. |
+| Give it a tree that has never passed | That tree must be good, and must differ in the failed test's inputs. [The smallest edit fails a formatter](bugs/new-cached-control.md). |
+| Wait for another change to pass that test | No such change may ever come, so a broken change could block the queue for good. |
+
+The argument stands. The manual states the limit, and its remedy is one condition in the job.
