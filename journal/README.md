@@ -84,6 +84,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [fixed-ports](fixed-ports.md): Jobs that bind the same port on one machine
 - [job-processes](job-processes.md): Killing a job whatever happens to its worker
 - [test-names](test-names.md): Reading failed tests from a job's output
+- [same-job](same-job.md): Turning caches of results off without changing the job
 
 ## Forges and users
 
