@@ -212,7 +212,7 @@ LISTED = {
         "tests/worker/test_shell.py",
         (
             "an interrupted job has no verdict",
-            "ending in (reaper.PASSED, reaper.FAILED) or stop.is_set()",
+            "ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set()",
             "ending or stop.is_set()",
         ),
         (
@@ -225,7 +225,7 @@ LISTED = {
     ),
     "worker/shell/reaper.py": (
         "tests/worker/test_shell.py",
-        ("only status 0 passes", "if child[1] == 0 else", "if child[1] < 256 else"),
+        ("only status 0 passes", "ENDINGS = {0: PASSED} | {", "ENDINGS = {0: PASSED, 1: PASSED} | {"),
         ("only the shell's status counts", "if child[0] == job:", "if True:"),
         ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
         ("a silent worker's job is killed", " or time.monotonic() >= self._deadline", ""),

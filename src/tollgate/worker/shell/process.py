@@ -104,6 +104,11 @@ class JobProcess:
         """Returns once the job or its reaper has."""
         await asyncio.wait([self._answer])
 
+    def was_signalled(self) -> bool:
+        """Whether a signal has ended the job or its reaper."""
+        job_was = self._answer.done() and self._answer.result().startswith(reaper.SIGNALLED)
+        return job_was or self._reaper.process.poll() is not None
+
     async def end(self, seconds: float) -> bytes:
         """Stops the job, and returns how it ended. Empty: the reaper failed, and the job may live on."""
         if not self._is_over:

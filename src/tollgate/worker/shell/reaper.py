@@ -32,10 +32,16 @@ WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
 GO = b"g"
 # To the worker, once no process of the job is left.
-PASSED, FAILED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"i", b"n"
+PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
 # count. After this one, nothing does.
 TAKEN = b"t"
+# By exit status. A shell adds 128 to the signal that ended its command.
+ENDINGS = {0: PASSED} | {
+    status: SIGNALLED
+    for number in (signal.SIGTERM, signal.SIGKILL, signal.SIGHUP)
+    for status in (-number, 128 + number)
+}
 MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
 PR_SET_CHILD_SUBREAPER = 36
@@ -104,7 +110,7 @@ def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
     while True:
         while (child := os.waitpid(-1, os.WNOHANG))[0]:
             if child[0] == job:
-                return PASSED if child[1] == 0 else FAILED
+                return ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
         attend(worker, addresses)
 
 

@@ -121,6 +121,9 @@ class ShellRunner(Runner):
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
             )
 
+    def was_signalled(self) -> bool:
+        return self._job is not None and self._job.was_signalled()
+
     async def _run_to_verdict(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
         began = self._running_flag.stat().st_mtime
@@ -187,7 +190,7 @@ class ShellRunner(Runner):
             if reading.done():
                 reading.result()
         ending, (name, _, doubt) = ending[:1], ending[1:].decode().partition(" ")
-        has_ended = ending in (reaper.PASSED, reaper.FAILED) or stop.is_set()
+        has_ended = ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set()
         passed = ending == reaper.PASSED and not watch.failed
         if ending == reaper.TAKEN and int(name) == OTHER_ACCOUNTS:
             self._other_accounts = True
