@@ -13,9 +13,9 @@ The aim is the merge that git would make if each squash had its approved commit 
 ## Work that main has undone
 
 A branch that has not merged main shows its squashed commits in any comparison with main. If main has reverted them, landing only the rest would surprise its reviewer.
-Landing them again would make ancestry depend on content, and would bring back a revert's target with any old child. So the gate refuses, and says to merge main.
+Landing them again would make ancestry depend on content, and would bring back a revert's target with any old child. So the gate refuses, and says what to do.
 
-How it tells is in [undone work](undone-work.md).
+It first told by [likeness](undone-work.md), and now [asks git](squash-by-git.md).
 
 ## Cost
 

@@ -1,10 +1,12 @@
 # Undone work
 
+This was the design of 0.4.0. [Git now decides](squash-by-git.md), and that entry says why.
+
 A squashed commit counts as merged, so a branch that is built on it lands without it. A comparison with main still shows that work as part of the branch. If main has undone it, "merged" would be untrue.
 Landing it again would bring back a revert's target with any old child, so the gate refuses, and says to merge main. The question is how it tells.
 
 The work is the difference between the real merge base and the gate's. The rule that was chosen asks for that work to be seen on main, and refuses wherever it can't be. It reads no commit message.
-A line that someone has written over is the one case in which content can't prove anything, and there the gate goes by likeness. [The manual](../docs/git.md#merges) lists what lands.
+A line that someone has written over is the one case in which content can't prove anything, and there the gate goes by likeness.
 
 ## Options
 

@@ -11,3 +11,5 @@
 **Test.** `test_a_deleted_file_that_came_back_and_was_moved_is_cause_for_a_refusal`. The tester's script holds.
 
 **Cost.** One pass over the later commits for each such refusal, not timed. A merge of main into an old branch also seems to add the file, so the audit can now excuse a wrong refusal behind one.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), and the audit asks it the same, so it no longer traces files.

@@ -20,8 +20,8 @@ These are alarms on the [teller's stories](../undone-work.md#options) for seeds 
 | 676 not undone, which the gate lands | 8 | 0 |
 | 80 not undone, which the gate refuses | 6 | 1 |
 
-**Still open.** In most of the misses that were read, a deleted line came back with another word, or an appended word gave way to a comment. The same bytes come from someone's own edit. The gate refuses in doubt, but an audit
-that did so would report right landings. `test_a_deleted_line_that_is_back_with_another_word_is_a_breach` is expected to fail.
+**Left open in 0.4.0.** In most of the misses that were read, a deleted line came back with another word, or an appended word gave way to a comment. The same bytes come from someone's own edit. The gate refuses in doubt, but an audit
+that did so would report right landings. `test_a_deleted_line_that_is_back_with_another_word_is_a_breach` was expected to fail.
 
 **Cost.** A few more runs of git for each file in which a squashed line is missing, and one pass over the commits since the fork if the parent deleted a file. Not timed.
 
@@ -29,3 +29,5 @@ that did so would report right landings. `test_a_deleted_line_that_is_back_with_
 where the gate lands. Lines are now paired only where their number is unchanged, and no such alarm is left there.
 
 An independent, model-run tester of this fix found a false alarm. A file that the parent had only moved counted as deleted, so moving it back and on looked like an undoing. `test_a_file_that_the_parent_moved_may_be_moved_back_and_on` failed before the repair.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), and the audit asks it the same. A deleted line that is back with another word is a breach, and the code that compared words is gone.

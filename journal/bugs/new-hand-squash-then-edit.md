@@ -1,6 +1,6 @@
 # A pull request that was squashed by hand fails if main then edits its lines
 
-Found by an independent, model-run tester of the forges. It is open.
+Found by an independent, model-run tester of the forges. It is a limit, which the manual states with its remedy.
 
 **How it showed.** An admin squashed a queued pull request, and pushed a follow-up to the same line. The change failed for a conflict with its own work, and its top failed with it. Without the follow-up it lands, and `revert` then said, falsely, that main had none of its edits.
 
@@ -18,8 +18,12 @@ The pull request used to be told that it "did not land". It is now told that it 
 | Link the squash into the history when main is read | Each outside push would cost a merge for each queued change on its files, and a push of the fence in the middle of a read. It would also put gates that never squash under the rules for squashes. |
 | At a conflict, land the change with main's own tree, if a push since its approval was exactly its squash | In plain git, `git merge -s ours` does let the top merge. But `git merge` conflicts for both, so this would break the promise that every tree is git's, which the audit checks. It would also report `merged` when main had undone the work before the edit. |
 
-**Test.** `test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed`, `test_a_squash_by_hand_ends_as_merged_though_main_then_edits_its_lines`, which is expected to fail, and `test_a_revert_of_a_squash_by_hand_says_which_commit_to_revert` in `tests/forge/test_stacks.py`.
+**Test.** `test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed`, `test_a_squash_by_hand_does_not_overwrite_mains_later_edit_of_its_lines`, and `test_a_revert_of_a_squash_by_hand_says_which_commit_to_revert` in `tests/forge/test_stacks.py`.
 
 **Cost.** None.
 
 A tester then saw that message on a real conflict that had been resolved and landed later. It is now given only if the merge came before the verdict. That repair was checked by the tester's script, and has no test of its own.
+
+**Why it stays.** An outside study held that git's merge really conflicts here, and that only linking the admin's squash into the history would help. That was checked against [the rule for squashes](../squash-by-git.md), and it stands.
+A link is possible, but it would gain little: the pull requests above would be children of a squash whose lines main has edited, which that rule refuses anyway. It would only change the bottom's ending to `merged`, where git can't tell the
+follow-up from an undoing and a new edit (`IN_DOUBT` and `UNDONE` in `tests/git/test_undone_work.py` end in such files).

@@ -11,3 +11,5 @@
 **Test.** `test_a_file_is_followed_through_a_move_of_as_many_as_a_merge_follows`.
 
 **Cost.** Git compares up to 7,000 files with each other where it used to give up. That was not timed.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), with its own search for renames, and the code described here is gone.

@@ -20,5 +20,6 @@ A good branch that holds such a merge is refused if it also differs from git's r
 
 **Rejected on paper.** Refusing whenever the gate's tree differs from git's would refuse every top that undoes its parent on purpose. Asking whether a plain commit touched the file would miss a top that edits another of its lines.
 
-**The fix has a bug of its own.** An independent, model-run tester of it showed that a top which undoes its parent on purpose is refused, and that the advised merge drops that undoing (`test_a_mended_top_may_undo_its_parent_on_purpose`, expected to fail).
-The fix stays, since the old bug struck random stacks with no warning, and this one needs a deliberate undoing and tells the author to check the result.
+**The fix has a bug of its own.** An independent, model-run tester of it showed that a top which undoes its parent on purpose is refused, and that the advised merge drops that undoing without a conflict.
+The refusal stays, since the old bug struck random stacks with no warning. Since 0.5.0 the advice is a `git cherry-pick` of the top's own commits onto main, which keeps the undoing.
+`test_the_advice_keeps_a_mended_tops_undoing_of_its_parent` runs the command from the refusal in a clone.

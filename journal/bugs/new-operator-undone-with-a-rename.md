@@ -11,3 +11,5 @@
 **Test.** The story "an operator, as a name changes" in `tests/git/test_undone_work.py`.
 
 **Cost.** A child must also merge main if a rewriting brings back a sign, such as a bracket, that its parent took out of that passage. How often was not measured.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), and the code that compared words is gone. The story is still refused.

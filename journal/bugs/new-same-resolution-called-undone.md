@@ -7,6 +7,6 @@ Nothing was undone, and `git merge` is clean. Merging main again gets it through
 
 **Cause.** The child has two bases, the parent's first commit and the old main. `Merger.fork_of` merges them and keeps the conflict markers, which then count as squashed work that main lacks.
 
-**Fix.** None yet. Checking each base's work by itself was rejected on paper: edits of a stack that cancel out would then go unchecked, so a safe refusal could become a silent loss. Leaving only the conflicting lines out of the work may do, and was not tried.
+**Fix.** [Git now decides](../squash-by-git.md): the child lands because plain `git merge` gives the gate's tree. Checking each base's work by itself was rejected on paper: edits of a stack that cancel out would then go unchecked, so a safe refusal could become a silent loss.
 
-**Test.** `test_a_child_may_resolve_a_conflict_with_main_as_its_parent_did` is expected to fail.
+**Test.** `test_a_child_may_resolve_a_conflict_with_main_as_its_parent_did`, which failed before.

@@ -26,4 +26,6 @@ And any new `.gitkeep` was paired with an empty file that the parents had moved 
 **Left as it is.** A child must merge main if its parent deleted a function and someone then put a like one in exactly that gap. That refused 3 of 80 good children in an earlier tester's trial, and it is in the manual's table: the same bytes come from an undoing and an edit.
 
 **From a second such tester.** A file that a merge commit kept was not seen to be added again, since git shows no diff for a merge unless asked (`test_a_deleted_file_may_come_back_in_a_merge`). That is fixed.
-A child must also merge main if the deleted path was used again and that file was then moved, or deleted beside a new file that git takes for it. That is left: it is the safe side, and the manual's table says so. `test_a_new_file_at_a_deleted_files_path_may_be_moved` is expected to fail. Excusing a file that is unlike the deleted one would also excuse one that was put back and rewritten in a single commit.
+A child must also merge main if the deleted path was used again and that file was then moved, or deleted beside a new file that git takes for it. That is left: it is the safe side, and the manual's table says so. `test_a_new_file_at_a_deleted_files_path_may_be_moved` was expected to fail. Excusing a file that is unlike the deleted one would also excuse one that was put back and rewritten in a single commit.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), with its own search for renames. A new file at a deleted file's path may be moved, and its test passes.

@@ -12,6 +12,8 @@
 
 **Cause.** One change has 200 steps for all its files, and whatever is past that counts as undone. A move takes one step for each file, and a rewriting takes three.
 
-**Open.** No fix was built. The limit bounds the time that one change can take from the leader: the test with 67 files runs for about 5 s. A higher limit would only move the edge, and passing what was not traced could land a child without its parent's work. The refusal says what to do.
+**Left open in 0.4.0.** No fix was built. The limit bounds the time that one change can take from the leader: the test with 67 files runs for about 5 s. A higher limit would only move the edge, and passing what was not traced could land a child without its parent's work. The refusal says what to do.
 
-**Tests.** `test_the_folder_of_a_parents_files_may_be_moved` and `test_a_parents_line_may_be_written_over_in_each_of_its_files` are expected to fail past the limit.
+**Tests.** `test_the_folder_of_a_parents_files_may_be_moved` and `test_a_parents_line_may_be_written_over_in_each_of_its_files` were expected to fail past the limit.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), so there are no steps and no limit. One written-over line of the parent, or one move of a file that it added, now refuses the child, by the rule.

@@ -18,3 +18,5 @@ or was partial and still queued, or was queued while the feature was too, or the
 **Failed attempts.** Three rounds of looking for more signs were each broken by the next tester. The first version of the new rule missed the revert of a stack's second squash, which the widened property test found.
 A tester then showed two more silent drops: a removed line that came back a line lower, and a new file that a note replaced. That tester also showed false refusals for a deleted neighbour and for others' edits of the file,
 two inputs that held up all approvals for minutes, and false alarms of the audit for a child's own edits. Each now has a test, but for the two slow inputs, whose scripts were run again.
+
+**Since 0.5.0.** [Git now decides](../squash-by-git.md), and the rules of likeness are gone.

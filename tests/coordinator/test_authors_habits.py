@@ -166,13 +166,17 @@ class Authors:
         return [*map(self.parts, self.git("merge-base", "--all", main, commit, **variables).stdout.split())]
 
     def has_lost_squashed_work(self, main: str, commit: str) -> bool:
-        """Only then may it be refused."""
+        """Or git can't find it, since the next line has changed. Only then may it be refused."""
         now, real = self.parts(main), self.forks(main, commit)
+        # Git may take a new file for one that is gone.
+        moves = self.git("diff", "--name-status", "--find-renames", "--diff-filter=R", f"{commit}...{main}")
+        now |= dict.fromkeys(moves.stdout.split()[1::3], "moved")
         return any(
-            fork.get(part) != squashed.get(part) != now.get(part)
+            fork.get(part) != squashed.get(part) and squashed.get(near) != now.get(near)
             for squashed in self.forks(main, commit, GIT_GRAFT_FILE=str(self.grafts))
             for fork in real
             for part in fork | squashed
+            for near in ((part - 1, part, part + 1) if isinstance(part, int) else (part,))
         )
 
     def require_shown_work(self, main: str, commit: str, landing: str) -> None:
