@@ -62,7 +62,8 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [attributes](attributes.md): Merging by `.gitattributes`
 - [squash](squash.md): Writing squashed commits
 - [merging-across-squashes](merging-across-squashes.md): Merge bases after a squash
-- [undone-work](undone-work.md): Telling whether main still has the squashed work that a branch is built on
+- [undone-work](undone-work.md): Telling by likeness whether main still has the squashed work that a branch is built on
+- [squash-by-git](squash-by-git.md): Letting git decide that instead
 - [rivals-and-reverts](rivals-and-reverts.md): Naming the other side of a conflict, and undoing a change
 - [large-changes](large-changes.md): Keeping a large change from delaying others
 - [git-documents](git-documents.md): The code, checked against git's manuals
