@@ -1,6 +1,5 @@
 """What people do on a pull request, and what they then see there. The gate is real."""
 
-import pytest
 
 from tests.cluster.harness import ENVIRONMENT, until
 
@@ -57,17 +56,6 @@ def test_a_failure_shows_none_of_the_jobs_own_secrets(gitea_team, monkeypatch):
     assert "made-up" not in str(told)
 
 
-def test_a_failed_commit_is_queued_again_only_by_a_new_approval(team):
-    broken = team.open("twice", {"broken": "no\n"})
-    broken.review()
-    team.gate.release()
-    broken.is_told("**Failed.**")
-    broken.say("Is that a flake?")
-    broken.say("/merge")
-    until(lambda: sum("**Failed.**" in each for each in broken.comments()) == 2)
-    assert [each["state"] for each in broken.changes()] == ["failed", "failed"]
-
-
 UNDOINGS = {
     "pushed": (lambda pull, _: pull.push({"more": "1"}, on=pull.commit), "was pushed after the approval"),
     "force-pushed": (lambda pull, _: pull.push({"other": "1"}), "was pushed after the approval"),
@@ -82,26 +70,16 @@ UNDOINGS = {
 }
 
 
-@pytest.mark.parametrize("name", UNDOINGS)
-def test_an_approval_is_withdrawn_when_its_pull_request_is(team, name):
-    undo, why = UNDOINGS[name]
-    pull = team.open(name)
-    review = pull.review()
-    pull.shows("position")
-    undo(pull, review)
-    assert why in pull.is_told("**Withdrawn.**")
-    pull.shows("Withdrawn")
-    assert [(each["commit"], each["state"]) for each in pull.changes()] == [(pull.commit, "withdrawn")]
-
-
-def test_reopening_does_not_bring_an_approval_back(team):
-    pull = team.open("reopened")
-    pull.edit(draft=True)
-    pull.review()
-    pull.edit(state="closed")
-    pull.edit(state="open", draft=False)
-    pull.shows("Not queued: the pull request was closed")
-    assert pull.changes() == []
+def test_an_approval_is_withdrawn_when_its_pull_request_is(team):
+    pulls = {name: team.open(name) for name in UNDOINGS}
+    reviews = {name: pull.review() for name, pull in pulls.items()}
+    for name, pull in pulls.items():
+        pull.shows("position")
+        UNDOINGS[name][0](pull, reviews[name])
+    for name, pull in pulls.items():
+        assert UNDOINGS[name][1] in pull.is_told("**Withdrawn.**")
+        pull.shows("Withdrawn")
+        assert [(each["commit"], each["state"]) for each in pull.changes()] == [(pull.commit, "withdrawn")]
 
 
 def test_a_review_of_an_older_commit_queues_nothing(team):
@@ -168,26 +146,6 @@ def test_a_pull_request_from_a_fork_lands(team):
     team.gate.release()
     pull.merged()
     assert team.project.git("show", f"{pull.commit}:forked") == team.main()["forked"]
-
-
-def test_every_merge_command_gets_an_answer(team):
-    pull = team.open("answered")
-    pull.say("/merge", team.reader)
-    pull.is_told("eve may not merge into main")
-    pull.say("/merge when you can")
-    pull.is_told("on a line of its own")
-    pull.say("/merge")
-    pull.shows("position 1")
-    if team.forge == "gitea":
-        pull.is_told(f"**Queued** as [change {pull.queued()['id']}]")
-    pull.edit(base="release")
-    pull.say("/merge")
-    pull.is_told("no gate lands on release, only on main")
-    pull.edit(state="closed")
-    pull.say("/merge")
-    pull.is_told("the pull request is closed")
-    answers = [each for each in pull.comments() if "<!-- tollgate: answer" in each]
-    assert len(answers) == (5 if team.forge == "gitea" else 4)
 
 
 def test_a_failure_names_and_links_the_other_change(team):

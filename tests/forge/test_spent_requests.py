@@ -1,8 +1,12 @@
-"""A request that was refused, taken back or overtaken by an ending never counts again."""
+"""A request that was refused, taken back or overtaken by an ending never counts again.
+
+These need a real forge, store or git. `test_requests.py` has the rest.
+"""
 
 import pytest
 
 from tests.cluster.harness import tollgate, until
+from tests.forge.conftest import on_one_forge
 from tests.forge.github import model
 from tests.forge.team import seconds_pass
 
@@ -33,6 +37,7 @@ def stays_out(pull, states=()):
     assert [each["state"] for each in pull.changes()] == list(states)
 
 
+@on_one_forge
 def test_a_review_from_before_a_withdrawal_does_not_undo_it(team):
     pull = linted(team, "second-review")
     pull.review()
@@ -46,45 +51,6 @@ def test_a_review_from_before_a_withdrawal_does_not_undo_it(team):
     stays_out(pull, ["withdrawn"])
     pull.say("/merge")
     pull.queued()
-
-
-def test_a_review_that_is_first_read_after_the_withdrawal_does_not_undo_it(team):
-    pull = linted(team, "read-late")
-    pull.review()
-    change = pull.queued()
-    with team.api_refusing():
-        until(lambda: "refused" in team.notices())
-        pull.review(team.owner)
-        team.gate.cli("withdraw", change["id"])
-    stays_out(pull, ["withdrawn"])
-
-
-def test_two_reviews_make_one_attempt(team):
-    winner, loser = linted(team, "winner", {"shared": "1"}), team.open("loser", {"shared": "2"})
-    team.gate.release()
-    winner.review()
-    winner.merged()
-    loser.review()
-    loser.review(team.owner)
-    team.report(loser.commit, "lint", "success")
-    loser.is_told("**Failed.**")
-    stays_out(loser, ["failed"])
-
-
-@pytest.mark.parametrize("how", ["edited", "deleted", "demoted"])
-def test_a_cancel_is_not_taken_back(team, how):
-    pull = team.open(f"cancel-{how}")
-    pull.review(team.owner)
-    comment = pull.say("/cancel")
-    pull.shows("rob cancelled it")
-    if how == "edited":
-        pull.reword(comment, "Wait for the migration.")
-    elif how == "deleted":
-        pull.delete(comment)
-    else:
-        team.grant(team.reviewer, "read")
-    team.report(pull.commit, "lint", "success")
-    stays_out(pull)
 
 
 @pytest.mark.parametrize("how", ["edited", "deleted"])
@@ -185,90 +151,6 @@ def test_a_readers_comment_that_the_author_edits_into_a_cancel_withdraws(team):
     id = pull.queued()["id"]
     pull.reword(pull.say("Is this safe?", team.reader), "/cancel")
     assert team.api.verdict(id)["note"] == "ann cancelled it"
-
-
-def test_a_command_between_a_cancel_and_its_withdrawal_is_answered(team):
-    pull = linted(team, "too-soon")
-    pull.review()
-    id = pull.queued()["id"]
-    with team.api_refusing():
-        until(lambda: "refused" in team.notices())
-        pull.say("/cancel")
-        pull.say("/merge")
-        seconds_pass(3)
-        team.gate.cli("withdraw", id)
-    pull.is_told(f"it was asked for before change {id} ended: ask again")
-    pull.say("/merge")
-    pull.queued()
-
-
-def test_a_faulty_command_on_a_queued_pull_request_is_not_told_that_it_is_not_queued(team):
-    pull = linted(team, "in-a-hurry")
-    pull.review()
-    id = pull.queued()["id"]
-    pull.say("/merge urgent")
-    answer = pull.is_told("on a line of its own")
-    assert "Not queued" not in answer and f"still queued as [change {id}]" in answer
-
-
-def test_a_command_that_was_refused_does_not_come_alive(team):
-    early, closed = linted(team, "no-right"), linted(team, "was-closed")
-    early.say("/merge", team.reader)
-    early.is_told("eve may not merge")
-    team.grant(team.reader, "write")
-    closed.edit(state="closed")
-    closed.say("/merge")
-    closed.is_told("the pull request is closed")
-    closed.edit(state="open")
-    stays_out(early)
-    stays_out(closed)
-
-
-def test_closing_one_twin_leaves_the_other_queued_and_cancelling_either_does_not(team):
-    first = linted(team, "twin-1")
-    second, third = (team.open_at(f"twin-{number}", first.commit) for number in (2, 3))
-    first.review()
-    change = first.queued()
-    second.review()
-    third.review()
-    first.edit(state="closed")
-    stays_out(second)
-    first.say("/merge")
-    first.is_told("the pull request is closed")
-    assert team.api.change(change["id"])["state"] == "queued"
-    third.say("/cancel")
-    assert "rob cancelled it" in team.api.verdict(change["id"])["note"]
-    stays_out(second)
-    second.say("/merge")
-    second.queued()
-
-
-def test_a_cancel_on_a_twin_counts_though_nobody_asked_for_that_twin(team):
-    queued, waiting = linted(team, "asked-1"), team.open("asked-2")
-    twins = [team.open_at(f"unasked-{pull.number}", pull.commit) for pull in (queued, waiting)]
-    queued.review()
-    waiting.review()
-    change = queued.queued()
-    waiting.shows("lint")
-    for twin in twins:
-        twin.say("/cancel")
-    assert team.api.endings(change["id"]) == ["withdrawn"]
-    team.report(waiting.commit, "lint", "success")
-    stays_out(waiting)
-
-
-def test_a_cancel_counts_for_a_twin_though_its_own_pull_request_is_closed_at_once(team):
-    first = linted(team, "closing-1")
-    second = team.open_at("closing-2", first.commit)
-    first.review()
-    change = first.queued()
-    second.review()
-    with team.api_refusing():
-        until(lambda: "refused" in team.notices())
-        first.say("/cancel")
-        first.edit(state="closed")
-    assert f"rob cancelled it on #{first.number}" in team.api.verdict(change["id"])["note"]
-    stays_out(second)
 
 
 def test_a_cancel_counts_for_a_twin_though_its_own_pull_request_is_pushed_to_at_once(team):
@@ -392,50 +274,19 @@ def test_a_restore_takes_back_no_cancel_no_refusal_and_no_past_head(new_team):
         stays_out(pull)
 
 
-def test_a_closed_twin_does_not_write_over_its_successors_status(team):
-    old = linted(team, "superseded")
-    old.review()
-    old.queued()
-    old.edit(state="closed")
-    old.shows("Withdrawn")
-    new = team.propose("superseded", old.commit)
-    new.review()
+@on_one_forge
+def test_a_tokens_quick_verdict_is_told(team):
+    team.require()
     team.gate.release()
-    new.merged()
-    for count in (1, 2):
-        old.say("/merge")
-        until(lambda count=count: sum("is closed" in each for each in old.comments()) == count)
-    assert new.status()["status"] == "success"
-
-
-def test_a_change_of_settings_withdraws_nothing_and_a_tokens_quick_verdict_is_told(new_team):
-    team = new_team
-    team.start(settings='label = "ship"', connected=True)
-    team.gate.hold()
-    reviewed, labelled = team.open("reviewed", {"shared": "1"}), team.open("labelled")
-    reviewed.review()
-    labelled.label("ship")
-    ids = [pull.queued()["id"] for pull in (reviewed, labelled)]
-    config = team.gate.folder / "tollgate.toml"
-    config.write_text(config.read_text().replace('label = "ship"', 'queue_on = "command"'))
-    team.gate.cli("up")
-    team.gate.release()
-    assert team.api.endings(*ids) == ["merged", "merged"]
+    (winner := team.open("winner", {"shared": "1"})).review()
+    winner.merged()
     for number in range(3):
         conflicting = team.open(f"conflicting-{number}", {"shared": f"{number}!"})
         assert conflicting.approve_by_token()[0] == 201
         conflicting.is_told("**Failed.**")
 
-    (nits := team.open("nits")).review()
-    nits.shows("when it is ready")
-    seconds_pass(2)
-    config.write_text(config.read_text().replace('queue_on = "command"', ""))
-    team.gate.cli("up")
-    stays_out(nits)
-    nits.review()
-    nits.merged()
 
-
+@on_one_forge
 def test_a_retry_takes_no_child_along_that_was_cancelled_since(team):
     team.require()
     bottom = team.open("retried", {"broken": "yes"})
@@ -452,6 +303,7 @@ def test_a_retry_takes_no_child_along_that_was_cancelled_since(team):
     until(lambda: [each["state"] for each in top.changes()] == ["failed", "withdrawn"])
 
 
+@on_one_forge
 def test_an_admins_approval_and_a_pull_requests_are_not_confused_in_silence(team):
     held, free = linted(team, "held"), linted(team, "free")
     held.review()

@@ -4,6 +4,7 @@ from tests.mutations.mutation import Mutation
 
 APPROVERS = "tests/forge/test_approvers.py"
 GITHUB = "tests/forge/github/test_github.py::test_"
+REQUESTS = "tests/forge/test_requests.py"
 ADAPTER = "tests/forge/github/test_adapter.py"
 CLEARANCE = "tests/forge/test_clearance.py::test_"
 RULES = "tests/forge/github/test_rules.py::test_"
@@ -102,6 +103,20 @@ LISTED = (
         "if edit := edits.get(",
         "if edit := {}.get(",
         f"{SPENT}an_older_comment_that_is_edited_into_a_cancel_withdraws[gitea-False]",
+    ),
+    (
+        "forge/request_log.py",
+        "only a twin's departure leaves a request standing",
+        ".departure == (change.id, change.note)",
+        "",
+        REQUESTS,
+    ),
+    (
+        "forge/eligibility.py",
+        "a landing waits for a late log",
+        " or judged.ruling.unsettled",
+        "",
+        f"{GITHUB}a_landing_waits_for_the_log_to_say_what_has_changed",
     ),
     (
         "forge/github/checks.py",
@@ -293,9 +308,9 @@ LISTED = (
         f"{RULES}a_private_repository_on_the_free_plan_has_no_rules",
     ),
     (
-        "forge/reconciler.py",
+        "forge/look.py",
         "one gate answers a command",
-        "return self._terms.branch == (",
+        "return self.terms.branch == (",
         "return True or (",
         f"{RULES}a_gate_leaves_a_command_to_the_gate_of_its_branch",
     ),
@@ -330,16 +345,16 @@ LISTED = (
     (
         "forge/reconciler.py",
         "an ending spends the requests before it",
-        "pull = await self._spent.end(pull, latest, await self._first_cause(latest))",
+        "pull = await self._requests.note_ending(pull, latest, await self._first_cause(latest))",
         "pass",
-        f"{SPENT}a_review_that_is_first_read_after_the_withdrawal_does_not_undo_it[github]",
+        REQUESTS,
     ),
     (
-        "forge/spent.py",
+        "forge/request_log.py",
         "a void request stays void",
-        "timeline.lasting_voids(mergers) | self._told_void(pull, row) | row.void",
+        "timeline.lasting_voids(mergers) | told_void | row.void",
         "{}",
-        f"{SPENT}a_command_that_was_refused_does_not_come_alive[github]",
+        REQUESTS,
     ),
     (
         "forge/terms.py",
@@ -358,9 +373,9 @@ LISTED = (
     (
         "forge/webhook_notes.py",
         "a webhook's /cancel is kept",
-        "await self._spent.note_objections(number, cancels)",
+        "await self._requests.note_objections(number, cancels)",
         "pass",
-        f"{SPENT}a_cancel_that_is_gone_before_the_gate_can_look_still_counts[github-deleted]",
+        REQUESTS,
     ),
     (
         "forge/claims.py",
@@ -517,10 +532,10 @@ LISTED = (
         f"{SPENT}a_request_from_before_a_forced_push_does_not_bring_back_what_that_removed[github-squash]",
     ),
     (
-        "forge/reporter.py",
+        "forge/reconciler.py",
         "a green status looks for a second gate",
-        "            await self._forge.recount_gates()\n",
-        "            pass\n",
+        'if status.state == "success" and',
+        "if False and",
         "tests/forge/test_adoption_and_faults.py::test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_button[gitea]",
     ),
     (
@@ -587,19 +602,13 @@ LISTED = (
         f"{BLIND}the_log_of_a_renamed_branch_is_read_under_its_earlier_name[2]",
     ),
     (
-        "forge/reporter.py",
+        "forge/report.py",
         "whoever came too late inside a top is told",
-        "outcome.carrier or outcome.latest or",
-        "outcome.latest or",
+        "look.carrier or look.latest or next",
+        "look.latest or next",
         f"{CLEARANCE}a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled",
     ),
-    (
-        "forge/reporter.py",
-        "whoever came too late is told",
-        "self._decline_cancel, self._admit_lateness)",
-        "self._decline_cancel)",
-        f"{CLEARANCE}whoever_came_too_late_to_stop_a_landing_is_told_so",
-    ),
+    ("forge/report.py", "whoever came too late is told", ", self._admit_lateness(writers)]", "]", REQUESTS),
     (
         "forge/claims.py",
         "a webhook names no first holder",
@@ -671,7 +680,7 @@ LISTED = (
         f"{STACKS}a_squash_by_hand_that_is_put_back_on_main_still_clears_its_commits",
     ),
     (
-        "forge/reporter.py",
+        "forge/report.py",
         "a squash by hand is not told that it failed",
         "if is_here and came_first else None",
         "if False else None",
@@ -680,12 +689,12 @@ LISTED = (
     (
         "forge/reconciler.py",
         "a bottom that lands inside its top is closed",
-        "if asked else ():",
+        "if look.may_be_carried else ():",
         "if False else ():",
-        f"{STACKS}a_bottom_that_lands_inside_its_top_is_closed[github-squash]",
+        REQUESTS,
     ),
     (
-        "forge/reporter.py",
+        "forge/report.py",
         "a push that has landed is not said to be left out",
         " and not has_landed",
         "",
@@ -727,11 +736,11 @@ LISTED = (
         STACK_RULES,
     ),
     (
-        "forge/reconciler.py",
+        "forge/look.py",
         "reverted work is not marked as merged",
-        "None if is_undone or",
+        "None if self.is_undone or",
         "None if",
-        f"{STACKS}one_that_landed_inside_another_is_not_closed_once_that_is_reverted",
+        REQUESTS,
     ),
     (
         "forge/gitea/activity.py",
@@ -748,9 +757,9 @@ LISTED = (
         f"{WAYS}what_was_pushed_while_a_bottom_was_closed_is_its_own_once_it_is_reopened",
     ),
     (
-        "forge/reporter.py",
+        "forge/report.py",
         "a stale head is not said to be left out",
-        " and not self._shows_an_older_head(pull, change)",
+        " and not self._shows_an_older_head(change)",
         "",
         f"{WAYS}one_that_was_amended_while_it_was_closed_is_not_told_that_a_push_was_left_out",
     ),

@@ -25,9 +25,8 @@ from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import open_forge, settings_of
-from tollgate.forge.reporter import Reporter
+from tollgate.forge.request_log import RequestLog
 from tollgate.forge.rewinds import Rewinds
-from tollgate.forge.spent import Spent
 from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import Terms
 from tollgate.forge.ticker import Ticker
@@ -75,9 +74,9 @@ class Bridge:
         self._claims = claims = Claims(
             forge, commits, memory, spells, lambda each: self._add(self._due, each)
         )
-        self._spent = spent = Spent(forge, terms, memory)
-        self._webhooks = webhooks = WebhookNotes(forge, spent, claims, spells, memory)
-        eligibility = Eligibility(forge, terms, spent, commits, claims, spells)
+        self._requests = requests = RequestLog(forge, terms, memory)
+        self._webhooks = webhooks = WebhookNotes(forge, requests, claims, spells, memory)
+        eligibility = Eligibility(forge, terms, requests, commits, claims, spells)
         stacks = StackReader(forge, service, commits, claims, eligibility, branch)
         self._rewinds, self._main = Rewinds(forge, commits, memory), ""
         self.clearance = Clearance(
@@ -89,17 +88,17 @@ class Bridge:
         messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
-        reporter = Reporter(forge, service, messages, silent=self._silent)
         self._reconciler = Reconciler(
             forge,
             service,
             commits,
             terms,
             self._watched,
-            spent,
+            requests,
             eligibility,
             self._entry,
-            reporter,
+            messages,
+            self._silent,
             stacks.held,
         )
         self._held = stacks.held
@@ -204,7 +203,7 @@ class Bridge:
 
     async def _start(self) -> None:
         self._problems = (await self._forge.check()).problems
-        await self._spent.note_settings(self._settings)
+        await self._requests.note_settings(self._settings)
         queue = await self._ticker.read_queue()
         ended = (await self._service.changes(None, 0, RECENT_ENDINGS, True)).changes
         await self._claims.catch_up()

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tollgate.forge.blind_spells import ASK_AGAIN, BlindSpells
 from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Ruling
-from tollgate.forge.spent import Spent
+from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms
 from tollgate.forge.timeline import is_cancel
 
@@ -26,9 +26,15 @@ class Finding(Struct, frozen=True):
 
 class Eligibility:
     def __init__(
-        self, forge: Forge, terms: Terms, spent: Spent, commits: Commits, claims: Claims, spells: BlindSpells
+        self,
+        forge: Forge,
+        terms: Terms,
+        requests: RequestLog,
+        commits: Commits,
+        claims: Claims,
+        spells: BlindSpells,
     ) -> None:
-        self._forge, self._terms, self._spent, self._commits = forge, terms, spent, commits
+        self._forge, self._terms, self._requests, self._commits = forge, terms, requests, commits
         self._claims, self._spells = claims, spells
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
@@ -37,18 +43,18 @@ class Eligibility:
     async def complete(self, judged: Judged) -> Judged:
         """Adds what earlier readings and webhooks showed, and the objections on any twin."""
         await self._share_objections(judged.pull)
-        pull, ruling = await self._spent.with_objections(judged.pull), judged.ruling
+        pull, ruling = await self._requests.with_objections(judged.pull), judged.ruling
         speakers = self._terms.timeline(pull).speakers
         if self._terms.is_in_play(pull) and speakers != self._terms.timeline(judged.pull).speakers:
             ruling = await self._forge.ruling(judged.pull, speakers)
-        judged = await self._spent.recall(Judged(pull, ruling))
+        judged = await self._requests.recall(Judged(pull, ruling))
         if self._is_asked_for(judged) and await self._unanswered_change(judged):
             return Judged(judged.pull, replace(ruling, pending=ASK_AGAIN))
         return judged
 
     async def _unanswered_change(self, judged: Judged, token_asked_at: float = math.inf) -> float:
         """When it or a twin changed unseen, if that was after its last request. Else 0."""
-        requests = [each.event.at for each in self._spent.current_signals(judged) if not each.void]
+        requests = [each.event.at for each in self._requests.current_signals(judged) if not each.void]
         changed_at = await self._spells.changed_at(await self._with_twins(judged.pull))
         return changed_at if max(requests, default=token_asked_at) < changed_at else 0
 
@@ -64,13 +70,13 @@ class Eligibility:
         objections = [event for each in read for event in await self._objections(each, pull)]
         twins = [each for each in read if each.head == pull.head]
         for twin in filter(self._terms.is_in_play, twins):
-            await self._spent.note_objections(
+            await self._requests.note_objections(
                 twin.number, [each for each in objections if each.twin != twin.number]
             )
 
     async def _objections(self, other: Pull, pull: Pull) -> list[Event]:
         """Those on the other that are about this one's head."""
-        other = await self._spent.with_objections(other)
+        other = await self._requests.with_objections(other)
         if other.head == pull.head:
             return self._terms.timeline(other).objections(self._terms.branch)
         cancels = [
@@ -92,6 +98,7 @@ class Eligibility:
         terms, pull = self._terms, own.pull
         if not (departure := terms.departure(pull, change)):
             return await self._finding(change, own, terms.objection(own, change))
+        await self._requests.note_departure(pull.number, change.id, departure)
         if pull.state != "open" and reads_main:
             # If it was merged by hand, that ends the change.
             await self._commits.confirm_main()
@@ -114,10 +121,10 @@ class Eligibility:
             self._spells.unconfirmed[change.id] = (judged.pull.number, at)
             return Finding(pending=ASK_AGAIN, pull=judged.pull)
         self._spells.unconfirmed.pop(change.id, None)
-        return Finding(refusal, judged.ruling.pending, judged.pull)
+        return Finding(refusal, judged.ruling.pending or judged.ruling.unsettled, judged.pull)
 
     def _twins(self, number: int, commit: str) -> list[int]:
         return [each for each, head in self._forge.heads.items() if head == commit and each != number]
 
     def _is_asked_for(self, judged: Judged) -> bool:
-        return any(not each.void for each in self._spent.current_signals(judged))
+        return any(not each.void for each in self._requests.current_signals(judged))

@@ -185,6 +185,8 @@ class Ruling(Struct, frozen=True, kw_only=True):
     refusal: str = ""
     # The first that may yet be met by waiting, such as a check that is running.
     pending: str = ""
+    # Why its landing alone must wait.
+    unsettled: str = ""
     # A rule that the gate can't judge or meet for any pull request, with the remedy.
     unjudged: str = ""
 
@@ -250,13 +252,13 @@ class Forge(Protocol):
         Raises unless the list is whole. The time until the next whole one is then a blind spell.
         """
 
-    async def pull(self, number: int, *, glance: bool = False) -> Pull:
-        """One that was deleted counts as closed. After a glance, `updated` still reports it as changed."""
+    async def pull(self, number: int) -> Pull:
+        """One that was deleted counts as closed."""
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling: ...
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
-        """A glance at each and a ruling on it, as quickly as can be. Raises if any can't be read."""
+        """As quickly as can be. `updated` still reports them as changed. Raises if any can't be read."""
 
     async def histories(self, numbers: Sequence[int]) -> list[History]:
         """Without the calls that only a ruling needs. Raises if any can't be read."""

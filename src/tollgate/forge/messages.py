@@ -8,7 +8,7 @@ from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
 from tollgate.base.wording import failure_cause, named_changes
 from tollgate.forge.blind_spells import ASK_AGAIN
-from tollgate.forge.interface import CommitStatus, Event
+from tollgate.forge.interface import CommitStatus, Event, Pull
 
 MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40
@@ -39,10 +39,14 @@ def answer_marker(command: Event) -> str:
     return f"<!-- tollgate: answer {command.id} -->"
 
 
-def voided_by(comment: str) -> list[str]:
-    """The ids of the requests that one of the gate's own comments has declared void."""
-    match = _VOIDING.match(comment)
-    return (match["refused"] or match["cancelled"]).split() if match else []
+def comments_by(account: str, pull: Pull) -> list[Event]:
+    return [each for each in pull.events if (each.kind, each.by) == ("comment", account)]
+
+
+def voided_by(account: str, pull: Pull) -> set[str]:
+    """The ids of the requests that the gate's own comments have declared void."""
+    matches = filter(None, (_VOIDING.match(each.text) for each in comments_by(account, pull)))
+    return {id for match in matches for id in (match["refused"] or match["cancelled"]).split()}
 
 
 def stage(change: ChangeView) -> str:

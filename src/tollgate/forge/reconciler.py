@@ -1,45 +1,44 @@
-"""Makes the queue and one pull request agree, from the present facts of both and from what is spent.
+"""Makes the queue and one pull request agree. It reads, lets `Look` and `Report` decide, and acts.
 
-A signal's id is part of its approval's key, and a marker in each comment tells what has been said.
+A request's id is part of its approval's key, so no request queues twice.
 """
 
 import asyncio
 import contextlib
-import weakref
-from collections.abc import Container
+import time
+from dataclasses import dataclass, field, replace
+from weakref import WeakValueDictionary
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
-from tollgate.forge.interface import Commits, Forge, GateService, Judged, Pull, Ruling
-from tollgate.forge.reporter import Outcome, Reporter
-from tollgate.forge.spent import Spent
+from tollgate.forge.interface import Commits, Deferred, Forge, GateService, Judged, Pull, Ruling
+from tollgate.forge.look import Look
+from tollgate.forge.messages import Messages
+from tollgate.forge.report import CloseIssues, Comment, MarkMerged, Report, SetStatus, Write
+from tollgate.forge.request_log import RequestLog
 from tollgate.forge.stacks import Beneath
 from tollgate.forge.terms import Terms
-from tollgate.forge.timeline import Signal, is_command
+from tollgate.forge.timeline import is_command
 from tollgate.forge.watched import Watched
 
 
+@dataclass
 class Reconciler:
-    def __init__(
-        self,
-        forge: Forge,
-        service: GateService,
-        commits: Commits,
-        terms: Terms,
-        watched: Watched,
-        spent: Spent,
-        eligibility: Eligibility,
-        entry: Entry,
-        reporter: Reporter,
-        held: dict[int, int],
-    ) -> None:
-        self._forge, self._service, self._terms, self._watched = forge, service, terms, watched
-        self._spent, self._eligibility, self._entry, self._reporter = spent, eligibility, entry, reporter
-        self._commits, self._held = commits, held
-        # By commit. A twin's approval that was on its way must not follow the other's ending.
-        self._queuing: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+    _forge: Forge
+    _service: GateService
+    _commits: Commits
+    _terms: Terms
+    _watched: Watched
+    _requests: RequestLog
+    _eligibility: Eligibility
+    _entry: Entry
+    _messages: Messages
+    _is_silent: bool
+    _held: dict[int, int]
+    # By commit. A twin's approval that was on its way must not follow the other's ending.
+    _queuing: WeakValueDictionary[str, asyncio.Lock] = field(default_factory=WeakValueDictionary)
 
     async def reconcile(self, number: int) -> bool:
         """False if it waits for something that may change without a word from the forge."""
@@ -47,228 +46,146 @@ class Reconciler:
             pull = await self._forge.pull(number)
             speakers, watched = self._terms.timeline(pull).speakers, self._watched.by(number)
             matters = speakers or watched or number in self._watched.latest
-            ruling = (
-                await self._forge.ruling(pull, speakers)
-                if matters and self._terms.is_in_play(pull)
-                else Ruling()
-            )
-            judged = await self._eligibility.complete(Judged(pull, ruling))
-            is_idle = not (matters or judged.pull.cancelled_at)
-            if is_idle and not await self._is_proposed_again(pull, await self._latest(pull), {}):
+            is_ruled = matters and self._terms.is_in_play(pull)
+            ruling = await self._forge.ruling(pull, speakers) if is_ruled else Ruling()
+            look = await self._read(judged := await self._eligibility.complete(Judged(pull, ruling)), watched)
+            if not (matters or look.pull.cancelled_at or (await self._with_main(look)).is_proposed_again):
                 self._held.pop(number, None)
                 return True
             if pull.target not in self._forge.standing.gated and any(map(is_command, pull.events)):
                 # A refusal lasts, and that branch may just have been given a gate.
                 await self._forge.recount_gates()
-            changes = await self._changes_of(judged, watched)
-            await self._pass_on_objections(judged)
-            settled = await self._withdraw_outdated(judged, changes)
+            settled = [await self._withdraw_if_refused(judged, each) for each in look.to_weigh]
             async with self._queuing.setdefault(pull.head, asyncio.Lock()):
-                judged, latest = await self._spend(judged, changes)
-                beneath, made = await self._enqueue(judged, latest)
+                look = await self._read(judged, watched, notes_ending=True)
+                beneath = await self._enqueue(look)
             self._held.pop(number, None)
             if beneath.number:
                 self._held[number] = beneath.number
-            if made:
-                changes[made.id] = made
-                judged, latest = await self._spend(judged, changes)
-            is_again = await self._is_proposed_again(pull, latest, changes)
-            signals = self._signals(judged, latest, changes, joins=not beneath.obstacle)
-            changes |= {change.id: change for change in signals.values() if change}
-            if carrier := await self._carrier(judged, latest):
-                signals |= {each: carrier for each in signals if self._has_landed(each, carrier)}
-            outcome = Outcome(
-                pull=judged.pull,
-                mergers=judged.ruling.mergers,
-                signals=signals,
-                changes=[changes[id] for id in sorted(changes)],
-                latest=latest,
-                carrier=carrier,
-                is_proposed_again=is_again,
-                watched=watched,
-                attempts_to_stop=self._terms.timeline(judged.pull).last_attempts_to_stop,
-                obstacle=beneath.obstacle,
-                elsewhere=self._elsewhere(pull),
-                answers_commands=self._answers_commands(pull),
-            )
-            told = await self._reporter.report(outcome)
-            for change in changes.values():
+            if look.new_request and not beneath.obstacle:
+                look = await self._read(Judged(look.pull, look.ruling), watched, notes_ending=True)
+            look = await self._with_main(replace(look, obstacle=beneath.obstacle))
+            told = await self._report(look)
+            for change in look.changes:
                 (self._watched.add if change.state == "queued" else self._watched.discard)(change.id, number)
             if told and pull.state != "open":
                 self._watched.latest.pop(number, None)
-            return settled and told and bool(carrier or not beneath.obstacle)
+            return all(settled) and told and bool(look.carrier or not look.obstacle)
 
-    async def _changes_of(self, judged: Judged, watched: list[int]) -> dict[int, ChangeView]:
-        pull = judged.pull
-        signals = self._terms.timeline(pull).signals(judged.ruling.mergers)
-        keyed = [await self._service.by_key(self._terms.key(pull, each.event)) for each in signals]
-        changes = {change.id: change for change in keyed if change}
-        for id in {*watched, self._watched.latest.get(pull.number, 0)} - {0, *changes}:
-            changes[id] = await self._service.change(id)
-        return changes
-
-    async def _withdraw_outdated(self, judged: Judged, changes: dict[int, ChangeView]) -> bool:
-        """False if one is being pushed just now. A change that an admin queued is left alone."""
-        settled = True
-        for change in changes.values():
-            if change.state != "queued" or not (number := self._terms.number_of(change)):
-                continue
-            (own,) = [judged] if number == judged.pull.number else await self._eligibility.judge([number])
-            if refusal := (await self._eligibility.weigh(change, own, reads_main=True)).refusal:
-                try:
-                    await self._service.withdraw(change.id, refusal)
-                except Conflict:
-                    settled = False
-                changes[change.id] = ended = await self._service.change(change.id)
-                if (
-                    own is judged
-                    and (ended.commit, ended.note) == (own.pull.head, refusal)
-                    and own.pull.state == "open"
-                ):
-                    await self._spent.end(own.pull, ended, ended, is_its_cause=True)
-        return settled
-
-    async def _pass_on_objections(self, judged: Judged) -> None:
-        """To the change of a twin, which this pull request may never have asked for."""
-        objects = self._terms.timeline(judged.pull).objections(self._terms.branch)
-        latest = await self._latest(judged.pull) if objects else None
-        if latest and self._terms.number_of(latest) != judged.pull.number:
-            await self._withdraw_outdated(judged, {latest.id: latest})
-
-    async def _spend(
-        self, judged: Judged, changes: dict[int, ChangeView]
-    ) -> tuple[Judged, ChangeView | None]:
-        """Also gives the head's latest change, whoever queued it."""
-        pull = judged.pull
-        if not (latest := await self._latest(pull)):
-            # The index of endings may lack the oldest.
-            own = (each for each in changes.values() if each.commit == pull.head)
-            if not (latest := max(own, key=lambda each: each.id, default=None)):
-                return judged, None
-        if latest.id in changes:
-            changes[latest.id] = latest
-        if (
-            latest.state in ("failed", "withdrawn")
-            and pull.state == "open"
-            and not self._terms.is_left_by_a_twin(pull, latest)
-        ):
-            pull = await self._spent.end(pull, latest, await self._first_cause(latest))
-        return Judged(pull, judged.ruling), latest
+    async def _read(self, judged: Judged, watched: list[int], *, notes_ending: bool = False) -> Look:
+        pull, ruling, service = judged.pull, judged.ruling, self._service
+        signals = self._terms.timeline(pull).signals(ruling.mergers)
+        keyed = [await service.by_key(self._terms.key(pull, each.event)) for each in signals]
+        own = {each.id: each for each in keyed if each}
+        for id in {*self._watched.by(pull.number), self._watched.latest.get(pull.number, 0)} - {0, *own}:
+            own[id] = await service.change(id)
+        latest = await service.latest(pull.head) if pull.head else None
+        # The index of endings may lack the oldest.
+        latest = latest or own.get(max((id for id in own if own[id].commit == pull.head), default=0))
+        if notes_ending and latest and latest.state in ("failed", "withdrawn") and pull.state == "open":
+            pull = await self._requests.note_ending(pull, latest, await self._first_cause(latest))
+        return Look(
+            terms=self._terms,
+            standing=self._forge.standing,
+            pull=pull,
+            ruling=ruling,
+            signals=self._requests.current_signals(Judged(pull, ruling)),
+            own=[latest if latest and id == latest.id else own[id] for id in own],
+            latest=latest,
+            watched=watched,
+        )
 
     async def _first_cause(self, change: ChangeView) -> ChangeView:
         """A doomed change fails only in its turn. A request in between is meant for the next attempt."""
-        while change.reason == "parent" and change.because_of:
-            try:
+        with contextlib.suppress(NotFound):
+            while change.reason == "parent" and change.because_of:
                 change = await self._service.change(change.because_of[0])
-            except NotFound:
-                break
         return change
 
-    async def _latest(self, pull: Pull) -> ChangeView | None:
-        return await self._service.latest(pull.head) if pull.head else None
+    async def _with_main(self, look: Look) -> Look:
+        """Asks git only what can matter."""
+        for id in await self._commits.first_landed_with(look.pull.head) if look.may_be_carried else ():
+            # The trailers may be another gate's.
+            with contextlib.suppress(NotFound):
+                look = replace(look, landed_with=[*look.landed_with, await self._service.change(id)])
+        may_be_undone = look.proposes_what_landed or (look.carrier and look.pull.state == "open")
+        return replace(look, is_undone=bool(may_be_undone) and await self._commits.is_undone(look.pull.head))
 
-    async def _is_proposed_again(self, pull: Pull, latest: ChangeView | None, own: Container[int]) -> bool:
-        """Whether its head was squashed and has been undone, so that its green status no longer holds."""
-        if not (latest and latest.state == "merged" and self._terms.is_in_play(pull)):
-            return False
-        is_new = self._is_reopened(pull, latest) or latest.id not in own
-        return is_new and await self._commits.is_undone(pull.head)
+    async def _withdraw_if_refused(self, judged: Judged, change: ChangeView) -> bool:
+        """False if it is being pushed just now. A change that an admin queued is left alone."""
+        if not (number := self._terms.number_of(change)):
+            return True
+        (own,) = [judged] if number == judged.pull.number else await self._eligibility.judge([number])
+        if refusal := (await self._eligibility.weigh(change, own, reads_main=True)).refusal:
+            try:
+                await self._service.withdraw(change.id, refusal)
+            except Conflict:
+                return False
+            ended, pull = await self._service.change(change.id), own.pull
+            if own is judged and (ended.commit, ended.note, pull.state) == (pull.head, refusal, "open"):
+                await self._requests.note_ending(pull, ended, ended, is_its_cause=True)
+        return True
 
-    async def _enqueue(self, judged: Judged, latest: ChangeView | None) -> tuple[Beneath, ChangeView | None]:
-        """Sends one approval, however many signals stand. Gives what is in the way, or the change."""
-        pull, fresh, signals = judged.pull, None, self._spent.current_signals(judged)
-        for signal in signals:
-            if not (fresh or signal.void or self._has_landed(signal, latest)):
-                fresh = None if await self._service.by_key(self._terms.key(pull, signal.event)) else signal
-        if not fresh:
-            return Beneath(), None
+    async def _enqueue(self, look: Look) -> Beneath:
+        pull, latest = look.pull, look.latest
+        if not (signal := look.new_request):
+            return Beneath()
         if latest and latest.state == "queued":
             if not await self._service.bringers([pull.head], None):
                 why = f"change {latest.id} must fail first, since one that it depends on did not land"
-                return Beneath(obstacle=why), None
-            is_twin = self._terms.number_of(latest) != pull.number
-            return Beneath(obstacle=judged.ruling.refusal if is_twin else ""), None
-        beneath = await self._entry.check(judged, max(each.event.at for each in signals if not each.void))
-        if beneath.obstacle:
-            return beneath, None
-        request = ApprovalRequest(
-            commit=pull.head,
-            key=self._terms.key(pull, fresh.event),
-            author=pull.author,
-            title=f"{pull.title} (#{pull.number})",
-            ref=pull.branch,
-        )
+                return Beneath(obstacle=why)
+            return Beneath(obstacle=look.ruling.refusal * (self._terms.number_of(latest) != pull.number))
+        asked_at = max(each.event.at for each in look.signals if not each.void)
+        if (beneath := await self._entry.check(Judged(pull, look.ruling), asked_at)).obstacle:
+            return beneath
+        key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
+        request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
         try:
             change = await self._service.approve_pull_request(
-                request, fresh.event.by, pull.number, beneath.needs, set(beneath.covers)
+                request, signal.event.by, pull.number, beneath.needs, set(beneath.covers)
             )
         except Unavailable:
             raise
         except TollgateError as refusal:
-            return Beneath(obstacle=str(refusal)), None
+            return Beneath(obstacle=str(refusal))
         self._watched.add(change.id, pull.number)
-        return beneath, change
+        return beneath
 
-    async def _carrier(self, judged: Judged, latest: ChangeView | None) -> ChangeView | None:
-        """The change that landed its head after it was asked for. It was opened too late to have its own."""
-        pull = judged.pull
-        if pull.target != self._terms.branch or (latest and latest.state in ("queued", "merged")):
-            return None
-        asked = [each for each in self._spent.current_signals(judged) if not each.event.ended]
-        for id in await self._commits.first_landed_with(pull.head) if asked else ():
-            # The trailers may be another gate's.
-            with contextlib.suppress(NotFound):
-                change = await self._service.change(id)
-                if pull.head in change.covers and any(self._has_landed(each, change) for each in asked):
-                    is_undone = pull.state == "open" and await self._commits.is_undone(pull.head)
-                    return None if is_undone or self._is_reopened(pull, change) else change
-        return None
+    async def _report(self, look: Look) -> bool:
+        """False if there is more to tell, once the forge has caught up or has quota to spare."""
+        forge, pull = self._forge, look.pull
+        # A pull request that was deleted has no head, and takes no comments.
+        if self._is_silent or not pull.head:
+            return True
+        told_of = [each for each in look.changes if each.state != "queued" or each.suspect]
+        stories = {each.id: await self._service.story(each.id) for each in told_of}
+        latest = await self._service.latest_of([each.commit for each in told_of if each.commit != pull.head])
+        newest = {each.commit: each.id for each in latest}
+        heads = {*forge.heads.values()}
+        report = Report(look, self._messages, stories, newest, heads, forge.terse, time.time())
+        writers = {
+            each.by for each in report.too_late if each.by == pull.author or await forge.may_write(each.by)
+        }
+        shown = await forge.status(pull) if report.status else None
+        return all([await self._write(pull, each) for each in report.writes(shown, writers)])
 
-    def _is_reopened(self, pull: Pull, landed: ChangeView) -> bool:
-        landed_at = int(self._forge.clock.earliest(landed.ended_at or 0))
-        return pull.state == "open" and any(
-            each.kind == "close" and each.at >= landed_at for each in pull.events
-        )
-
-    def _has_landed(self, signal: Signal, latest: ChangeView | None) -> bool:
-        if not latest or latest.state != "merged":
+    async def _write(self, pull: Pull, writes: list[Write]) -> bool:
+        try:
+            for write in writes:
+                match write:
+                    case Comment(text, minor, None):
+                        await self._forge.comment(pull.number, text, minor=minor)
+                    case Comment(text, _, earlier) if earlier:
+                        await self._forge.edit_comment(earlier, text)
+                    case MarkMerged(change):
+                        await self._forge.mark_merged(pull, change)
+                    case CloseIssues():
+                        await self._forge.close_issues(pull)
+                    case SetStatus(commit, status):
+                        if status.state == "success" and len(self._forge.standing.gated) == 1:
+                            # Under the shared name, it would open the merge button of a gate that is new.
+                            await self._forge.recount_gates()
+                        await self._forge.set_status(commit, status)
+        except Deferred:
             return False
-        return signal.event.at <= self._forge.clock.latest(latest.ended_at or 0)
-
-    def _signals(
-        self, judged: Judged, latest: ChangeView | None, changes: dict[int, ChangeView], *, joins: bool
-    ) -> dict[Signal, ChangeView | None]:
-        """Each with the change that answers it, if one does."""
-        pull = judged.pull
-        keyed = {change.key: change for change in changes.values()}
-
-        def answer(signal: Signal) -> ChangeView | None:
-            if change := keyed.get(self._terms.key(pull, signal.event)):
-                return change
-            if not latest:
-                return None
-            if latest.state == "queued":
-                return latest if joins and not signal.void else None
-            is_earlier = signal.event.at + 1 <= self._forge.clock.earliest(latest.ended_at or 0)
-            if not self._terms.is_in_play(pull):
-                before = pull.events[: pull.events.index(signal.event)]
-                had_left = any(each.kind in ("close", "retarget") for each in before)
-                return latest if is_earlier and not had_left and latest.id in changes else None
-            if self._has_landed(signal, latest):
-                return None if signal.void else latest
-            return latest if is_earlier and signal.is_only_ended else None
-
-        return {signal: answer(signal) for signal in self._spent.current_signals(judged)}
-
-    def _elsewhere(self, pull: Pull) -> str:
-        if pull.state != "open":
-            return f"the pull request is {pull.state}"
-        if pull.target == self._terms.branch:
-            return ""
-        gated = ", ".join(sorted(self._forge.standing.gated))
-        return f"no gate lands on {pull.target}, only on {gated}"
-
-    def _answers_commands(self, pull: Pull) -> bool:
-        """Each gate answers for its own branch, and the first of them for a branch that has none."""
-        gated = self._forge.standing.gated
-        return self._terms.branch == (pull.target if pull.target in gated else min(gated))
+        return True

@@ -3,16 +3,10 @@
 import re
 from typing import Protocol
 
-from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
 from tollgate.forge.clock import ForgeClock
 from tollgate.forge.interface import Event, Judged, Pull
 from tollgate.forge.timeline import Timeline
-
-# The words of `departure`, which a withdrawn change keeps as its note.
-_DEPARTURE = re.compile(
-    r"the pull request was closed|the target changed to .*|\w+ was pushed after the approval", re.S
-)
 
 
 class Approved(Protocol):
@@ -29,7 +23,7 @@ class Approved(Protocol):
 
 class Terms:
     def __init__(self, forge: str, settings: ForgeSettings, branch: str, clock: ForgeClock) -> None:
-        self._forge, self._settings, self.branch, self._clock = forge, settings, branch, clock
+        self._forge, self._settings, self.branch, self.clock = forge, settings, branch, clock
 
     def timeline(self, pull: Pull) -> Timeline:
         return Timeline(pull, self._settings)
@@ -57,11 +51,6 @@ class Terms:
             return f"the target changed to {pull.target}"
         return f"{pull.head[:10]} was pushed after the approval" if pull.head != change.commit else ""
 
-    def is_left_by_a_twin(self, pull: Pull, change: ChangeView) -> bool:
-        """Such an ending takes nothing back from this pull request."""
-        is_anothers = self.number_of(change) not in (None, pull.number)
-        return is_anothers and change.state == "withdrawn" and bool(_DEPARTURE.fullmatch(change.note))
-
     def objection(self, judged: Judged, change: Approved) -> str:
         """Why a change that is still proposed must be withdrawn. What is only pending is no reason."""
         pull, ruling = judged.pull, judged.ruling
@@ -88,4 +77,4 @@ class Terms:
 
     def asked_at(self, change: Approved) -> float:
         """Before format 4 only the gate's time was stored."""
-        return change.asked_at or self._clock.earliest(change.approved_at)
+        return change.asked_at or self.clock.earliest(change.approved_at)

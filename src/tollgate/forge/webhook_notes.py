@@ -9,7 +9,7 @@ from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.claims import FIRST_LOG_SECONDS, SAVE_SECONDS, Claims
 from tollgate.forge.interface import Forge, Hint
 from tollgate.forge.memory import Memory
-from tollgate.forge.spent import Spent
+from tollgate.forge.request_log import RequestLog
 
 
 class _Progress(Struct, frozen=True):
@@ -19,15 +19,15 @@ class _Progress(Struct, frozen=True):
 
 class WebhookNotes:
     def __init__(
-        self, forge: Forge, spent: Spent, claims: Claims, spells: BlindSpells, memory: Memory
+        self, forge: Forge, requests: RequestLog, claims: Claims, spells: BlindSpells, memory: Memory
     ) -> None:
-        self._forge, self._spent, self._claims, self._memory = forge, spent, claims, memory
+        self._forge, self._requests, self._claims, self._memory = forge, requests, claims, memory
         self._spells, self._lock = spells, asyncio.Lock()
         self._since = self._saved = 0.0
 
     async def note(self, hint: Hint) -> None:
         for number, cancels in hint.cancels.items():
-            await self._spent.note_objections(number, cancels)
+            await self._requests.note_objections(number, cancels)
         await self._claims.note_heads(hint.heads)
         await self._spells.note_changes(hint.unseen)
 

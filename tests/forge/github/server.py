@@ -63,6 +63,8 @@ class GitHubServer:
         self.loses_webhooks, self.failure_code = False, 502
         # Those that failed, oldest first.
         self._failed: list[dict] = []
+        # Meanwhile none of them is listed.
+        self.log_is_late = False
         self.calls: Counter[str] = Counter()
         # The numbers of the pull requests that were asked for.
         self.read: set[int] = set()
@@ -149,7 +151,9 @@ class GitHubServer:
         if not self.hook:
             raise Refusal(404, "Not Found")
         listed = [each for each in reversed(self._failed) if not status or each["status_code"] >= 400]
-        return [{key: each[key] for key in each if key != "request"} for each in listed]
+        return [
+            {key: each[key] for key in each if key != "request"} for each in listed if not self.log_is_late
+        ]
 
     def _show_failed(self, _: Repository, body: None, delivery_id: str) -> dict:
         return self._failed[int(delivery_id)]

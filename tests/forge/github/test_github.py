@@ -11,6 +11,7 @@ from aiohttp.test_utils import RawTestServer
 from tests.cluster.harness import tollgate, until
 from tests.forge.github import model, schemas
 from tests.forge.github.team import checks_rule, next_second, reviews_rule, rule
+from tests.forge.team import seconds_pass
 from tollgate.base.config import GitHub, Security, parse_config
 from tollgate.forge.github import app
 from tollgate.forge.github.client import Client, addresses
@@ -299,6 +300,23 @@ def test_talk_costs_no_reading_and_hides_no_approval_whose_webhook_was_lost(team
         for number in range(12):
             team.repo.comment(pull.model, "ann", f"Remark {number}")
     assert pull.queued()["commit"] == pull.commit
+
+
+def test_a_landing_waits_for_the_log_to_say_what_has_changed(team):
+    cancelled, chatty = pulls = [team.open(name) for name in ("cancelled", "chatty")]
+    for pull in pulls:
+        pull.review()
+        pull.shows("position")
+    seconds_pass(3)
+    team.server.log_is_late = True
+    team.lose_webhooks()
+    with team.repo.lock:
+        cancelled.delete(cancelled.say("/cancel"))
+        chatty.delete(chatty.say("Never mind."))
+    team.gate.release()
+    until(lambda: "GitHub has yet to say how" in str(team.api.status()) or cancelled.state() == "merged")
+    team.server.log_is_late = False
+    assert team.api.endings(*(pull.changes()[0]["id"] for pull in pulls)) == ["withdrawn", "merged"]
 
 
 async def test_api_calls_go_through_the_environments_proxy(monkeypatch):

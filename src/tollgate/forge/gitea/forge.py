@@ -133,7 +133,7 @@ class GiteaForge:
             found[pull.number] = pull
         return found
 
-    async def pull(self, number: int, *, glance: bool = False) -> Pull:
+    async def pull(self, number: int) -> Pull:
         # The head is read first. A push after that shows in the timeline, or at the next look.
         pull = await self._read(number)
         while pull:

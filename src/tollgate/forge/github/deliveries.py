@@ -6,7 +6,7 @@ import time
 
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
-from tollgate.forge.interface import ForgeRefused
+from tollgate.forge.interface import ForgeRefused, Pull
 from tollgate.runtime.tasks import both
 
 PATH = "/app/hook/deliveries"
@@ -29,16 +29,35 @@ class Deliveries:
         self._seen: dict[int, float] = {}
         # With the time of its reading. A later call's `since` shows that the caller has taken it.
         self._untaken: dict[int, tuple[float, wire.Delivery | None]] = {}
+        # When the last webhook came for each pull request. What came before this leader is a blind spell.
+        self._arrivals: dict[int, float] = {}
+        self._began_at, self._has_log = time.time(), False
+
+    def note_arrival(self, delivery: wire.Delivery) -> None:
+        subject, repository = delivery.pull_request or delivery.issue, delivery.repository
+        if subject and repository and self._api.is_own(repository.full_name):
+            self._arrivals[subject.number] = time.time()
+
+    def is_awaited(self, pull: Pull, seconds: float) -> bool:
+        """Whether it has changed within that time, and no event, webhook or listed failure is as recent."""
+        clock, changed_at = self._api.clock, pull.reading.updated_at.timestamp()
+        heard_at = clock.latest(self._arrivals.get(pull.number, self._began_at))
+        known_until = max(heard_at, *self._seen.values(), *(each.at + 1 for each in pull.events), 0)
+        return (
+            self._has_log and known_until < changed_at and clock.earliest(time.time()) < changed_at + seconds
+        )
 
     async def failed(self, since: float) -> list[wire.Delivery]:
         """Those that were not yet listed at that moment."""
         self._seen = {id: at for id, at in self._seen.items() if at >= since - LAG_SECONDS}
         self._untaken = {id: each for id, each in self._untaken.items() if each[0] >= since - 1}
+        self._arrivals = {each: at for each, at in self._arrivals.items() if at > time.time() - LAG_SECONDS}
         try:
             # The filter takes codes from 400 to 599, and GitHub does not say which a failed connection gets.
             filtered, latest = await both(
                 self._unseen("status=failure&", since), self._unseen("", since, PAGE)
             )
+            self._has_log = True
             # Oldest first, so that an error leaves none unread behind those that have been seen.
             for attempt in reversed((latest | filtered).values()):
                 if (attempt.event, attempt.action) in _ERASING:
@@ -47,6 +66,7 @@ class Deliveries:
                 self._seen[attempt.id] = attempt.delivered_at.timestamp()
         except ForgeRefused as error:
             await self._require_gone(error)
+            self._has_log = False
         return [payload for _, payload in self._untaken.values() if payload]
 
     async def _payload(self, id: int) -> wire.Delivery | None:

@@ -45,6 +45,8 @@ from tollgate.runtime.tokens import Tokens
 
 # How long GitHub is given to notice that a pull request's head is in main.
 NOTICE_SECONDS = 120
+# How long a landing waits to learn whether an unexplained change was a `/cancel` that has been deleted.
+LOG_WAIT_SECONDS = 300
 # The checks of this many recent pull requests show at the start whether their Apps can be told.
 SAMPLED_PULLS = 5
 # Of one branch, since the gate last looked.
@@ -116,7 +118,8 @@ class GitHubForge:
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         signature = headers.get("X-Hub-Signature-256", "").removeprefix("sha256=")
         require_signature(self._tokens, self.name, signature, body)
-        return self._news.in_webhook(msgspec.json.decode(body, type=wire.Delivery))
+        self._deliveries.note_arrival(delivery := msgspec.json.decode(body, type=wire.Delivery))
+        return self._news.in_webhook(delivery)
 
     async def missed(self, since: float) -> list[Hint]:
         return [*map(self._news.in_webhook, await self._deliveries.failed(since))]
@@ -124,10 +127,10 @@ class GitHubForge:
     async def updated(self, since: float | None, most: int | None = None) -> Listing:
         return await self._news.since(since, most)
 
-    async def pull(self, number: int, *, glance: bool = False) -> Pull:
+    async def pull(self, number: int) -> Pull:
         async with self._api.limits.turn_for_a_look():
             (pull,) = await read_pulls(self._api, self._repo.branch, [number])
-        return await self._describe(number, pull, glance=glance)
+        return await self._describe(number, pull, glance=False)
 
     async def _describe(self, number: int, pull: wire.PullRequest | None, *, glance: bool) -> Pull:
         if not pull:
@@ -187,6 +190,8 @@ class GitHubForge:
             self._unprovable.update(unmet.unprovable)
         self._news.required = {each.name.casefold() for each in found.checks}
         self._news.rulings[pull.number] = ruling = await rule_on(self._api, pull, people, found, unmet)
+        if self._deliveries.is_awaited(pull, min(LOG_WAIT_SECONDS, self._settings.hold_seconds / 2)):
+            return replace(ruling, unsettled="it has just changed, and GitHub has yet to say how")
         return ruling
 
     async def histories(self, numbers: Sequence[int]) -> list[History]:

@@ -5,7 +5,7 @@ The timeline is not enough: comments are edited and deleted, rights change, and 
 
 import asyncio
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -31,6 +31,44 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     ending: int = 0
     # By writer, the last `/cancel` that a webhook told of, or the last objection on a twin.
     objections: dict[str, Event] = {}
+    # The last change that it ceased to propose, and the note that the change gets if it ends for that.
+    departure: tuple[int, str] = (0, "")
+
+    def marking(self, pull: Pull) -> Pull:
+        events = [
+            replace(each, void=self.void.get(each.id, ""), ended=self.ended.get(each.id, 0))
+            for each in pull.events
+        ]
+        head, at = self.arrival
+        if head == pull.head != pull.recorded_head:
+            push = Event(id=head, kind="push", at=at, commit=head)
+            events.insert(sum(each.at <= at for each in events), push)
+        return replace(pull, events=tuple(events), last_reset=self.last_reset, cancelled_at=self.cancelled_at)
+
+    def after_reading(self, judged: Judged, terms: Terms, account: str) -> "_Row":
+        row, pull, mergers = self, judged.pull, judged.ruling.mergers
+        if not terms.is_in_play(pull):
+            commands = filter(is_command, pull.events if pull.state == "closed" else ())
+            return replace(row, void={each.id: "the pull request was closed" for each in commands} | row.void)
+        if pull.head not in (pull.recorded_head, row.arrival[0]):
+            row = replace(row, arrival=(pull.head, pull.events[-1].at if pull.events else 0))
+        timeline = terms.timeline(row.marking(pull))
+        # A restore loses the rows, and leaves the gate's own answers.
+        told = voided_by(account, pull) - row.ended.keys()
+        told_void = dict.fromkeys(told, "it was refused or cancelled earlier: ask again")
+        return replace(
+            row,
+            void=timeline.lasting_voids(mergers) | told_void | row.void,
+            last_reset=max(filter(None, (timeline.last_reset(mergers), row.last_reset)), default=None),
+            cancelled_at=timeline.cancelled_at(mergers) or row.cancelled_at,
+        )
+
+    def after_objections(self, objections: Sequence[Event]) -> "_Row":
+        last = dict(self.objections)
+        for each in objections:
+            if each.by not in last or _is_later(each, last[each.by]):
+                last[each.by] = replace(each, text="/cancel" if is_cancel(each) else "")
+        return replace(self, objections=last)
 
 
 class _Ways(Struct):
@@ -38,11 +76,10 @@ class _Ways(Struct):
     since: dict[str, float] | None = None
 
 
-class Spent:
+class RequestLog:
     def __init__(self, forge: Forge, terms: Terms, memory: Memory) -> None:
         self._forge, self._terms, self._memory = forge, terms, memory
-        self._lock = asyncio.Lock()
-        self._since: dict[str, float] = {}
+        self._lock, self._since = asyncio.Lock(), dict[str, float]()
 
     async def note_settings(self, settings: ForgeSettings) -> None:
         """What was no request when it was made does not become one."""
@@ -65,87 +102,59 @@ class Spent:
 
     async def note_objections(self, number: int, objections: Sequence[Event]) -> None:
         """Those that its own timeline may not show. Whether they count is decided at each look."""
-        if not objections:
-            return
-        async with self._lock:
-            row = await self._read(number)
-            last = dict(row.objections)
-            for each in objections:
-                if each.by not in last or _is_later(each, last[each.by]):
-                    last[each.by] = replace(each, text="/cancel" if is_cancel(each) else "")
-            if last != row.objections:
-                await self._write(number, replace(row, objections=last))
+        if objections:
+            await self._update(number, lambda row: row.after_objections(objections))
 
     async def with_objections(self, pull: Pull) -> Pull:
         events = [*pull.events]
+        shown = {(each.id.replace(IN_REVIEW, ""), each.by) for each in events if is_cancel(each)}
         for noted in (await self._read(pull.number)).objections.values():
-            shown = {(each.id.replace(IN_REVIEW, ""), each.by) for each in events if is_cancel(each)}
             if (noted.id, noted.by) not in shown:
                 events.insert(sum(not _is_later(each, noted) for each in events), noted)
         return replace(pull, events=tuple(events))
 
     async def recall(self, judged: Judged) -> Judged:
         """Adds what earlier readings showed, and keeps what this one shows."""
-        pull, mergers = judged.pull, judged.ruling.mergers
-        async with self._lock:
-            seen = row = await self._read(pull.number)
-            if self._terms.is_in_play(pull):
-                if pull.head not in (pull.recorded_head, row.arrival[0]):
-                    seen = replace(seen, arrival=(pull.head, pull.events[-1].at if pull.events else 0))
-                timeline = self._terms.timeline(_with(seen, pull))
-                seen = replace(
-                    seen,
-                    void=timeline.lasting_voids(mergers) | self._told_void(pull, row) | row.void,
-                    last_reset=max(
-                        filter(None, (timeline.last_reset(mergers), row.last_reset)), default=None
-                    ),
-                    cancelled_at=timeline.cancelled_at(mergers) or row.cancelled_at,
-                )
-            elif pull.state == "closed":
-                refused = {each.id: "the pull request was closed" for each in pull.events if is_command(each)}
-                seen = replace(row, void=refused | row.void)
-            if seen != row:
-                await self._write(pull.number, seen)
-        return Judged(_with(seen, pull), judged.ruling)
+        account = self._forge.standing.account
+        row = await self._update(
+            judged.pull.number, lambda row: row.after_reading(judged, self._terms, account)
+        )
+        return Judged(row.marking(judged.pull), judged.ruling)
 
-    async def end(
+    async def note_departure(self, number: int, change: int, note: str) -> None:
+        """If the change is withdrawn for that, nothing is taken back from a twin."""
+        await self._update(number, lambda row: replace(row, departure=(change, note)))
+
+    async def note_ending(
         self, pull: Pull, change: ChangeView, cause: ChangeView, *, is_its_cause: bool = False
     ) -> Pull:
-        """Spends the requests from before `cause` ended: the change itself, or the one that doomed it.
+        """Voids the requests from before `cause` ended: the change itself, or the one that doomed it.
 
         Call it before the ending is told. The clocks agree only to a second or so. Within that, a request
         that is there already counts as the earlier, unless it came after the reading that caused the ending.
         """
+        owner = self._terms.number_of(change) or pull.number
+        if owner != pull.number and (await self._read(owner)).departure == (change.id, change.note):
+            return pull
         if (row := await self._read(pull.number)).ending != change.id:
             ended_at = self._forge.clock.latest(cause.ended_at or 0)
             now = pull if is_its_cause else (await self._forge.histories([pull.number]))[0].pull
             # A request for a later head is not about this commit.
             events = now.events if now.head == pull.head else pull.events
             earlier = {each.id: change.id for each in events if may_ask(each) and each.at <= ended_at}
-            async with self._lock:
-                row = await self._read(pull.number)
-                row = replace(row, ended=earlier | row.ended, ending=change.id)
-                await self._write(pull.number, row)
-        return _with(row, pull)
-
-    def _told_void(self, pull: Pull, row: _Row) -> dict[str, str]:
-        """A restore loses the rows, and leaves the gate's own answers."""
-        own = (
-            each for each in pull.events if each.kind == "comment" and each.by == self._forge.standing.account
-        )
-        return {
-            id: "it was refused or cancelled earlier: ask again"
-            for each in own
-            for id in voided_by(each.text)
-            if id not in row.ended
-        }
+            row = await self._update(
+                pull.number, lambda row: replace(row, ended=earlier | row.ended, ending=change.id)
+            )
+        return row.marking(pull)
 
     async def _read(self, number: int) -> _Row:
-        (row,) = (await self._memory.recall("pull", [str(number)], _Row)).values()
-        return row
+        return (await self._memory.recall("pull", [str(number)], _Row))[str(number)]
 
-    async def _write(self, number: int, row: _Row) -> None:
-        await self._memory.keep("pull", {str(number): row})
+    async def _update(self, number: int, change: Callable[[_Row], _Row]) -> _Row:
+        async with self._lock:
+            if (new := change(old := await self._read(number))) != old:
+                await self._memory.keep("pull", {str(number): new})
+            return new
 
 
 def _is_later(one: Event, other: Event) -> bool:
@@ -153,13 +162,3 @@ def _is_later(one: Event, other: Event) -> bool:
     if one.at == other.at and one.id.isdecimal() and other.id.isdecimal():
         return int(one.id) > int(other.id)
     return one.at > other.at
-
-
-def _with(row: _Row, pull: Pull) -> Pull:
-    events = [
-        replace(each, void=row.void.get(each.id, ""), ended=row.ended.get(each.id, 0)) for each in pull.events
-    ]
-    head, at = row.arrival
-    if head == pull.head != pull.recorded_head:
-        events.insert(sum(each.at <= at for each in events), Event(id=head, kind="push", at=at, commit=head))
-    return replace(pull, events=tuple(events), last_reset=row.last_reset, cancelled_at=row.cancelled_at)

@@ -1,0 +1,232 @@
+"""What a pull request has yet to be told. A marker in each comment shows what has been said. No I/O."""
+
+import math
+from collections.abc import Iterator, Mapping, Set
+from dataclasses import dataclass
+from functools import cached_property
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tollgate.api.schemas import ChangeView, Story
+from tollgate.forge.interface import CommitStatus, Event
+from tollgate.forge.look import Look
+from tollgate.forge.messages import (
+    NOT_LANDED,
+    NOT_QUEUED,
+    Messages,
+    answer_marker,
+    comments_by,
+    marker,
+    voided_by,
+)
+from tollgate.forge.timeline import Signal, is_cancel, is_command
+
+# An answer to an older `/merge` would only puzzle.
+ANSWER_SECONDS = 86_400
+
+
+class Comment(NamedTuple):
+    text: str
+    minor: bool = False
+    replaces: Event | None = None
+
+
+class SetStatus(NamedTuple):
+    commit: str
+    status: CommitStatus
+
+
+class MarkMerged(NamedTuple):
+    change: ChangeView
+
+
+class CloseIssues:
+    pass
+
+
+Write = Comment | SetStatus | MarkMerged | CloseIssues
+
+
+@dataclass
+class Report:
+    _look: Look
+    _messages: Messages
+    # By id, for each change that has ended or is a suspect. By earlier head, the id of its latest change.
+    _stories: Mapping[int, Story]
+    _newest: Mapping[str, int]
+    _open_heads: Set[str]
+    _is_terse: bool
+    _now: float
+
+    def __post_init__(self) -> None:
+        look = self._look
+        self._pull, self._clock, self._account = look.pull, look.terms.clock, look.standing.account
+        of_head = [each for each in look.changes if each.commit == self._pull.head]
+        self._current = of_head[-1] if of_head and not look.is_proposed_again else None
+        self._last = look.carrier or look.latest or next(reversed(look.changes), None)
+
+    def writes(self, shown: CommitStatus | None, writers: Set[str]) -> list[list[Write]]:
+        """In groups. If a write is held back, so is the rest of its group."""
+        groups = [*map(self._tell, self._look.changes), *map(self._answer, self._look.signals)]
+        groups += [self._confirm_cancel(), self._decline_cancel(), self._admit_lateness(writers)]
+        return [[*each] for each in (*groups, self._show(shown))]
+
+    @cached_property
+    def status(self) -> CommitStatus | None:
+        """For its head. That of a queued change is the ticker's to keep."""
+        look, change, messages = self._look, self._current, self._messages
+        if look.carrier:
+            return messages.landed_inside(look.carrier)
+        is_queued = change and change.state == "queued"
+        if is_queued or (not look.is_proposed_again and self._is_a_twins_status()):
+            return None
+        if look.obstacle:
+            return messages.not_queued(look.obstacle, minor=False)
+        if change:
+            return self._overtaken(change) or messages.ending(self._stories[change.id])
+        if look.elsewhere:
+            return None
+        if look.signals and (void := look.signals[-1].void):
+            return messages.not_queued(void, minor=not look.is_proposed_again)
+        if look.is_proposed_again:
+            return replace(messages.not_asked(), minor=False)
+        reviews = (each.at for each in self._pull.events if each.kind == "approval")
+        return messages.not_asked() if max(reviews, default=-1) >= look.standing.connected_at else None
+
+    @cached_property
+    def too_late(self) -> list[Event]:
+        """Attempts to stop a landing that came during its push. Latest first."""
+        change, pull = self._last, self._pull
+        if not (change and change.state == "merged" and change.build and change.ended_at):
+            return []
+        is_ours = self._look.answers_commands or change.pull == pull.number
+        if not is_ours or self._now - change.ended_at > ANSWER_SECONDS:
+            return []
+        since, until = int(self._clock.earliest(change.approved_at)), self._clock.latest(change.ended_at)
+        attempts = self._look.terms.timeline(pull).last_attempts_to_stop
+        late = [each for each in attempts if since <= each.at <= until and each.by not in ("", self._account)]
+        return [] if any(self._said(answer_marker(each)) for each in late) else late
+
+    def _tell(self, change: ChangeView) -> Iterator[Write]:
+        look, pull, queued = self._look, self._pull, change.state == "queued"
+        has_landed = look.carrier or (look.latest and look.latest.state == "merged")
+        leaves_out = change.state == "merged" and change.commit != pull.head and not has_landed
+        leaves_out = leaves_out and not self._shows_an_older_head(change)
+        if self._is_terse:
+            due = change.state == "failed" or leaves_out
+        else:
+            # At the front, the verdict is too near for a warning to be of use.
+            due = not queued or (change.suspect and change.position != 1)
+        # A push may have come between the reading and the call that marked it as merged.
+        said = self._said(marker(change), NOT_LANDED * (leaves_out and pull.merged_by == self._account))
+        is_untold = not (said or queued) and (due or change.id in look.watched)
+        # A status belongs to the commit, which may have been queued again for another pull request.
+        is_newest = self._newest.get(change.commit, change.id) == change.id
+        if is_untold and change.commit != pull.head and is_newest:
+            yield SetStatus(change.commit, self._messages.ending(self._stories[change.id]))
+        if not said and (overtaken := self._overtaken(change)):
+            yield Comment(f"{marker(change)}\n\n{overtaken.detail}")
+        elif due:
+            story = self._stories[change.id]
+            # The partner that it fails with may be found, or ruled out, after the verdict.
+            if not said or (change.reason == "tests" and self._messages.cause(story) not in said.text):
+                yield Comment(self._messages.comment(story, leaves_out=leaves_out), replaces=said)
+
+    def _shows_an_older_head(self, change: ChangeView) -> bool:
+        """Once it is merged, Gitea forgets a push that came while it was closed."""
+        events, approved_at = self._pull.events, self._clock.latest(change.approved_at)
+        if self._pull.state == "open" or self._pull.recorded_head != self._pull.head:
+            return False
+        pushed = max(index for index, each in enumerate(events) if each.kind == "push")
+        return any(each.kind == "close" and each.at <= approved_at for each in events[pushed:])
+
+    def _overtaken(self, change: ChangeView) -> CommitStatus | None:
+        pull = self._pull
+        if (change.reason, change.commit, pull.state) != ("conflict", pull.head, "merged"):
+            return None
+        is_here = pull.target == self._look.terms.branch
+        merged_at = max((each.at for each in pull.events if each.kind == "close"), default=math.inf)
+        came_first = merged_at <= self._clock.latest(change.ended_at or 0)
+        return self._messages.overtaken(change, pull.merged_as) if is_here and came_first else None
+
+    def _answer(self, signal: Signal) -> Iterator[Write]:
+        look, event, change = self._look, signal.event, self._look.answer_to(signal)
+        if not (is_command(event) and look.answers_commands) or self._now - event.at > ANSWER_SECONDS:
+            return
+        if change and change.state == "withdrawn" and not look.queued_by(signal):
+            # It may have been meant to undo what caused the withdrawal.
+            change = None
+        if self._said(answer_marker(event)) or (change and change.state != "queued"):
+            return
+        if not change and (why := look.elsewhere or signal.void or ("" if look.obstacle else "it landed")):
+            is_queued = look.latest and look.latest.state == "queued" and not look.elsewhere
+            text = self._messages.refusal(event, why, look.latest if is_queued else None)
+            yield Comment(text, minor=event.by not in look.ruling.mergers)
+        # A terse forge has the status for an answer.
+        elif not self._is_terse:
+            yield Comment(self._messages.acceptance(event, change, look.obstacle))
+
+    def _confirm_cancel(self) -> Iterator[Write]:
+        """For requests that were still waiting, so that no ending speaks of them."""
+        look, latest, cancelled_at = self._look, self._look.latest, self._pull.cancelled_at
+        if look.elsewhere or look.carrier or self._now - cancelled_at > ANSWER_SECONDS:
+            return
+        if latest and (not latest.ended_at or self._clock.latest(latest.ended_at) >= cancelled_at):
+            return
+        waiting = [each.event for each in look.signals if not (look.answer_to(each) or each.event.ended)]
+        voided = (each for each in waiting if each.void and each.at <= cancelled_at)
+        taken = [each for each in voided if each.by in look.ruling.mergers]
+        # A command that had no answer has just got its refusal.
+        due = {each.id for each in taken if not is_command(each) or self._said(answer_marker(each))}
+        if due - voided_by(self._account, self._pull):
+            yield Comment(self._messages.cancellation(taken))
+
+    def _decline_cancel(self) -> Iterator[Write]:
+        """The forge has no say over what an admin queued."""
+        change = self._look.latest
+        if change and change.state == "queued" and not (change.pull or self._look.elsewhere):
+            since = int(self._clock.earliest(change.approved_at))
+            cancel = next((each for each in self._pull.events if is_cancel(each) and each.at >= since), None)
+            if cancel and not self._said(answer_marker(cancel)):
+                yield Comment(self._messages.not_withdrawn(cancel, change))
+
+    def _admit_lateness(self, writers: Set[str]) -> Iterator[Write]:
+        """The forge's last answer and the push share no transaction."""
+        if self._last and (late := [each for each in self.too_late if each.by in writers]):
+            yield Comment(self._messages.not_stopped(late[0], self._last))
+
+    def _show(self, shown: CommitStatus | None) -> Iterator[Write]:
+        look, pull, change = self._look, self._pull, self._current
+        if not (status := self.status):
+            return
+        update = [] if shown and (shown.state, shown.text) == (status.state, status.text) else [status]
+        if look.carrier:
+            if not (self._is_terse or self._said(marker(look.carrier))):
+                yield Comment(f"{marker(look.carrier)}\n\n{status.detail}")
+            yield from (CloseIssues(), SetStatus(pull.head, status)) if update else ()
+            yield from [MarkMerged(look.carrier)] if pull.state == "open" else ()
+            return
+        # A pull request that proposes the commit again has put that there, and needs its button shut.
+        is_reused = pull.state != "open" and pull.head in self._open_heads
+        if is_reused and shown and shown.text.startswith(NOT_QUEUED):
+            return
+        # Before the status turns green. That would set off a merge that was scheduled on the forge. It also
+        # shows that the issues were seen to, so that one which is reopened stays open.
+        if change and change.state == "merged":
+            if not look.elsewhere:
+                yield MarkMerged(change)
+            if change.id in look.watched or not shown or shown.state != "success":
+                yield CloseIssues()
+        yield from (SetStatus(pull.head, each) for each in update)
+
+    def _is_a_twins_status(self) -> bool:
+        look, own, latest = self._look, self._current, self._look.latest
+        if latest and latest != own and (look.elsewhere or latest.state in ("queued", "merged")):
+            return True
+        is_told = not own or (own.state != "merged" and own.id not in look.watched)
+        return bool(look.elsewhere) and is_told and self._pull.head in self._open_heads
+
+    def _said(self, opening: str, words: str = "") -> Event | None:
+        comments = comments_by(self._account, self._pull)
+        return next((each for each in comments if each.text.startswith(opening) and words in each.text), None)
