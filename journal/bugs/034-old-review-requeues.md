@@ -8,6 +8,6 @@ Found by an independent, model-run tester of the clients, and by an independent,
 
 **Fix.** One approval is sent, however many requests stand. Before it tells of an ending, the gate reads the pull request again and stores every request up to then as spent. See [the design](../whose-commit.md).
 
-**Test.** The first three tests of `tests/forge/test_spent_requests.py`.
+**Test.** `test_a_review_from_before_an_ending_does_not_undo_it` and `test_two_reviews_make_one_attempt` in `tests/forge/test_requests.py`.
 
 **Cost.** One more reading for each failure or withdrawal. A request within a second of an ending, and before its telling, must be repeated.

@@ -8,7 +8,7 @@ Found by an independent, model-run tester of the clients. Another found that a c
 
 **Fix.** A request that is found void for such a reason is stored as void. `/cancel` may go on with a reason, and a dismissed request for changes still voids what came before it.
 
-**Test.** `test_a_cancel_is_not_taken_back` and `test_a_command_that_was_refused_does_not_come_alive` in `tests/forge/test_spent_requests.py`.
+**Test.** `test_a_cancel_is_not_taken_back` and `test_a_command_that_was_refused_does_not_come_alive` in `tests/forge/test_requests.py`.
 
 **Cost.** One read of the store for each look. After a dismissed request for changes, someone must ask again.
 

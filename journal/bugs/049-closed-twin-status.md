@@ -8,6 +8,6 @@ Found by an independent, model-run tester of the clients.
 
 **Fix.** Only the commit's latest change writes an ending there.
 
-**Test.** `test_a_closed_twin_does_not_write_over_its_successors_status` in `tests/forge/test_spent_requests.py`.
+**Test.** `test_a_closed_twin_does_not_write_over_its_successors_status` in `tests/forge/test_requests.py`.
 
 **Cost.** One query of the local index for each look.

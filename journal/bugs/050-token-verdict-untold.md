@@ -8,6 +8,6 @@ Found by an independent, model-run tester of the clients.
 
 **Fix.** The service tells the bridge of each change that it makes.
 
-**Test.** `test_a_change_of_settings_withdraws_nothing_and_a_tokens_quick_verdict_is_told` in `tests/forge/test_spent_requests.py`.
+**Test.** `test_a_tokens_quick_verdict_is_told` in `tests/forge/test_spent_requests.py`.
 
 **Cost.** None.

@@ -8,6 +8,6 @@ Found by an independent, model-run tester of the forges.
 
 **Fix.** A queued change's own request counts whatever the settings are. The gate stores since when reviews and the label have queued, and ignores older ones.
 
-**Test.** `test_a_change_of_settings_withdraws_nothing_and_a_tokens_quick_verdict_is_told` in `tests/forge/test_spent_requests.py`.
+**Test.** `test_a_change_of_settings_withdraws_nothing_and_makes_no_request_of_an_older_review` in `tests/forge/test_requests.py`.
 
 **Cost.** None.

@@ -6,12 +6,11 @@
 
 **Cause.** Gates find each other by the prefix of the labels that `connect` makes.
 
-**Fix, in part.** The configured merge label is left out.
+**Fix.** A label stands for a gate only if it names a branch that exists, and is not the configured merge label. The branches come from `git/matching-refs`, whose
+unchanged reply costs no quota. That also gives the whole name of a branch whose label was cut at 50 characters.
 
-**Still open.** Any other label with that prefix counts. Going by the label's description would fix that, but someone who reworded a description would then let two gates share one status, which is worse.
+**Test.** `test_a_label_of_the_teams_own_is_no_other_gate` and `test_a_label_stands_for_a_gate_only_if_it_names_a_branch`, in `tests/forge/github/`.
 
-**Test.** `test_a_label_of_the_teams_own_is_no_other_gate`. Its case for another label is expected to fail.
+**Cost.** A team that had such a label, and had made `tollgate/main` a required check, must require `tollgate`. Status says so. A team's label that does name a branch still counts, which errs on the safe side.
 
-**Cost.** A team with such a merge label that had made `tollgate/main` a required check must require `tollgate`. Status says so.
-
-**Failed attempts.** None.
+**Failed attempts.** The first fix left out only the merge label. Going by the label's description was rejected: someone who reworded one would let two gates share a status.

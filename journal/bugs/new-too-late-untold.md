@@ -8,8 +8,16 @@ Known from the project's own records.
 
 **Fix.** What can be mended is the silence. A `/cancel`, a close, a change of target, a removed label or a request for changes from between the approval and the landing gets the comment "Not stopped", with the command that reverts it.
 
-**Test.** `test_whoever_came_too_late_to_stop_a_landing_is_told_so` in `tests/forge/test_clearance.py`. The one beside it is still expected to fail.
+**Test.** `test_whoever_came_too_late_to_stop_a_landing_is_told_so` in `tests/forge/test_clearance.py`.
 
 **Cost.** One comment in that case.
 
-Reverting by itself was rejected: only an admin may revert, and others may have built on the landing.
+The claim that no fix is possible was checked a second time, by reading. It stands, so this is a documented limit:
+
+| Idea | Why not |
+| --- | --- |
+| Land through the forge's merge call | It would see a close or a review, but no comment. It also takes no lease on main, so the tree that lands might not be the one that passed. |
+| Lock the conversation for the push | Those who may write can still comment. |
+| Add the pull request's branch to the atomic push | A comment moves no ref. |
+| Ask again from a hook on the host | It narrows the window and does not close it, and github.com has no such hooks. |
+| Revert by itself | Only an admin may revert, and others may have built on the landing. |

@@ -8,7 +8,7 @@ Found by an independent, model-run tester of the forges.
 
 **Fix.** That mechanism is gone. The objections on every pull request with that head are stored and put into each open one's timeline, as [an erased `/cancel`](new-cancel-erased-unseen.md) is.
 
-**Test.** `test_a_cancel_counts_for_a_twin_though_its_own_pull_request_is_closed_at_once` and `test_a_request_for_changes_on_a_twin_spends_the_approval_though_it_is_dismissed` in `tests/forge/test_spent_requests.py`.
+**Test.** `test_a_cancel_counts_for_a_twin_though_its_own_pull_request_leaves_at_once` in `tests/forge/test_requests.py`, and `test_a_request_for_changes_on_a_twin_spends_the_approval_though_it_is_dismissed` in `tests/forge/test_spent_requests.py`.
 
 **Cost.** Closed twins are read too. On GitHub, a request in the same second as a twin's objection may have to be repeated.
 
