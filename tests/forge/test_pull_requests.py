@@ -1,6 +1,5 @@
 """What people do on a pull request, and what they then see there. The gate is real."""
 
-
 from tests.cluster.harness import ENVIRONMENT, until
 
 
