@@ -10,6 +10,7 @@ from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.merging.coverage import Coverage
 from tollgate.core.requests import Requests
+from tollgate.git.mirror.fetcher import NotOnOrigin
 
 
 def request(commit, key=None, **more):
@@ -146,7 +147,7 @@ async def test_a_bad_approval_changes_nothing_and_spares_its_batch(site):
         request(host.change("B"), after=99),
         request(host.change("A")),
     )
-    assert [type(refusal) for refusal in refusals] == [TollgateError, Conflict, TollgateError, TollgateError]
+    assert [type(refusal) for refusal in refusals] == [NotOnOrigin, Conflict, TollgateError, TollgateError]
     assert (await site.verdict(change.id)).id == 1
     await site.check()
 

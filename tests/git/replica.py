@@ -6,10 +6,11 @@ from tests.git.rig import Host, run_git
 
 
 class Replica:
-    def __init__(self, primary: Host, monkeypatch) -> None:
+    def __init__(self, primary: Host, monkeypatch, *, shares_objects: bool = True) -> None:
         self._primary, self.path = primary, primary.path.with_name("replica.git")
         run_git(primary.path, "init", "--quiet", "--bare", "--initial-branch=main", str(self.path))
-        (self.path / "objects/info/alternates").write_text(f"{primary.path / 'objects'}\n")
+        if shares_objects:
+            (self.path / "objects/info/alternates").write_text(f"{primary.path / 'objects'}\n")
         self.copy()
         settings: Path = primary.path.with_name("replica-settings")
         settings.write_text(

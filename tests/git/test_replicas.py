@@ -6,6 +6,7 @@ import pytest
 
 from tests.git.replica import Replica
 from tests.git.rig import FENCE, approval
+from tollgate.git.mirror.fetcher import NotOnOrigin
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin import replicas
 from tollgate.git.origin.origin import FenceLost, MainMoved, OriginDown, PushRefused
@@ -119,11 +120,11 @@ async def test_an_older_fence_gets_time_to_catch_up_even_if_pushes_are_shown_it(
     main = await leader.land(host.change("a"))
     newer = host.git("rev-parse", FENCE)
     host.git("update-ref", FENCE, older)
-    ask = replicas.values_for_a_push
+    ask, fences = replicas.values_for_a_push, iter([older, older])
 
     async def ask_and_catch_up(*arguments):
         values = await ask(*arguments)
-        host.git("update-ref", FENCE, newer)
+        host.git("update-ref", FENCE, next(fences, newer))
         return values
 
     with monkeypatch.context() as patch:
@@ -134,6 +135,27 @@ async def test_an_older_fence_gets_time_to_catch_up_even_if_pushes_are_shown_it(
     monkeypatch.setattr(replicas, "CATCH_UP_SECONDS", 0)
     with pytest.raises(FenceLost):
         await leader.origin.read_main(leader.mark)
+
+
+async def test_a_commit_that_was_just_pushed_gets_time_to_reach_a_replica_that_has_lagged(
+    host, leader, monkeypatch
+):
+    replica = Replica(host, monkeypatch, shares_objects=False)
+    commit, fetch = host.change("a"), leader.mirror.fetch
+    monkeypatch.setattr(replicas, "CATCH_UP_SECONDS", 600)
+    with pytest.raises(NotOnOrigin):
+        await replicas.fetch_just_pushed(leader.mirror, commit)
+    await leader.origin.move_fence(leader.mark)
+    await leader.origin.read_main()
+
+    async def fetch_and_copy(commits):
+        problems = await fetch(commits)
+        replica.copy()
+        return problems
+
+    monkeypatch.setattr(leader.mirror, "fetch", fetch_and_copy)
+    await replicas.fetch_just_pushed(leader.mirror, commit)
+    assert leader.mirror.has(commit)
 
 
 async def test_the_check_of_a_host_waits_for_its_replica(host, leader, replica, monkeypatch):

@@ -12,7 +12,7 @@ LISTED = {
         ("an older fence gets time", "if is_late or not (shown.fence and", "if True or not (shown.fence and"),
         ("pins come from a current fetch", "if not pins and all(", "if all("),
         ("main does not go back unconfirmed", " or not await self._holds_known_main(shown)", ""),
-        ("a replica confirms no pin", "if not self._has_lagged:", "if True:"),
+        ("a replica confirms no pin", "if not mirror.has_lagged:", "if True:"),
     ],
     ("coordinator/landing/lost_merges.py", GOES_BACK): [
         ("a new leader notices lost endings", " or await self._lacks_endings(lost)", ""),

@@ -24,6 +24,7 @@ from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.path_check import survey_whole
+from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
 
 BATCH = 500
@@ -204,8 +205,7 @@ class Admission:
     async def _fetch_one(self, applicant: _Applicant) -> None:
         try:
             with self._engine.faults.contained(_work_of(applicant)):
-                for problem in (await self._mirror.fetch([applicant.request.commit])).values():
-                    raise problem
+                await fetch_just_pushed(self._mirror, applicant.request.commit)
         except TollgateError as error:
             applicant.obstacle = applicant.obstacle or error
 

@@ -29,11 +29,15 @@ KEPT_LARGE = 16
 _REFUSED_COMMIT = re.compile(r"not our ref|unadvertised object|couldn't find remote ref|no such remote ref")
 _FAULTY = re.compile(r"error: object ([0-9a-f]{40}): ")
 _CHECKED_FILES = (b".gitattributes", b".gitmodules")
-_ABSENT = "is not on the origin: push it first"
 _MALFORMED = re.compile(r"fsck error|bad revision")
 
 
 Problems = dict[str, TollgateError]
+
+
+class NotOnOrigin(TollgateError):
+    def __init__(self, commit: str) -> None:
+        super().__init__(f"commit {commit} is not on the origin: push it first")
 
 
 class Fetcher:
@@ -91,7 +95,7 @@ class Fetcher:
             if not _REFUSED_COMMIT.search(str(error)):
                 raise
             if not (half := len(commits) // 2):
-                return {commits[0]: TollgateError(f"commit {commits[0]} {_ABSENT}")}
+                return {commits[0]: NotOnOrigin(commits[0])}
             return await self.refused(commits[:half]) | await self.refused(commits[half:])
         return {}
 
@@ -155,9 +159,10 @@ class Fetcher:
                 raise
             if len(commits) > 1:
                 return 2
+            if absent:
+                return {commits[0]: NotOnOrigin(commits[0])}
             detail = str(error).partition(": ")[2]
-            why = _ABSENT if absent else f"is refused by git: {detail}"
-            return {commits[0]: TollgateError(f"commit {commits[0]} {why}")}
+            return {commits[0]: TollgateError(f"commit {commits[0]} is refused by git: {detail}")}
         self._last_fetched_at, self._failures = time.monotonic(), 0
         self._seconds.append(self._last_fetched_at - began)
         return {}

@@ -51,6 +51,8 @@ class Mirror:
         self.fence_ref, self.pins_folder = FENCE.format(repo.branch), PINS.format(repo.branch)
         # The last fence that the origin was seen to have, in case someone deletes it.
         self.last_fence: str | None = None
+        # Whether a fetch has ever been older than this coordinator's last push.
+        self.has_lagged = False
         self.maintenance = maintenance = Maintenance(folder, repo)
         self.git_dir = maintenance.git_dir
         self.scratch = maintenance.scratch

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple
 
+from tollgate.git.mirror.fetcher import NotOnOrigin
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.push import values_for_a_push
@@ -35,8 +36,8 @@ class Replicas:
         # As last believed or pushed.
         self._known: Tips | None = None
         self._has_pushed_unseen = False
-        # Whether the last fetch was older than that, and whether any has been.
-        self.lag = self._has_lagged = False
+        # Whether the last fetch was older than that.
+        self.lag = False
 
     def push_begins(self) -> None:
         self._has_pushed_unseen = True
@@ -59,7 +60,7 @@ class Replicas:
                 if is_late or not (shown.fence and self._is_set_back(shown.fence)):
                     return self._know(shown)
             elif taken == self._known:
-                self._has_lagged = True
+                self._mirror.has_lagged = True
                 if not pins and all(map(self._mirror.has, filter(None, taken))):
                     self.lag = True
                     return self._know(taken)
@@ -73,7 +74,7 @@ class Replicas:
     async def peek_fence(self) -> str | None:
         """As the mirror's. The primary lists all its refs, so it is asked only on a host that has lagged."""
         mirror = self._mirror
-        if not self._has_lagged:
+        if not mirror.has_lagged:
             return await mirror.peek_fence()
         fence = (await values_for_a_push(mirror, [mirror.fence_ref])).get(mirror.fence_ref)
         if fence and not mirror.has(fence):
@@ -104,6 +105,15 @@ class Replicas:
         if not (known := self._known):
             return True
         return self._mirror.has(known.main) and await self._mirror.ancestry.holds(shown.main, known.main)
+
+
+async def fetch_just_pushed(mirror: Mirror, commit: str) -> None:
+    """Raises what is wrong with it. On a host that has lagged, it gets time to reach the replica."""
+    deadline = time.monotonic() + CATCH_UP_SECONDS * mirror.has_lagged
+    while problem := (await mirror.fetch([commit])).get(commit):
+        if not isinstance(problem, NotOnOrigin) or time.monotonic() >= deadline:
+            raise problem
+        await asyncio.sleep(POLL_SECONDS)
 
 
 async def until_shown(mirror: Mirror, ref: str, commit: str) -> bool:
