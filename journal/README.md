@@ -52,6 +52,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## Git
 
 - [fence](fence.md): Learning whether a push happened
+- [host-goes-back](host-goes-back.md): A git host whose fetches lag, or that loses pushes
 - [pins](pins.md): Keeping thousands of queued commits on the origin
 - [restores](restores.md): What a restore may believe
 - [endings](endings.md): Keeping every verdict on the origin

@@ -8,10 +8,14 @@ Change 3 answered 410, "it did not land". Change 2 was queued again, and landed 
 **Cause.** `Origin.landed_since` read trailers along one line of main, which left the first parent only if that did not lead to the backup's main. The puller's own commit does lead there if their clone is as new as the backup,
 so every landing behind the second parent was missed.
 
-The same pull hides that the gate's refs were set back, so a plain `resume` landed a withdrawn change, and an id was given twice. That case has no test of its own.
+The same pull hides that the gate's refs were set back, so a plain `resume` landed a withdrawn change, and an id was given twice.
 
-**Fix.** None. One attempt followed both parents of a merge whose subject says that it merged the gated branch, unless the first parent had landings of the gate that the second lacked. It passed 209 nearby tests.
-It was left out, since it changes what every restore trusts, goes by a subject that anyone can write, and came too late for a tester. Its first version read every merge's subject, and blocked the leader for 4 seconds at 30,000 merges.
-Following every parent would take the landings of another branch's gate for this one's, since the trailers name no gate.
+**Fix.** Each landing now has a trailer `Tollgate-Gate`, and a restore follows every parent. Off main's line it takes a commit if the gate is its committer and it names this gate. One from an earlier release names no gate.
+It counts if it names a queued or pinned change by id, commit and key, and is otherwise listed in the restore's pause.
 
-**Test.** `tests/coordinator/test_restore_after_pull.py`, which is expected to fail.
+An earlier attempt followed both parents of a merge whose subject says that it merged the gated branch. It passed 209 nearby tests, but went by a subject that anyone can write. Its first version read every merge's subject,
+and blocked the leader for 4 seconds at 30,000 merges. Following every parent without the trailer would take the landings of another branch's gate for this one's.
+
+**Test.** `tests/coordinator/test_restore_after_pull.py`, also with refs that were set back and with another branch's gate.
+
+**Cost.** One more line in each landing's message. Git reads the messages of all commits since the backup, and not only those on the line.
