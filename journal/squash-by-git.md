@@ -1,7 +1,7 @@
 # Git decides whether squashed work is on main
 
 A child of a squashed parent lands without the parent's commits, though its comparison with main still shows them. If main has undone that work, `merged` would be untrue.
-Release 0.4.0 told an undoing from a rewriting [by likeness](undone-work.md), with about 1,000 lines in the gate and the audit. Six known issues came from that, and in one a parent's deletion was lost in silence.
+Release 0.4.0 told an undoing from a rewriting [by likeness](undone-work.md), with about 1,000 lines in the gate and the audit. Five known issues came from that, and in one a parent's deletion was lost in silence.
 Each repair moved a threshold, and the next tester found an input on its other side. The same bytes can come from an undoing and from someone's own edit, so no threshold is right.
 
 ## The rule
@@ -50,7 +50,7 @@ Three inputs land that 0.4.0 refused, because git sees nothing missing: a delete
 ## Checks
 
 `tests/git/test_squashed_stacks.py` plays seeded stacks on real git. Its lines are unique, so the oracle reads the files and merges nothing. It requires that no edit is missing after a landing, that the audit agrees with the gate,
-that the advised command keeps each of the child's edits or stops at a conflict, and that a straight stack is never refused. The default is 40 seeds. The version without corrected parents and the audit also passed 400.
+that the advised command keeps each of the child's edits or stops at a conflict, and that a straight stack is never refused. The default is 40 seeds. Straight stacks also passed 400, and the rest 240.
 The 60 stories of `tests/git/afterlife.py` still find every undoing. Twenty new seeds of `tests/coordinator/test_authors_habits.py` showed no wrong landing. Six of their 60 plays met a refusal that the oracle did not yet allow:
 five for an edit of the next line, and one for a new file that git took for a deleted one.
 
