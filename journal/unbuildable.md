@@ -26,7 +26,7 @@ evidence. A checkout that merely outlasts its limit does not, because a hung ser
 
 The guard and an admin's pause shared one field, and the guard did nothing while it was set. Each now holds until its own end. On a local cluster
 under an admin's pause, a change whose worker was killed each time cost five workers, and the pause was still there after its withdrawal.
-The first wave is not bounded: if 300 builds hold such a change, all 300 start before the first is lost.
+The first wave is not bounded: if 300 builds hold such a change, all 300 start before the first is lost. Since 0.5.0 the losses are [judged against the pool's own rate](spot-machines.md).
 
 ## A broken invariant
 

@@ -1,0 +1,21 @@
+# A machine's shutdown counted against the change that it ran
+
+**Found by** an independent, model-run tester of the cluster under faults.
+
+**How it showed.** Four preemptions of one good change's builds failed it as `unbuildable`.
+
+**Cause.** A shutdown sends SIGTERM to every process. The reaper exited, and the worker took that for a job that had destroyed its own run. The same signal had two more effects, which I found by trying each order.
+A job that died before its reaper was a failed test. A job whose trap exits with 0 could be a pass.
+
+**Fix.** A worker that gets SIGTERM says at once that it is leaving, and the leader then holds its loss against neither the tree nor the machine. From then on the worker reports only a pass, and only if its reaper is still alive
+half a second later. The signal may reach the job first, so each result waits up to 2 s for it: a thousandth of its run for a pass, a fiftieth and at least 0.1 s for a failure, and the whole 2 s if the job or its reaper seems to have died of a signal. The supervisor passes SIGTERM on at once, where it took up to a second.
+
+**Options.** Blaming the machine whenever the reaper gets SIGTERM would have let a job that runs `kill $PPID` loop for ever. One wait of 2 s for every failure is simpler, but a verdict needs up to three failures in turn, which a short job would feel.
+My first version waited a flat 0.1 s after a failure, and not at all after a pass. On real processes that were signalled 30 ms apart, deepest first, one failure got through: the job's child died, and the job ended in the ordinary way.
+
+**Upgrade.** The notice is one more field of a report. Messages of 0.4.0 ignore unknown fields, so any order works. A cell of 0.4.0 drops the field, and the loss is then judged [by the pool's rate](../spot-machines.md).
+
+**Test.** `tests/pool/test_shutdown.py`, on real processes, and `test_a_worker_that_gave_notice_is_held_against_no_tree_and_no_machine`.
+
+**Cost.** A 35-minute job's result comes 2 s later. A real failure on a worker that is draining must be run again. A job that runs without isolation and sends SIGTERM to its own worker each time is retried for ever, which shows as a stall.
+A job that exits with 0 on SIGTERM can still pass, if its worker is signalled only after that wait.
