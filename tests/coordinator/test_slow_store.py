@@ -14,6 +14,7 @@ from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.storage import snapshots, write_times
 from tollgate.coordinator.storage.snapshots import Loader, load_state
 from tollgate.coordinator.storage.write_times import WriteTimes
+from tollgate.core.records import Paused, encode_record
 from tollgate.core.requests import Requests
 from tollgate.store import fenced, stride
 from tollgate.store.backend import PIECE_BYTES
@@ -44,7 +45,7 @@ async def ended(site, monkeypatch):
 
 async def test_a_coordinator_gets_its_state_though_each_term_carries_only_one_page(site, ended, monkeypatch):
     expected, states = await load_state(site.store), []
-    lossy(monkeypatch, site.store, "read", lambda number, _, limit: number % 2 == 0 or limit > 2)
+    lossy(monkeypatch, site.store, "read", lambda _, __, limit: limit > 2)
 
     def leader(_context, _term, state):
         states.append(state)
@@ -66,6 +67,21 @@ async def test_what_was_fetched_gives_way_to_a_newer_snapshot(site, ended):
     await site.verdict((await site.approve(site.host.change("B"))).id)
     await site.store.trim(leader.term, await leader.leader._snapshots.save() - 1)
     await leader.kill()
+    assert await loader.load() == await load_state(site.store)
+
+
+@pytest.mark.parametrize("lost", [0, 3])
+async def test_and_to_a_store_that_has_gone_back(site, ended, monkeypatch, lost):
+    loader, log = Loader(site.store), await site.store.read(0, 1000)
+    await loader.load()
+    # Without those, or else with another last record.
+    other = (len(log), encode_record(Paused(0.0, "in the other history")))
+    log = log[:-lost] if lost else [*log[:-1], other]
+
+    async def read(after, limit):
+        return log[after : after + limit]
+
+    monkeypatch.setattr(site.store, "read", read)
     assert await loader.load() == await load_state(site.store)
 
 

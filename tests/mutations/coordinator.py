@@ -218,6 +218,7 @@ LISTED = {
             "await self._loader.load(through=self._engine.stored_index)",
             "self._engine.state",
         ),
+        ("records of a store that went back are dropped", "fetched.clear()", "pass"),
         ("a gap in the record is refused", "index != after + 1", "False"),
     ],
     "core/state.py": [("retention passes over skipped ids", "oldest -= end - first", "pass")],

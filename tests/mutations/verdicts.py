@@ -25,6 +25,12 @@ LISTED = {
         ("what a restore guesses blames nobody", "replace(span, is_guess=True)", "span"),
         ("a restore shows who may have overtaken a change", "if each.id > change.id)", "if False)"),
     ],
+    ("coordinator/landing/lost_diffs.py", "tests/upgrade/test_old_landings.py"): [
+        ("an old approval does not date the upgrade", "each.title_given is not None", "True"),
+    ],
+    ("base/config.py", "tests/stories/test_runs_all_tests.py"): [
+        ("it takes every job to end the debts", "all(job.runs_all_tests", "any(job.runs_all_tests"),
+    ],
     ("coordinator/merging/probes.py", DIFFS): [
         (
             "a probe shows what its change touches",

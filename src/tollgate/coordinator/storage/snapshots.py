@@ -84,6 +84,9 @@ class Loader:
         """Reads on until it has the record `through`, or the last."""
         state = await load_snapshot(self._store)
         self._fetched = fetched = [each for each in self._fetched if each[0] > state.index]
+        # The store may have gone back to an older disk since. Each record holds its time, so one will tell.
+        if fetched and await self._store.read(fetched[-1][0] - 1, 1) != fetched[-1:]:
+            fetched.clear()
         async for page in _pages(self._store, state.index + len(fetched), through):
             fetched += page
         async for _ in _apply_all(state, fetched):
