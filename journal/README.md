@@ -40,6 +40,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## Coordinators and the store
 
 - [failover](failover.md): How a new leader gets its state
+- [slow-links](slow-links.md): Moving the log and snapshots over a slow or lossy link
 - [making-way](making-way.md): When a leader makes way
 - [one-way-in](one-way-in.md): One way in for events, one value for a pause, and one state for the branch
 - [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went

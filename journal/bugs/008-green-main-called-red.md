@@ -9,15 +9,16 @@
 | `pytest` finds no test in the stand-in | Fixed by [better stand-ins](006-stand-in-runs-no-test.md) |
 | The job demands a news file, and no recent commit has one | Fixed if main has any: the widest control shows every file |
 | The job compares a file with the base's, and the control looks like the change undone | Fixed if main passes [the widest control](new-twin-control.md) |
-| No file of main meets the demand | Open |
-| A broken change adds a package, and a neighbour is already broken, or fails a lint of changed files | Open |
+| No file of main meets the demand | Fixed in 0.5.0 for a job that judges by [the true base](../jobs-that-run-everything.md) |
+| A broken change adds a package, and a neighbour fails a lint of changed files | The same |
+| A broken change adds a package, and a neighbour is already broken | Open |
 
 **Cause.** Controls that failed for two changes made main red at once, whatever their diffs lacked.
 
 **Fix.** Only the first change's tests count, and only once they have failed at all three widths. Nothing waits for the widest, which a tester saw hold the queue long after an outage.
 
-**Why the last two stay open.** Each gives the same results as an outage. In the first, every diff that is not empty fails. In the second, some neighbours fail and others pass, as when only some need a service that is down.
-Release 0.3.0 took any passing neighbour for proof, which is the bug of the stand-ins, so the second is a regression that its fix caused: a test of it passed on 0.3.0, and is now expected to fail.
+**Why a made diff can't end the last three.** Each gives the same results as an outage. Under the demand, every diff that is not empty fails. In the others, some neighbours fail and others pass, as when only some need a service that is down.
+Release 0.3.0 took any passing neighbour for proof, which is the bug of the stand-ins, so those are a regression that its fix caused: a test of it passed on 0.3.0, and is now expected to fail.
 The fix stays, since a wrong verdict is worse than a pause. The project's own selective trial meets this pause, and ends only with `--withdraw-on-pause`.
 
 **What could tell them apart.** For a demand that no file meets, and for a lint that every neighbour fails, nothing can: the job fails each diff that the gate can make of main's files, and passes the empty one, exactly as in an outage.
@@ -28,6 +29,6 @@ It would still pause if the package had been red from the start, when every buil
 
 A last trial gave the middle control one stand-in only. On a running gate, the broken package beside a red one then failed with no pause. But so did a good package, in an outage of a service that it and one neighbour need.
 
-**Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail, for a red package, a lint and a demand.
+**Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail for a red package, and passes for a lint, a demand and a ban that go by the true base.
 
 **Cost.** A failed control is followed by three builds, one of which runs every test.

@@ -14,4 +14,4 @@ The narrow control rightly failed. The middle one ran none of the suspect's test
 **Tests.** `test_nor_under_one_that_selects_by_what_was_done_to_a_file` failed before the fix, and the tester's three scripts now hold. Two tests of such twins now reach them as borrowed files, with the same assertions.
 
 **Cost.** A job that compares a file with the base's now needs the widest control for a verdict. If that fails too, for a red package or since the job can't read an empty file, the gate pauses over a change that it used to fail.
-The narrow control fails and the twin passes, exactly as in the outage above. That case of `test_a_broken_change_fails_under_a_job_that_lets_no_line_go` is expected to fail.
+The narrow control fails and the twin passes, exactly as in the outage above. Since 0.5.0 such a job can compare with [the true base](../jobs-that-run-everything.md), as that case of `test_a_broken_change_fails_under_a_job_that_lets_no_line_go` does.

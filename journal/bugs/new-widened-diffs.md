@@ -38,7 +38,7 @@ An independent, model-run tester of the core showed that each of those two fixes
 
 ## A fix of a red main is never widened
 
-The same tester showed this, and it is open. A fix failed behind a change that added a broken package, and the job failed for that package's missing folder. The fix could pass only with every file, which it gets only once main has passed that.
+The same tester showed this. A fix failed behind a change that added a broken package, and the job failed for that package's missing folder. The fix could pass only with every file, which it gets only once main has passed that.
 
 **Dropped unbuilt.** A promoted change could get every file without that pass. But an outage makes main red too, and a failure then leaves the change owing every package, which is the first bug above.
-`test_a_fix_of_a_red_main_lands_though_the_job_fails_for_its_borrowed_files` is expected to fail.
+Since 0.5.0 the fix lands if the job skips missing folders and judges by [the true base](../jobs-that-run-everything.md): see `test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rule`. Under any other job it still waits, and is not blamed.

@@ -1,0 +1,14 @@
+# On a slow or lossy link, one restart left no leader
+
+**Found by** an independent, model-run tester of the cluster under faults.
+
+**How it showed.** With 80 ms and 3% loss between sites, or with 2 Mbit/s, a leader kept merging until it was restarted. Then 16 coordinators in turn won the lease and gave it up, and nothing landed for 90 s.
+
+**Cause.** Up to 5,000 records had to arrive in one request of 4 s, beside copies of that request. Each term began from nothing. Snapshots and large appends had the same limit.
+
+**Fix.** An answer has time for as long as it keeps coming. The log and snapshots move in pieces, and a transfer that broke off goes on from there. [Slow links](../slow-links.md) has the options.
+The tester's script now sees a landing after 17 to 19 s, in one term. Meanwhile the new leader's `status` says that it is reading the queue.
+
+**Tests.** `tests/store/test_slow_links.py`, with real etcd behind a narrow link, and `tests/coordinator/test_slow_store.py`.
+
+**What is left.** A standby fetches nothing until it leads, so a takeover lasts as long as the link needs for the snapshot and the later records.
