@@ -12,6 +12,7 @@ half a second later. The signal may reach the job first, so each result waits up
 
 **Options.** Blaming the machine whenever the reaper gets SIGTERM would have let a job that runs `kill $PPID` loop for ever. One wait of 2 s for every failure is simpler, but a verdict needs up to three failures in turn, which a short job would feel.
 My first version waited a flat 0.1 s after a failure, and not at all after a pass. On real processes that were signalled 30 ms apart, deepest first, one failure got through: the job's child died, and the job ended in the ordinary way.
+The longer wait cures that only for jobs of minutes. With a 10 s job whose script ignores the death of its `sleep`, 26 shutdowns in that order let 15 early results through, each true of its tree. With no gap between the signals, 36 shutdowns let none through.
 
 **Upgrade.** The notice is one more field of a report. Messages of 0.4.0 ignore unknown fields, so any order works. A cell of 0.4.0 drops the field, and the loss is then judged [by the pool's rate](../spot-machines.md).
 

@@ -18,4 +18,6 @@ The 409 carries `paused` and `pauses`, since scripts read the first from the ans
 **Test.** `test_each_pause_holds_until_its_own_end`, `test_a_restore_brings_back_each_pause_under_its_id_and_none_that_had_ended`, `test_ending_one_pause_leaves_the_others` and
 `test_format_4_keeps_its_pauses_and_their_ids_and_its_records_replay_as_they_did`.
 
+The outside case for [bug 61](061-orders-lost-in-restore.md) sends a bare resume while a freeze and a restore's pause are in force, and so can no longer tell. A copy that names the restore's pause, and changes nothing else, holds.
+
 **Cost.** A script that pauses, restores and sends a bare resume must now name a pause or ask for all. Two people who share a token and give the same reason, or none, share a pause. At most 50 can be in force, since each fence lists them.

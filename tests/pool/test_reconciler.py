@@ -80,6 +80,7 @@ def test_a_leaving_worker_may_finish_its_shard_and_gets_no_other():
     world.dispatch(1)
     world.report(name := world.worker(1), leaving=True)
     world.finish(1, "passed")
+    assert world.roster.free == 1
     world.dispatch(2, 3)
     assert world.heard.outcomes(1) == ["passed"]
     assert list(world.heard.started) == [1, 2] and world.worker(2) != name
