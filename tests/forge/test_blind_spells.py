@@ -50,11 +50,10 @@ def test_what_may_be_a_lost_head_of_a_private_fork_is_queued_only_once_a_person_
 
 
 @pytest.mark.parametrize("pushes_before", [0, 1, 2])
-def test_the_log_of_a_renamed_branch_is_read_under_its_earlier_name(team, pushes_before):
+def test_a_head_from_before_a_branch_was_renamed_does_not_land_unasked(team, pushes_before):
     team.gate.kill("coordinator-1")
     bottom = team.open("bottom")
     top = team.open("top", on=bottom.commit)
-    innocent = team.open("innocent", on=commit(team, "innocent-first"))
     heads = [bottom.commit, *(bottom.push({"attempt": str(each)}) for each in range(pushes_before))]
     team.wait_until_logged(heads[-1])
     bottom.rename_branch("renamed")
@@ -62,8 +61,7 @@ def test_the_log_of_a_renamed_branch_is_read_under_its_earlier_name(team, pushes
     for attempt in range(pushes_before, 2):
         bottom.push({"attempt": str(attempt)})
     team.gate.cli("up")
-    assert f"it is built on #{bottom.number} at {bottom.commit[:10]}" in answer(top)
-    assert answer(innocent) == ""
+    assert bottom.commit[:10] in answer(top)
 
 
 def test_a_head_is_doubted_though_the_fork_went_back_to_a_known_one_before_it_was_amended(team):

@@ -117,6 +117,14 @@ def test_a_log_that_lacks_one_persons_pushes_is_not_taken_for_whole(world, lacks
     assert ASKED in world.open(own).ask()
 
 
+def test_nor_is_the_log_of_a_branch_that_was_renamed(world):
+    bottom = world.open()
+    with world.down():
+        lost, _, _ = bottom.amend(), bottom.amend(), bottom.amend()
+        bottom.log[:] = [bottom.log[-1]._replace(before="")]
+    assert ASKED in world.open(lost).ask()
+
+
 def test_an_amendment_that_the_gate_was_up_for_leaves_no_doubt(world):
     own = world.commit()
     world.open(is_hidden=True).amend()

@@ -51,7 +51,8 @@ def erased_at(pull: Pull, log: Sequence[Push], known_heads: Container[str], sinc
     steps = [each for each in log if each.at >= since]
     is_whole = (
         any(each.after == pull.head for each in steps)
-        and (not steps[0].before or steps[0].before in known_heads)
+        # A branch that is new since the opening was renamed, and its earlier pushes are under the old name.
+        and (steps[0].before in known_heads if steps[0].before else steps[0].at <= pull.opened_at)
         and all(one.after == other.before for one, other in itertools.pairwise(steps))
     )
     return 0 if is_whole else max((at for at in erasures if at >= since), default=0)

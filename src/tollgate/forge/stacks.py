@@ -150,13 +150,9 @@ class _Relation:
             return False
         if is_open and theirs.head == commit:
             return True
-        holds_this = pull.head in self.commits or pull.head in self._walk_of_layer()
+        holds_this = pull.head in self.commits or pull.head in self._covers(theirs.head)
         is_above = pull.head == theirs.head or (_is_split_off(theirs, self._seen) and holds_this)
         return not (is_above or (self._other.was_a_duplicate and commit in self.commits))
-
-    def _walk_of_layer(self) -> Sequence[str]:
-        is_listed_whole = self.theirs.state == "merged" or self.theirs.target == self._seen.branch
-        return () if is_listed_whole else self._covers(self.theirs.head)
 
     def _has_gone_as_a_layer(self) -> bool:
         """It was only ever for other branches, and open for one with no gate since this one was asked for."""

@@ -1,8 +1,6 @@
 """What only a repository's log of activity shows. It leaves out users who hide their activity."""
 
 from collections import defaultdict
-from collections.abc import Sequence
-from datetime import timedelta
 
 import msgspec
 from msgspec.structs import replace
@@ -14,8 +12,6 @@ from tollgate.forge.interface import ForgeError, ForgeRefused, Hint, Push
 from tollgate.forge.webhooks import Comment, cancels_in
 
 _REMARKS = ("comment_pull", "approve_pull_request", "reject_pull_request")
-# Its times are whole seconds.
-_AT_ONCE = timedelta(seconds=1)
 
 
 async def _read(api: GiteaApi, fork: str, since: float) -> list[wire.Action]:
@@ -67,16 +63,12 @@ async def _is_plain(api: GiteaApi, number: int, comment: Comment) -> bool:
 
 
 async def pushes_by_ref(api: GiteaApi, fork: str, since: float) -> dict[str, list[Push]]:
-    """Oldest first. A renamed branch has those under its earlier names too."""
+    """Oldest first. A branch that was renamed looks like a new one."""
     pushes, just_made = defaultdict[str, list[Push]](list), set[str]()
-    actions = await _read(api, fork, since)
-    for action in [each for each in actions if each.op_type == "commit_repo"]:
+    for action in [each for each in await _read(api, fork, since) if each.op_type == "commit_repo"]:
         # A new branch gets an empty action, and then one that gives some parent as the old head.
         if not action.content:
-            if earlier := _earlier_name(action, actions):
-                pushes[action.ref_name] += pushes[earlier]
-            else:
-                just_made.add(action.ref_name)
+            just_made.add(action.ref_name)
             continue
         link = msgspec.json.decode(action.content, type=wire.Pushed).compare_url
         before, _, after = link.rpartition("/")[2].partition("...")
@@ -84,16 +76,3 @@ async def pushes_by_ref(api: GiteaApi, fork: str, since: float) -> dict[str, lis
         pushes[action.ref_name].append(Push(action.created.timestamp(), replaced, after))
         just_made.discard(action.ref_name)
     return pushes
-
-
-def _earlier_name(made: wire.Action, actions: Sequence[wire.Action]) -> str:
-    """A rename is logged as a deletion and, at once, a new branch that gets no commits."""
-    near = [
-        each
-        for each in actions
-        if each.act_user == made.act_user and abs(each.created - made.created) <= _AT_ONCE
-    ]
-    if any(each.id > made.id and each.ref_name == made.ref_name and each.content for each in near):
-        return ""
-    deleted = [each.ref_name for each in near if each.id < made.id and each.op_type == "delete_branch"]
-    return deleted[-1] if deleted and deleted[-1] != made.ref_name else ""
