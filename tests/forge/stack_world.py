@@ -11,7 +11,6 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
-from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.claims import Claims
 from tollgate.forge.clock import ForgeClock
 from tollgate.forge.entry import Entry
@@ -123,10 +122,10 @@ class World:
     def start(self):
         """A new leader, which knows only what is stored."""
         memory, no_rewinds = Memory(self.rows, "forge"), SimpleNamespace(obstacle=_nothing)
-        self.spells = spells = BlindSpells(memory, self.clock)
-        self.claims = claims = Claims(self, self, memory, spells, list)
+        self.claims = claims = Claims(self, self, memory, list)
+        self.spells = claims.spells
         self.stacks = StackReader(self, self, self, claims, self, "main")
-        self._entry = Entry(self, self, None, self, claims, spells, self.stacks, no_rewinds, _nothing)
+        self._entry = Entry(self, self, None, self, claims, self.stacks, no_rewinds, _nothing)
         self.is_up = True
         self.tick()
 

@@ -160,11 +160,14 @@ def test_nothing_is_withdrawn_while_gitea_is_down_or_hides_the_repository(gitea_
     finally:
         team.server.start()
     team.call(team.owner, "DELETE", "/collaborators/gate")
+    seconds_pass(2)
     pull.say("A webhook about a pull request that the gate can't see")
     until(lambda: f"GET /api/v1/repos/{team.repo} with 404" in team.notices())
     team.call(team.owner, "PUT", "/collaborators/gate", {"permission": "admin"})
     team.protect(enable_push=True, enable_push_whitelist=True, push_whitelist_usernames=["gate"])
     team.gate.release()
+    pull.is_told("keeps its place")
+    pull.say("/merge")
     pull.merged()
     assert len(pull.changes()) == 1
     until(lambda: not team.notices())

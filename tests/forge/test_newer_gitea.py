@@ -227,14 +227,17 @@ def test_a_top_waits_for_an_unreadable_bottom_that_was_amended_in_a_private_fork
 
 
 @pytest.mark.parametrize("is_on_a_line", [True, False])
-def test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept(gitea_team, newer, is_on_a_line):
+def test_while_a_timeline_cannot_be_read_what_may_be_a_cancel_lands_nothing_unasked(
+    gitea_team, newer, is_on_a_line
+):
     team, newer.version = gitea_team, "1.25.5"
-    team.start(connected=True)
+    team.start(settings="hold_seconds = 1", connected=True)
     team.gate.hold()
     pull = team.open("routes")
     pull.review()
     change = pull.queued()
     team.lose_webhooks()
+    seconds_pass()
     break_timeline(newer, pull.number)
     asked, fail = [], newer.before
     newer.before = lambda path: asked.append(path) or fail(path)
@@ -250,5 +253,8 @@ def test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept(gitea_team, 
     if not is_on_a_line:
         pull.delete(comment)
     newer.before = lambda path: None
+    if is_on_a_line:
+        pull.is_told("keeps its place")
+        pull.say("/merge")
     team.gate.release()
     assert team.api.endings(change["id"]) == ["merged" if is_on_a_line else "withdrawn"]

@@ -48,7 +48,7 @@ async def test_a_long_queue_costs_few_statuses_and_none_is_far_off():
         queue,
         messages,
         Watched(Terms("forge", settings, "main", ForgeClock())),
-        SimpleNamespace(unconfirmed={}),
+        {},
     )
     while len(queue.statuses) < 400:
         await ticker.show(await ticker.read_queue())

@@ -317,8 +317,8 @@ LISTED = (
     (
         "forge/claims.py",
         "a past head is learnt",
-        "pull.past_heads for",
-        "() for",
+        "pull.past_heads | _replaced",
+        "_replaced",
         CLAIMS,
     ),
     (
@@ -380,8 +380,8 @@ LISTED = (
     (
         "forge/claims.py",
         "unseen heads are read from the log of pushes",
-        "await self._add(replaced, {})",
-        "pass",
+        " | _replaced(pull, log)",
+        "",
         CLAIMS,
     ),
     (
@@ -595,11 +595,11 @@ LISTED = (
         CLAIMS,
     ),
     (
-        "forge/gitea/activity.py",
-        "a renamed branch keeps its pushes",
-        "if earlier := _earlier_name(action, actions):",
-        'if earlier := "":',
-        f"{BLIND}the_log_of_a_renamed_branch_is_read_under_its_earlier_name[2]",
+        "forge/blind_spells.py",
+        "the log of a renamed branch is not whole",
+        " else steps[0].at <= pull.opened_at",
+        " else True",
+        CLAIMS,
     ),
     (
         "forge/report.py",
@@ -612,8 +612,8 @@ LISTED = (
     (
         "forge/claims.py",
         "a webhook names no first holder",
-        "old.joined({number}, set())",
-        "old.joined({number}, {number})",
+        "in heads.items()}, {})",
+        "in heads.items()})",
         CLAIMS,
     ),
     (
@@ -633,7 +633,7 @@ LISTED = (
     (
         "forge/claims.py",
         "pushes that were erased unseen are a blind spell",
-        "await self._spells.add(Spell(since, until))",
+        "await self.spells.add(Spell(since, until))",
         "pass",
         CLAIMS,
     ),
@@ -675,7 +675,7 @@ LISTED = (
     (
         "forge/rewinds.py",
         "what is back on main is not lost",
-        " and not await self._is_back(commit)",
+        " and await covers_if_known(self._commits, commit) != ()",
         "",
         f"{STACKS}a_squash_by_hand_that_is_put_back_on_main_still_clears_its_commits",
     ),
@@ -703,7 +703,7 @@ LISTED = (
     (
         "forge/gitea/activity.py",
         "one unreadable /cancel stops no other",
-        "return not cancels_in(number, comment, None) or await _is_plain(api, number, comment)",
+        "return Hint(unseen={number: comment.created_at.timestamp()})",
         "raise",
         f"{NEWER}::test_a_cancel_on_one_that_cannot_be_read_stops_no_other",
     ),
@@ -731,7 +731,7 @@ LISTED = (
     (
         "forge/stacks.py",
         "git tells what a layer holds",
-        " or pull.head in self._walk_of_layer()",
+        " or pull.head in self._covers(theirs.head)",
         "",
         STACK_RULES,
     ),
@@ -744,10 +744,10 @@ LISTED = (
     ),
     (
         "forge/gitea/activity.py",
-        "a line comment cancels nothing in a fault",
-        "await _is_plain(api, number, comment)",
-        "True",
-        f"{NEWER}::test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept[True]",
+        "a /cancel that can't be looked up is asked about",
+        "Hint(unseen={number: comment.created_at.timestamp()})",
+        "Hint()",
+        f"{NEWER}::test_while_a_timeline_cannot_be_read_what_may_be_a_cancel_lands_nothing_unasked[False]",
     ),
     (
         "forge/gitea/forge.py",

@@ -38,9 +38,8 @@ class _Spells(Struct, frozen=True):
 
 
 class _Questions(Struct, frozen=True, omit_defaults=True):
-    # By the forge's clock: its last change that the gate could not see, and the last that it commented on.
+    # By the forge's clock: its last change that the gate could not see.
     changed_at: float = 0
-    told_of: float = 0
     # By commit that the gate has asked about, from when a request confirms it.
     named: dict[str, float] = {}
 
@@ -73,8 +72,8 @@ def unseen_change(pull: Pull, date: float, since: float, noticed_at: float, acco
 class BlindSpells:
     def __init__(self, memory: Memory, clock: ForgeClock) -> None:
         self._memory, self._clock, self._lock = memory, clock, asyncio.Lock()
-        # By id, the queued changes that wait to be asked for again: the pull request, and when it changed.
-        self.unconfirmed: dict[int, tuple[int, float]] = {}
+        # By queued change that waits to be asked for again, the pull request that has yet to be told, or 0.
+        self.unconfirmed: dict[int, int] = {}
 
     async def all(self) -> tuple[Spell, ...]:
         return (await self._memory.recall("progress", ["gaps"], _Spells))["gaps"].gaps
@@ -97,13 +96,6 @@ class BlindSpells:
 
     async def changed_at(self, numbers: Iterable[int]) -> float:
         return max(each.changed_at for each in (await self._read(numbers)).values())
-
-    async def told_of(self, number: int) -> float:
-        return (await self._read([number]))[number].told_of
-
-    async def note_told(self, number: int, changed_at: float) -> None:
-        async with self._lock:
-            await self._write({number: replace((await self._read([number]))[number], told_of=changed_at)})
 
     async def question(self, number: int, commits: Sequence[str], asked_at: float) -> str:
         """Empty once a person has asked for the pull request after being told of these commits."""

@@ -15,7 +15,6 @@ from aiohttp import web
 from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
-from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.claims import AT_ONCE, Claims
 from tollgate.forge.clearance import Clearance
 from tollgate.forge.eligibility import Eligibility
@@ -70,21 +69,16 @@ class Bridge:
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(forge.name, settings, branch, forge.clock)
-        spells = BlindSpells(memory, forge.clock)
-        self._claims = claims = Claims(
-            forge, commits, memory, spells, lambda each: self._add(self._due, each)
-        )
+        self._claims = claims = Claims(forge, commits, memory, lambda each: self._add(self._due, each))
         self._requests = requests = RequestLog(forge, terms, memory)
-        self._webhooks = webhooks = WebhookNotes(forge, requests, claims, spells, memory)
-        eligibility = Eligibility(forge, terms, requests, commits, claims, spells)
+        self._webhooks = webhooks = WebhookNotes(forge, requests, claims, memory)
+        eligibility = Eligibility(forge, terms, requests, commits, claims)
         stacks = StackReader(forge, service, commits, claims, eligibility, branch)
         self._rewinds, self._main = Rewinds(forge, commits, memory), ""
         self.clearance = Clearance(
             service, terms, eligibility, claims, webhooks, stacks, self._rewinds, settings
         )
-        self._entry = Entry(
-            forge, service, terms, eligibility, claims, spells, stacks, self._rewinds, copy_lfs
-        )
+        self._entry = Entry(forge, service, terms, eligibility, claims, stacks, self._rewinds, copy_lfs)
         messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
@@ -102,7 +96,7 @@ class Bridge:
             stacks.held,
         )
         self._held = stacks.held
-        self._ticker = Ticker(forge, service, messages, self._watched, spells)
+        self._ticker = Ticker(forge, service, messages, self._watched, claims.spells.unconfirmed)
         # Ordered sets of pull requests, the most urgent first: a withdrawal races a landing.
         self._due: dict[int, None] = {}
         self._news: dict[int, None] = {}

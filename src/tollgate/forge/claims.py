@@ -14,7 +14,7 @@ from collections.abc import Callable, Container, Iterable, Mapping, Sequence, Se
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.batches import read_each
 from tollgate.forge.blind_spells import BlindSpells, Spell, erased_at, unseen_change
 from tollgate.forge.interface import Commits, Forge, History, Listing, Pull, Push
@@ -27,6 +27,8 @@ FIRST_LEARNT = 300
 FIRST_LOG_SECONDS = 3600
 # A new leader lists again what changed in this time before the last one's end.
 SAVE_SECONDS = 120
+
+ByPull = Mapping[int, Iterable[str]]
 
 
 class Sighting(Struct, frozen=True):
@@ -67,16 +69,11 @@ class _Progress(Struct, frozen=True):
 
 class Claims:
     def __init__(
-        self,
-        forge: Forge,
-        commits: Commits,
-        memory: Memory,
-        spells: BlindSpells,
-        on_news: Callable[[list[int]], None],
+        self, forge: Forge, commits: Commits, memory: Memory, on_news: Callable[[list[int]], None]
     ) -> None:
         """`on_news` takes the pull requests that a listing shows to be worth a look."""
         self._forge, self._commits, self._memory, self._on_news = forge, commits, memory, on_news
-        self._spells = spells
+        self.spells = BlindSpells(memory, forge.clock)
         # After this leader's last listing, and as stored.
         self._progress = self._saved = _Progress()
         self._listing, self._writing = asyncio.Lock(), asyncio.Lock()
@@ -105,7 +102,7 @@ class Claims:
 
     async def unwitnessed(self, commits: Sequence[str]) -> list[str]:
         """Those that may have been the head of some pull request while the gate could not see."""
-        spells, progress = [*await self._spells.all()], self._progress
+        spells, progress = [*await self.spells.all()], self._progress
         # This one ends without a trace, if their past is whole once it can be read.
         spells += [Spell(progress.unread_since, progress.unread_until)] * bool(progress.unread)
         claims = await self._memory.recall("commit", commits if spells else (), Claim)
@@ -132,18 +129,14 @@ class Claims:
     async def _follow(self) -> None:
         began, listing = time.time(), await self._list()
         last, clock = self._progress, self._forge.clock
-        seen_until = last.listed_at or last.since
-        was_blind = seen_until and self._blind_since
-        unseen = {each: at for each, at in listing.dates.items() if was_blind and at >= int(seen_until or 0)}
+        # A first start has missed nothing that was said to it.
+        seen_until = (last.listed_at or last.since or math.inf) if self._blind_since else math.inf
+        unseen = {number: at for number, at in listing.dates.items() if at + 1 > seen_until}
         anew = {number for number, mark in listing.detours.items() if mark != self._detours.get(number)}
         pulls, unread = await self._learn(last.unread | listing.heads, anew.union(last.unread, unseen))
-        spell = (seen_until or 0, clock.latest(self._blind_since), self._forge.standing.account)
-        await self._spells.note_changes(
-            {
-                each: unseen_change(pulls[each], at, *spell) if each in pulls else at
-                for each, at in unseen.items()
-            }
-        )
+        spell = (seen_until, clock.latest(self._blind_since), self._forge.standing.account)
+        explained = {each: unseen_change(pulls[each], unseen[each], *spell) for each in unseen.keys() & pulls}
+        await self.spells.note_changes(unseen | explained)
         self._on_news([*unseen])
         until = max([last.unread_until, *(listing.dates.get(each, 0) for each in unread)]) if unread else 0
         progress = _Progress(listing.since, clock.earliest(began), unread, self._log_since(unread), until)
@@ -156,18 +149,14 @@ class Claims:
 
     async def note_heads(self, heads: Mapping[int, str]) -> None:
         """From webhooks. Only readings tell who held a commit first, as they show those beneath it too."""
-        for number, head in heads.items():
-            async with self._writing:
-                (old,) = (await self._memory.recall("commit", [head], Claim)).values()
-                if number not in old.heads:
-                    await self._memory.keep("commit", {head: old.joined({number}, set())})
+        await self._add({number: {head} for number, head in heads.items()}, {})
 
     async def read(self, numbers: Sequence[int]) -> dict[int, Pull]:
         """Learns their heads, past and present. Returns those that can be read."""
         found = await read_each(self._read_past, numbers)
         pulls = {number: each.pull for number, each in found.items() if isinstance(each, History)}
         # Last, since a head that is known stands for all the rest.
-        await self._add({number: {each.head} for number, each in pulls.items()}, {})
+        await self._add({number: {each.head} for number, each in pulls.items()})
         # One whose head was another's may show that one's status.
         claims = await self.of(each.head for each in pulls.values())
         shared = {head: claim.heads for head, claim in claims.items() if len(claim.heads) > 1}
@@ -181,17 +170,15 @@ class Claims:
         since, histories = self._log_since(numbers), await self._forge.histories(numbers)
         shown = [each for each in histories if each.pull.head]
         logs = await self._forge.pushes([each.pull for each in shown], since)
-        # First, since the heads that are added below would pass for known ones.
+        heads, holdings = {}, {}
         for history, log in zip(shown, logs, strict=True):
+            # First, since the heads that are added below would pass for known ones.
             await self._note_spells(history, log)
-        await self._add(
-            {each.pull.number: each.pull.past_heads for each in shown},
-            {each.pull.number: each.commits for each in shown},
-        )
-        replaced = {
-            each.pull.number: _replaced(each.pull, log) for each, log in zip(shown, logs, strict=True)
-        }
-        await self._add(replaced, {})
+            pull = history.pull
+            heads[pull.number] = pull.past_heads | _replaced(pull, log)
+            holdings[pull.number] = {*history.commits, *pull.past_heads}
+        await self._add(heads, holdings)
+        await self._add(heads)
         return histories
 
     async def _note_spells(self, history: History, log: Sequence[Push]) -> None:
@@ -204,9 +191,9 @@ class Claims:
         claims = await self._memory.recall("commit", [pull.head, *(each.before for each in log)], Claim)
         known = {commit for commit, each in claims.items() if pull.number in each.heads}
         if since and (until := erased_at(pull, log, known, int(since))):
-            await self._spells.add(Spell(since, until))
+            await self.spells.add(Spell(since, until))
         if history.unlisted_since and pull.number not in claims[pull.head].holders:
-            await self._spells.add(Spell(history.unlisted_since, self._forge.clock.latest(time.time())))
+            await self.spells.add(Spell(history.unlisted_since, self._forge.clock.latest(time.time())))
 
     def _log_since(self, numbers: Iterable[int]) -> float:
         progress = self._progress
@@ -242,7 +229,7 @@ class Claims:
         for first in range(0, len(new), AT_ONCE):
             pulls |= (batch := await self.read(new[first : first + AT_ONCE]))
             # It may have moved on since it was listed.
-            await self._add({number: {heads[number]} for number in batch}, {})
+            await self._add({number: {heads[number]} for number in batch})
         unread = {number: heads[number] for number in new if number not in pulls}
         # What is built on their commits must wait until they can be read.
         for number, head in unread.items():
@@ -250,20 +237,32 @@ class Claims:
                 await self._add({}, {number: await self._commits.covers(head) if head else ()})
         return pulls, unread
 
-    async def _add(self, heads: Mapping[int, Iterable[str]], holdings: Mapping[int, Iterable[str]]) -> None:
+    async def _add(self, heads: ByPull, holdings: ByPull | None = None) -> None:
+        """Without `holdings`, each holds its heads."""
         now = self._forge.clock.latest(time.time())
-        headed, held = defaultdict[str, set[int]](set), defaultdict[str, set[int]](set)
-        for number, commits in heads.items():
-            for commit in filter(None, commits):
-                headed[commit].add(number)
-                held[commit].add(number)
-        for number, commits in holdings.items():
-            for commit in commits:
-                held[commit].add(number)
+        headed, held = _by_commit(heads), _by_commit(heads if holdings is None else holdings)
         async with self._writing:
-            old = await self._memory.recall("commit", held, Claim)
+            old = await self._memory.recall("commit", [*headed, *held], Claim)
             new = {each: old[each].joined(headed[each], held[each], now) for each in old}
             await self._memory.keep("commit", {each: new[each] for each in new if new[each] != old[each]})
+
+
+async def covers_if_known(commits: Commits, commit: str) -> tuple[str, ...] | None:
+    """None if git can't tell, as for a commit that was purged."""
+    try:
+        return await commits.covers(commit)
+    except Unavailable:
+        raise
+    except TollgateError:
+        return None
+
+
+def _by_commit(commits: ByPull) -> defaultdict[str, set[int]]:
+    found = defaultdict[str, set[int]](set)
+    for number, own in commits.items():
+        for commit in filter(None, own):
+            found[commit].add(number)
+    return found
 
 
 def _replaced(pull: Pull, pushes: Sequence[Push]) -> set[str]:

@@ -14,6 +14,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
 
 import structlog
 from msgspec import Struct
@@ -47,23 +48,18 @@ class _Answer(Struct):
     outage: str = ""
 
 
+@dataclass
 class Clearance:
-    def __init__(
-        self,
-        service: GateService,
-        terms: Terms,
-        eligibility: Eligibility,
-        claims: Claims,
-        webhooks: WebhookNotes,
-        stacks: StackReader,
-        rewinds: Rewinds,
-        settings: ForgeSettings,
-    ) -> None:
-        self._service, self._terms, self._eligibility = service, terms, eligibility
-        self._claims, self._stacks, self._rewinds = claims, stacks, rewinds
-        self._webhooks = webhooks
-        self._hold_seconds = settings.hold_seconds
-        self._recheck_seconds = min(settings.sync_seconds, LONGEST_RECHECK_SECONDS)
+    _service: GateService
+    _terms: Terms
+    _eligibility: Eligibility
+    _claims: Claims
+    _webhooks: WebhookNotes
+    _stacks: StackReader
+    _rewinds: Rewinds
+    _settings: ForgeSettings
+
+    def __post_init__(self) -> None:
         self._answer_seconds = ANSWER_SECONDS
         # By change id: why it may not land now, and since when it has been pending.
         self._holds: dict[int, str] = {}
@@ -107,7 +103,7 @@ class Clearance:
     async def recheck(self) -> None:
         """Waits a while. Then it lets go of each change that is held, keeps it, or withdraws it."""
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self._recheck_seconds):
+            async with asyncio.timeout(min(self._settings.sync_seconds, LONGEST_RECHECK_SECONDS)):
                 await self._has_refusal.wait()
         self._has_refusal.clear()
         if not (self._holds or self._outage):
@@ -121,9 +117,9 @@ class Clearance:
             self._answer_seconds = max(self._answer_seconds, 2 * (time.monotonic() - began))
         self._hold(held, answer, may_pause=bool(self._outage))
         overdue = {
-            id: f"after {duration(self._hold_seconds)} of waiting, {why}"
+            id: f"after {duration(self._settings.hold_seconds)} of waiting, {why}"
             for id, why in answer.waiting.items()
-            if time.monotonic() - self._held_since[id] >= self._hold_seconds
+            if time.monotonic() - self._held_since[id] >= self._settings.hold_seconds
         }
         for id, why in (answer.refused | overdue).items():
             # It may have ended meanwhile.

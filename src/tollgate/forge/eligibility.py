@@ -2,13 +2,15 @@
 
 import math
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tollgate.forge.blind_spells import ASK_AGAIN, BlindSpells
+from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Ruling
+from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms
 from tollgate.forge.timeline import is_cancel
@@ -24,18 +26,13 @@ class Finding(Struct, frozen=True):
     is_by_hand: bool = False
 
 
+@dataclass
 class Eligibility:
-    def __init__(
-        self,
-        forge: Forge,
-        terms: Terms,
-        requests: RequestLog,
-        commits: Commits,
-        claims: Claims,
-        spells: BlindSpells,
-    ) -> None:
-        self._forge, self._terms, self._requests, self._commits = forge, terms, requests, commits
-        self._claims, self._spells = claims, spells
+    _forge: Forge
+    _terms: Terms
+    _requests: RequestLog
+    _commits: Commits
+    _claims: Claims
 
     async def judge(self, numbers: Sequence[int]) -> list[Judged]:
         return [await self.complete(each) for each in await self._forge.judge(numbers)] if numbers else []
@@ -55,7 +52,7 @@ class Eligibility:
     async def _unanswered_change(self, judged: Judged, token_asked_at: float = math.inf) -> float:
         """When it or a twin changed unseen, if that was after its last request. Else 0."""
         requests = [each.event.at for each in self._requests.current_signals(judged) if not each.void]
-        changed_at = await self._spells.changed_at(await self._with_twins(judged.pull))
+        changed_at = await self._claims.spells.changed_at(await self._with_twins(judged.pull))
         return changed_at if max(requests, default=token_asked_at) < changed_at else 0
 
     async def _with_twins(self, pull: Pull) -> set[int]:
@@ -118,9 +115,11 @@ class Eligibility:
 
     async def _finding(self, change: Approved, judged: Judged, refusal: str) -> Finding:
         if not refusal and (at := await self._unanswered_change(judged, self._terms.asked_at(change))):
-            self._spells.unconfirmed[change.id] = (judged.pull.number, at)
+            said = comments_by(self._forge.standing.account, judged.pull)
+            is_told = any(each.at >= at and each.text.startswith(PLEASE_ASK) for each in said)
+            self._claims.spells.unconfirmed.setdefault(change.id, 0 if is_told else judged.pull.number)
             return Finding(pending=ASK_AGAIN, pull=judged.pull)
-        self._spells.unconfirmed.pop(change.id, None)
+        self._claims.spells.unconfirmed.pop(change.id, None)
         return Finding(refusal, judged.ruling.pending or judged.ruling.unsettled, judged.pull)
 
     def _twins(self, number: int, commit: str) -> list[int]:

@@ -1,11 +1,11 @@
 """What a pull request must meet to enter the queue, whether a person on the forge asks or a token does."""
 
 import math
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.claims import Claims
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.interface import CopyLfs, Forge, GateService, Judged, Pull, Vetted
@@ -15,22 +15,16 @@ from tollgate.forge.stacks import Beneath
 from tollgate.forge.terms import Terms
 
 
+@dataclass
 class Entry:
-    def __init__(
-        self,
-        forge: Forge,
-        service: GateService,
-        terms: Terms,
-        eligibility: Eligibility,
-        claims: Claims,
-        spells: BlindSpells,
-        stacks: StackReader,
-        rewinds: Rewinds,
-        copy_lfs: CopyLfs,
-    ) -> None:
-        self._forge, self._terms, self._eligibility = forge, terms, eligibility
-        self._service, self._spells = service, spells
-        self._claims, self._stacks, self._rewinds, self._copy_lfs = claims, stacks, rewinds, copy_lfs
+    _forge: Forge
+    _service: GateService
+    _terms: Terms
+    _eligibility: Eligibility
+    _claims: Claims
+    _stacks: StackReader
+    _rewinds: Rewinds
+    _copy_lfs: CopyLfs
 
     async def check(self, judged: Judged, asked_at: float = math.inf) -> Beneath:
         """If nothing is in the way, it copies a fork's LFS content, which builds need on the origin."""
@@ -78,7 +72,7 @@ class Entry:
         commits = await self._claims.unwitnessed([each for each in found.covers if each != pull.head])
         brought = await self._service.bringers(commits, None) if commits else {}
         commits = [each for each in commits if brought.get(each) not in found.needs]
-        return await self._spells.question(pull.number, commits, asked_at) if commits else ""
+        return await self._claims.spells.question(pull.number, commits, asked_at) if commits else ""
 
     async def vet(self, commit: str) -> Vetted:
         """For a token's approval. Raises unless a pull request with that head may merge."""

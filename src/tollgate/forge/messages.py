@@ -13,6 +13,7 @@ from tollgate.forge.interface import CommitStatus, Event, Pull
 MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40
 MOST_BLOCK_CHARACTERS = 6000
+PLEASE_ASK = "**Please ask again.**"
 NOT_QUEUED = "Not queued: "
 NOT_LANDED = "What was pushed after that commit has **not** landed."
 PHASES = {
@@ -74,7 +75,7 @@ class Messages:
 
     def unconfirmed(self, change: ChangeView) -> CommitStatus:
         detail = (
-            "**Please ask again.** This pull request changed while the gate could not see it, and a `/cancel`"
+            f"{PLEASE_ASK} This pull request changed while the gate could not see it, and a `/cancel`"
             f" may have been deleted. If it is still to land, comment `/merge`. Meanwhile {self.name(change)}"
             " keeps its place. Without an answer, it is withdrawn soon after its turn has come."
         )

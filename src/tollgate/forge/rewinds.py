@@ -6,8 +6,7 @@ from collections.abc import Sequence
 
 from msgspec import Struct
 
-from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.forge.claims import FIRST_LOG_SECONDS
+from tollgate.forge.claims import FIRST_LOG_SECONDS, covers_if_known
 from tollgate.forge.interface import Commits, Forge
 from tollgate.forge.memory import Memory
 
@@ -51,20 +50,13 @@ class Rewinds:
         """For a landing, during which main can't be read."""
         await self.follow_main()
         for commit, lost in (await self._memory.recall("lost", covers, _Lost)).items():
-            if lost.at >= asked_at and not await self._is_back(commit):
+            # One that would bring in nothing is back on main.
+            if lost.at >= asked_at and await covers_if_known(self._commits, commit) != ():
                 return (
                     f"it would bring back commit {commit[:10]}, which was taken off main since it was asked"
                     " for: rebase it, or ask again if that commit is to land"
                 )
         return ""
-
-    async def _is_back(self, commit: str) -> bool:
-        try:
-            return not await self._commits.covers(commit)
-        except Unavailable:
-            raise
-        except TollgateError:
-            return False
 
     async def _read_log(self) -> None:
         """A commit may have come and gone between two readings of main. Callers share a reading."""

@@ -2,12 +2,12 @@
 
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge import stacks
-from tollgate.forge.claims import AT_ONCE, Claims
+from tollgate.forge.claims import AT_ONCE, Claims, covers_if_known
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, GateService, History, Pull
 from tollgate.forge.stacks import Beneath, Other, Snapshot
@@ -15,18 +15,16 @@ from tollgate.forge.stacks import Beneath, Other, Snapshot
 MOST_KEPT = 5000
 
 
+@dataclass
 class StackReader:
-    def __init__(
-        self,
-        forge: Forge,
-        service: GateService,
-        commits: Commits,
-        claims: Claims,
-        eligibility: Eligibility,
-        branch: str,
-    ) -> None:
-        self._forge, self._service, self._commits, self._claims = forge, service, commits, claims
-        self._eligibility, self._branch = eligibility, branch
+    _forge: Forge
+    _service: GateService
+    _commits: Commits
+    _claims: Claims
+    _eligibility: Eligibility
+    _branch: str
+
+    def __post_init__(self) -> None:
         # Pull requests that were asked for, each with the one beneath it that it waits for.
         self.held: dict[int, int] = {}
         # These no longer change.
@@ -70,11 +68,12 @@ class StackReader:
             people.add(theirs.author)
         is_partner = is_queued or seen.pull.number in self._awaited_by(theirs.number)
         was_a_twin = theirs.head in seen.claims and seen.pull.number in seen.claims[theirs.head].heads
+        walked = stacks.commits_to_walk(theirs, seen)
         return Other(
             pull=theirs,
             commits=frozenset({theirs.head, *history.commits}),
             writers={each for each in people if await self._forge.may_write(each)},
-            covers={each: await self._covers(each) for each in stacks.commits_to_walk(theirs, seen)},
+            covers={each: await covers_if_known(self._commits, each) or () for each in walked},
             is_landed_by_gate=is_landed,
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
@@ -92,15 +91,6 @@ class StackReader:
         if found or now > self._first_asked.setdefault(key, now) + LOG_LAG_SECONDS:
             self._duplicates[key] = found
         return found
-
-    async def _covers(self, commit: str) -> Sequence[str]:
-        try:
-            return await self._commits.covers(commit)
-        except Unavailable:
-            raise
-        except TollgateError:
-            # As for a commit that was purged.
-            return ()
 
     def _awaited_by(self, number: int) -> set[int]:
         awaited = set[int]()

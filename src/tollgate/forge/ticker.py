@@ -6,9 +6,10 @@ would cost the square of the queue's length. Instead one is set again once it is
 
 import contextlib
 import time
+from collections.abc import Hashable
+from dataclasses import dataclass
 
 from tollgate.api.schemas import ChangeView
-from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.interface import Forge, ForgeRefused, GateService
 from tollgate.forge.messages import Messages, stage
 from tollgate.forge.watched import Watched
@@ -20,16 +21,19 @@ LEAST_DRIFT_SECONDS = 120
 MOST_STATUSES_A_ROUND = 50
 
 
+@dataclass
 class Ticker:
-    def __init__(
-        self, forge: Forge, service: GateService, messages: Messages, watched: Watched, spells: BlindSpells
-    ) -> None:
-        self._forge, self._service, self._messages, self._watched = forge, service, messages, watched
-        # By change id: the change and the pause as they were when its status was last set.
-        self._shown: dict[int, tuple[ChangeView, str | None]] = {}
+    _forge: Forge
+    _service: GateService
+    _messages: Messages
+    _watched: Watched
+    # As `BlindSpells` keeps it.
+    _unconfirmed: dict[int, int]
+
+    def __post_init__(self) -> None:
+        # By change id: the change and the gist of its status, as they were when that was last set.
+        self._shown: dict[int, tuple[ChangeView, Hashable]] = {}
         self._warned: set[int] = set()
-        # The changes that were waiting to be asked for again, at the last round.
-        self._spells, self._unconfirmed = spells, set[int]()
         # Changes that a token queued. An admin's retry has not been compared with its pull request yet.
         self._adopted: set[int] = set()
         # By change id, the pull requests of the latest changes to end, while a cause may yet be found.
@@ -80,10 +84,6 @@ class Ticker:
 
     async def show(self, queue: list[ChangeView]) -> None:
         paused = (await self._service.status()).paused
-        unconfirmed = dict(self._spells.unconfirmed)
-        for id in self._unconfirmed ^ unconfirmed.keys():
-            self._shown.pop(id, None)
-        self._unconfirmed = {*unconfirmed}
         stale = [change for change in queue if self._outdated(change, paused)]
         stale.sort(key=self._is_minor)
         for id in [change.id for change in stale[:MOST_STATUSES_A_ROUND]]:
@@ -94,35 +94,31 @@ class Ticker:
                 # Read again, or this could overwrite the status of its ending.
                 change = await self._service.change(id)
                 if change.state == "queued":
-                    status = self._messages.progress(change, paused, minor=self._is_minor(change))
-                    if id in unconfirmed:
-                        status = self._messages.unconfirmed(change)
-                    await self._forge.set_status(change.commit, status)
-                    if id in unconfirmed:
-                        await self._ask(change, *unconfirmed[id])
-                    self._shown[id] = (change, paused)
+                    gist = self._gist(change, paused)
+                    await self._tell(change, paused)
+                    self._shown[id] = (change, gist)
 
-    async def _ask(self, change: ChangeView, number: int, changed_at: float) -> None:
-        """In a comment, since a status notifies nobody."""
-        if await self._spells.told_of(number) < changed_at:
-            # One that is locked or deleted must not hold up the statuses of the rest.
+    async def _tell(self, change: ChangeView, paused: str | None) -> None:
+        status = self._messages.progress(change, paused, minor=self._is_minor(change))
+        if (number := self._unconfirmed.get(change.id)) is not None:
+            status = self._messages.unconfirmed(change)
+        await self._forge.set_status(change.commit, status)
+        if number:
+            # A status notifies nobody. A pull request that is locked must not hold up the rest.
             with contextlib.suppress(ForgeRefused):
-                await self._forge.comment(number, self._messages.unconfirmed(change).detail)
-                await self._spells.note_told(number, changed_at)
+                await self._forge.comment(number, status.detail)
+                self._unconfirmed[change.id] = 0
+
+    def _gist(self, change: ChangeView, paused: str | None) -> Hashable:
+        return stage(change), change.overdue, paused is None, change.id in self._unconfirmed
 
     def _is_minor(self, change: ChangeView) -> bool:
         """The first status is the answer to an approval, and an early warning is worth more than a place."""
         return change.id in self._shown and self._shown[change.id][0].suspect == change.suspect
 
     def _outdated(self, change: ChangeView, paused: str | None) -> bool:
-        if change.id not in self._shown:
-            return True
-        shown, shown_pause = self._shown[change.id]
-        if (stage(shown), shown.overdue, shown_pause is None) != (
-            stage(change),
-            change.overdue,
-            paused is None,
-        ):
+        shown, gist = self._shown.get(change.id, (change, None))
+        if gist != self._gist(change, paused):
             return True
         position, expected_at = change.position or 0, change.expected_at or 0
         slack_seconds = max(LEAST_DRIFT_SECONDS, DRIFT * (expected_at - time.time()))

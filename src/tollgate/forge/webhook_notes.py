@@ -5,7 +5,6 @@ import time
 
 from msgspec import Struct
 
-from tollgate.forge.blind_spells import BlindSpells
 from tollgate.forge.claims import FIRST_LOG_SECONDS, SAVE_SECONDS, Claims
 from tollgate.forge.interface import Forge, Hint
 from tollgate.forge.memory import Memory
@@ -18,18 +17,16 @@ class _Progress(Struct, frozen=True):
 
 
 class WebhookNotes:
-    def __init__(
-        self, forge: Forge, requests: RequestLog, claims: Claims, spells: BlindSpells, memory: Memory
-    ) -> None:
+    def __init__(self, forge: Forge, requests: RequestLog, claims: Claims, memory: Memory) -> None:
         self._forge, self._requests, self._claims, self._memory = forge, requests, claims, memory
-        self._spells, self._lock = spells, asyncio.Lock()
+        self._lock = asyncio.Lock()
         self._since = self._saved = 0.0
 
     async def note(self, hint: Hint) -> None:
         for number, cancels in hint.cancels.items():
             await self._requests.note_objections(number, cancels)
         await self._claims.note_heads(hint.heads)
-        await self._spells.note_changes(hint.unseen)
+        await self._claims.spells.note_changes(hint.unseen)
 
     async def catch_up(self) -> None:
         """On the webhooks that the forge could not deliver."""

@@ -35,31 +35,19 @@ async def cancels(api: GiteaApi, since: float) -> list[Hint]:
         if action.op_type in _REMARKS and action.comment and number.isdecimal():
             comment = replace(action.comment, user=action.act_user)
             written = cancels_in(int(number), replace(comment, body=text), None)
-            if written and await _is_in_timeline(api, int(number), comment):
-                found.append(Hint(cancels=written))
+            if written:
+                found.append(await _unless_on_a_line(api, int(number), comment, Hint(cancels=written)))
     return found
 
 
-async def _is_in_timeline(api: GiteaApi, number: int, comment: Comment) -> bool:
-    """One on a line of the diff is not, and is no command."""
+async def _unless_on_a_line(api: GiteaApi, number: int, comment: Comment, cancel: Hint) -> Hint:
+    """A comment on a line of the diff is no command. Only its absence from the timeline shows it."""
     try:
         entries = await api.filtered(f"{api.repo}/issues/{number}/timeline", Entries)
     except ForgeError:
         # One pull request that can't be read must not stop the others, and a doubt must not land it.
-        # A review's text that is still a `/cancel` is seen once the timeline can be read.
-        return not cancels_in(number, comment, None) or await _is_plain(api, number, comment)
-    return any(each and each.id == comment.id for each in entries)
-
-
-async def _is_plain(api: GiteaApi, number: int, comment: Comment) -> bool:
-    """This list has no review's text, and no comment on a line."""
-    try:
-        listed = await api.all(f"{api.repo}/issues/{number}/comments", list[wire.Comment])
-    except ForgeError:
-        # If all of Gitea is down, the log is read again later.
-        await api.send("GET", api.repo)
-        return True
-    return any(each.id == comment.id for each in listed)
+        return Hint(unseen={number: comment.created_at.timestamp()})
+    return cancel if any(each and each.id == comment.id for each in entries) else Hint()
 
 
 async def pushes_by_ref(api: GiteaApi, fork: str, since: float) -> dict[str, list[Push]]:

@@ -278,17 +278,14 @@ class GiteaForge:
     async def _read(self, number: int) -> wire.PullRequest | None:
         # With pull requests switched off, every one of them answers 404, and so does their list.
         pulls = f"{self._repo}/pulls"
-        if pull := await self._api.find(f"{pulls}/{number}", wire.PullRequest, within=f"{pulls}?limit=1"):
-            pull = await self._with_own_head(pull)
-        self._note_head(number, pull)
-        return pull
-
-    async def _with_own_head(self, pull: wire.PullRequest) -> wire.PullRequest:
-        """For a closed one Gitea gives the branch's present head, which may have gone on to other work."""
-        if pull.state != "open":
-            path = f"{self._repo}/git/refs/pull/{pull.number}/head"
-            for ref in await self._api.find(path, list[wire.Ref]) or ():
+        pull = await self._api.find(f"{pulls}/{number}", wire.PullRequest, within=f"{pulls}?limit=1")
+        # For a closed one Gitea gives the branch's present head, which may have gone on to other work.
+        if pull and pull.state != "open":
+            for ref in (
+                await self._api.find(f"{self._repo}/git/refs/pull/{number}/head", list[wire.Ref]) or ()
+            ):
                 pull.head.sha = ref.object.sha
+        self._note_head(number, pull)
         return pull
 
     def _note_head(self, number: int, pull: wire.PullRequest | None) -> None:
