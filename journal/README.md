@@ -98,6 +98,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [github](github.md): Supporting GitHub without access to it
 - [clearance](clearance.md): Asking the forge just before a push
 - [whose-commit](whose-commit.md): What the bridge remembers
+- [blind-spells](blind-spells.md): Asking again after the gate could not see the forge
 - [operations](operations.md): The command line and `up`
 - [dashboard](dashboard.md): The dashboard
 - [expected-time](expected-time.md): Predicting when a verdict comes

@@ -14,6 +14,10 @@ Found by an independent, model-run tester of the forges.
 
 **A later push revived the request**, as an independent, model-run tester of the last repair showed, since only an approval of the head answered it. The approved commit may now be any that the merged head holds, and git must show that it is a correction. So the approved one must hold the refused one. Where git can't tell, the request stands. The tests are `test_a_push_after_the_answer_does_not_revive_a_request_for_changes` and `tests/forge/test_answers.py`. It costs up to two walks of history for each such request, and a fetch of the commits that the gate lacks.
 
-**Still open, after a failed attempt.** If the refused commit was amended away, only an approval of the head answers. The first version accepted any commit that was not beneath the refused one.
+**A limit, after a failed attempt.** If the refused commit was amended away, only an approval of the head answers. The first version accepted any commit that was not beneath the refused one.
 An independent, model-run tester of that fix rebased the branch and had the copy of the commit beneath approved, and the copy of the refused one landed. Refusing good work is the lesser harm, so that part was undone.
-`test_approving_a_commit_beneath_a_rebased_copy_is_no_answer` shows the hole closed, and `test_an_approved_amendment_is_an_answer_after_a_push` is expected to fail.
+`test_approving_a_commit_beneath_a_rebased_copy_is_no_answer` shows the hole closed.
+
+In 0.5.0 I looked for a safe fix again. One could accept an approval of a commit that was the whole head at the time. But "amend, approve, push a new commit" and "drop the refused commit, approve, push a copy of it"
+have the same graph and the same timeline, and a copy that met a conflict has another patch id. So one of them must be refused. Letting that reviewer's approval of the top overrule was rejected too: they may not know that it holds
+what they refused. The manual gives the remedy.

@@ -16,7 +16,8 @@ Known from the project's own records, as a stated limit.
 landing, from a stored date on. That costs one call each time, and one more for each edit, deletion or push that GitHub failed to deliver. `test_a_cancel_that_was_edited_away_unheard_is_found_before_the_landing` shows it.
 The part for GitHub follows its schema, and has run only on the stand-in. How soon a failure is listed there is not documented.
 
-**Still open** for a comment that is deleted on Gitea. `test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts[gitea]` is expected to fail, and no fix is possible.
+**Left open in 0.4.0** for a comment that is deleted on Gitea. I wrote that no fix was possible, which was wrong: the gate need not tell the two cases below apart, since it can ask. It now does so after a [blind spell](../blind-spells.md)
+(`test_a_cancel_that_comes_and_goes_while_the_gate_is_down_lands_nothing_unasked`). With the gate up, a comment that is deleted within one sync still needs its webhook.
 `experiments/gitea_traces.py` asked a real Gitea 1.25, as the gate, for every GET route that needs no more than the repository, the pull request or a user. Of the 102 that answered, four had the text of a `/cancel` that was kept,
 one that of an edited one, and none that of a deleted one. So a deleted `/cancel`, which must withdraw, looks like a deleted "thanks", which must not.
 
@@ -30,4 +31,4 @@ one that of an edited one, and none that of a deleted one. So a deleted `/cancel
 | A date on the pull request that no entry of its timeline explains | Run on 1.25.5. A deleted comment leaves one, but so does an edit of the description, and the next comment hides it. |
 | Gitea's log as it is | It shows a comment on a line of the diff like any other, so the gate also looks for it in the timeline. |
 
-That look at the timeline at first let one unreadable pull request pause all landings, as a tester showed. Its `/cancel` now just counts (`test_a_cancel_on_one_that_cannot_be_read_stops_no_other`).
+That look at the timeline at first let one unreadable pull request pause all landings, as a tester showed. The gate now asks about such a `/cancel` (`test_a_cancel_on_one_that_cannot_be_read_stops_no_other`).

@@ -23,7 +23,7 @@ The doubt is a second pass of the usual rules, made only if the first finds noth
 **Cost.** No calls to the forge, and none for GitHub. On Gitea, about 80 more bytes in the store for each commit, and one more read of the store for each check of a pull request with several commits. Older releases ignore the new fields.
 After a gap, an innocent pull request of several commits by the same person may have to be rebased and approved again.
 
-**Still open** in three cases. The first two have expected failures, in `tests/forge/test_gaps.py` and `tests/forge/test_claims.py`.
+**Replaced in 0.5.0.** Both fixes above are gone, with their tests. The gate asks after a [blind spell](../blind-spells.md), which also ends the three cases that they had left (`tests/forge/test_blind_spells.py`).
 
 | Case | Why it was left |
 | --- | --- |

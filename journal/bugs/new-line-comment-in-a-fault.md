@@ -10,4 +10,6 @@ Found by an independent, model-run tester of the forges.
 
 **Test.** `test_while_a_timeline_cannot_be_read_only_a_true_cancel_is_kept` in `tests/forge/test_newer_gitea.py`.
 
-**Cost.** One more call, in that fault only. A `/cancel` in the text of a review is lost if it is edited away with no webhook before that fault ends.
+**Cost.** One more call, in that fault only. A `/cancel` in the text of a review was lost if it was edited away with no webhook before that fault ended.
+
+**Replaced in 0.5.0.** The gate no longer tells them apart in a fault. It asks again, as after a [blind spell](../blind-spells.md), so neither is withdrawn at once and neither lands unasked. The test is now `test_while_a_timeline_cannot_be_read_what_may_be_a_cancel_lands_nothing_unasked`.

@@ -7,6 +7,9 @@ An approved top then landed the copy of the refused commit. Without the rebase, 
 
 **Cause.** `_is_refused` carries a request for changes on to the head only while it is that reviewer's last opinion. So any later approval takes it off the head, even one that `_is_answered` does not accept.
 
-**Still open.** No fix has been tried. The likely one is for `_is_refused` to ask `_is_answered`.
+**Fix.** A request for changes goes on to every head that the refused commit is not built on, until it is answered or that reviewer approves that very work. An outside study's three lines covered only the head
+that was merged. The same copy also landed if the pull request was closed instead, or got one more push, even with no approval at all.
 
-**Test.** `test_approving_a_commit_beneath_a_rebased_head_is_no_answer` in `tests/forge/test_answers.py` is expected to fail.
+**Test.** `test_a_rebase_sheds_no_refusal` in `tests/forge/test_answers.py`, and one story on both forges in `tests/forge/test_stacks.py`.
+
+**Cost.** Git is asked about the reviewed commits of any other pull request with a standing request for changes. Where it can't tell, the request holds.

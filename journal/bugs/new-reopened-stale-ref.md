@@ -12,4 +12,4 @@ Found by an independent, model-run tester of the forges.
 
 **Cost.** Two more calls for each reading, in that case only.
 
-**Still open** for a fork, with an expected failure. Its new commits are not in the repository, and the gate may be unable to read the fork. Reading those forks that it can was not tried.
+**In a fork**, the new commits are not in the repository, and the gate may be unable to read them. Since 0.5.0 the time since the close is then a [blind spell](../blind-spells.md), once for each head.

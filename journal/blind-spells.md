@@ -1,0 +1,68 @@
+# After a blind spell, the gate asks again
+
+## The problem
+
+A commit was free unless the gate could prove that it was another pull request's, and a request stood unless it had seen a `/cancel`. So each hole in a forge's history landed something.
+Release 0.4.0 patched the holes one by one. Its `gaps.py` guessed which commits might be a lost head, from their authors and from what the timeline still showed. Five known issues were left,
+each with an expected failure, and the journal said of one that [no fix was possible](bugs/new-cancel-erased-unseen.md). An outside study proposed to stop guessing and ask a person.
+
+## The rule
+
+A blind spell runs from the last listing of pull requests to the next one that succeeds, if a listing failed or the leader changed in between. A forge erases two things in it.
+
+| What is erased | What is left | So |
+| --- | --- | --- |
+| A deleted `/cancel` | The pull request's date has moved. | Its requests from before that date must be made again. A queued one keeps its place, and holds its landing as a pending check does. |
+| A head that came and went | A force push or a change of target in the timeline, with no unbroken chain of pushes in the log | A commit beneath a head, made before then and first seen since, is named. Only a later request by a person queues it. |
+
+A pull request that can't be read, and a reopened one whose commits Gitea does not list, count as the second kind.
+
+## How often people are asked
+
+`python -m benchmarks.blind_spells` runs the gate's own readers and rules against a forge in memory that forgets as Gitea does. It has 350 pull requests an hour. Their habits are guesses: half begin with
+two commits, a commit waits 30 minutes for its push, each gets two more pushes of which 30% are forced, and half get a comment during their hour in the queue. Each row is one seed.
+
+| Rule | Outage | Outages | Hidden logs | Asked about a commit, for each outage | Approved ones asked again |
+| --- | --- | --- | --- | --- | --- |
+| Any change in the spell, as the study had it | 5 s | 20 | 0% | 77 | 0.40 |
+| Any force push in the spell | 5 s | 20 | 0% | 37 | 0.40 |
+| **A force push that the log lacks** | 5 s | 100 | 0% | 0 | 0.35 |
+| The same | 5 s | 100 | 5% | 2.6 | 0.35 |
+| The same | 5 s | 30 | 100% | 36 | 0.30 |
+| The same | 5 min | 20 | 0% | 0 | 13 |
+| The same | 5 min | 20 | 5% | 85 | 13 |
+| The same | 1 h | 10 | 5% | 448 | 86 |
+
+The first two rows replaced `erased_at` for the run. The 2.6 is a mean of rare events: by the first row, about one failover in thirty asks some 80 people, and the rest ask nobody. A team with private forks
+avoids that by letting the gate read them. The 0.35 are those who commented on an approved pull request in the failover or in the sync before it.
+
+So the simplest rule was too dear. On a busy day some pull request changes in nearly every failover, and that would ask everybody who had an unpushed commit.
+
+## What else was tried or weighed
+
+| Option | Outcome |
+| --- | --- |
+| One stored time, and a flag on each commit at its first sight, as in the study | Not built. A commit that is read before the pull request that reveals the spell gets no flag. A list of spells, each two times, has no such order. It is also what 0.4.0's gaps hold, so they need no migration. |
+| No spell for an outage of a few seconds | Rejected. A script, or a quick person, deletes a `/cancel` in that time. |
+| The stored start of the spell as it was, up to two minutes old | It would ask about every comment of those minutes. The start is now stored after each listing that shows a change. |
+| Excusing a date that a visible comment explains | Rejected, since a later comment hides the deleted one. Only the gate's own comment from before the spell excuses it, as that is the last change of most pull requests that are queued by `/merge`. |
+| A lasting spell for each failed reading | Rejected: one 502 would ask some 80 people. That spell lasts only while the pull request can't be read, and is then judged like any other. |
+| Dates from the forge's list of commits | Git has them for both forges and for any number of commits, so that code is gone. |
+| Exempting a first start altogether | Built first. Under load, a story killed the gate before its first listing, and a hidden head landed. Erasures now count from when the gate was connected. |
+
+Three reconstructions went: the outline of a pull request that can't be read, the earlier name of a renamed branch, and the second list that told a `/cancel` from a comment on a line.
+
+## Decisions apart from I/O
+
+`stacks.py` decided through 30 awaits, so each of its stories needed a gate and a forge. Now `stack_reader.py` reads a snapshot and `stacks.decide` is a pure function of it.
+The reader asks `stacks.owners` and `stacks.commits_to_walk` what to read, so a pull request that shares no commit still costs no call.
+About 100 stories run in `tests/forge/stack_world.py`, in about a second together. The 32 checks that they guard were each removed once, and each removal was noticed.
+The stories that depend on a forge's own ways stay in `test_stacks.py` and `test_blind_spells.py`.
+
+## What it costs
+
+- One write to the store for each listing that shows a change, and two more reads at each look at an approved pull request.
+- After a long outage, each queued pull request that nobody answers for holds the queue for `hold_seconds`. Only those in one push wait together.
+- The hope was for less code. The rules shrank, but asking is new work, and the sum is about even.
+- A commit whose date is later than the truth escapes the question. So does a `/cancel` that comes and goes in the second of a request.
+- On GitHub only the stand-in has shown that a deleted comment moves the date.
