@@ -168,9 +168,9 @@ async def test_a_parent_that_went_on_after_the_fork_counts_as_it_was_approved(
     undoing = host.commit(ahead[0], {"f": None})
     if not is_queued:
         await parent.leader.land(ahead.pop())
-    ahead += [host.change(f"other{number}") for number in range(others)]
-    assert not await parent.is_undone(*ahead)
-    assert await parent.is_undone(*ahead, undoing)
+    later = [host.change(f"other{number}") for number in range(others)]
+    assert not await parent.is_undone(*ahead, *later)
+    assert await parent.is_undone(*ahead, undoing, *later)
 
 
 @pytest.mark.parametrize("is_queued", [False, True])

@@ -17,7 +17,7 @@ LISTED = {
             "each for each in changes if",
             "each for each in changes[::-1] if",
         ),
-        ("nothing has come after the parent", " and (queued or main.commit == squashes[changes[-1]])", ""),
+        ("nothing has come after the parent", "parents == {changes[-1]}", "parents <= {*changes}"),
         ("a long queue is gone through", "while heads[0] in graph:", "while False:"),
     ],
     ("git/merge/undone.py", "tests/git/test_merges_of_main.py"): [

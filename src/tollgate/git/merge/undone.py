@@ -101,6 +101,7 @@ class UndoneWork:
         """
         squashes = await self._mirror.squashes.since(since, main.history)
         queued = await self._queued(onto, main)
+        # A merge or a push from outside has a place among these too, under the history before it.
         changes, parents = [*reversed(squashes), *queued], set[str]()
         for fork in squashed:
             later = await self._mirror.ancestry.between(changes, [fork], "--ancestry-path")
@@ -113,7 +114,7 @@ class UndoneWork:
             if await self._missing(_Bases(since, await self._merger.fork_of(commit, merged)), onto):
                 return False
         # Git's merge of the same work twice is not always clean, but nothing has come after this one.
-        if changes and parents == {changes[-1]} and (queued or main.commit == squashes[changes[-1]]):
+        if changes and parents == {changes[-1]}:
             return True
         return not await self._missing(bases, onto)
 
