@@ -7,7 +7,7 @@ SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftover
 HOSTS, LFS = "tests/worker/test_hosts.py", "tests/worker/test_lfs_servers.py"
 DROPPED = "tests/worker/test_dropped_content.py"
 CLONE = "tests/worker/test_like_a_clone.py"
-IS_NEW = "(wanted.is_new or not wanted.via)"
+IS_NEW = "wanted.is_new or not wanted.via"
 
 # As (file, tests that answer for it, name, code, what stands there without it).
 LISTED = (
@@ -85,7 +85,7 @@ LISTED = (
     ("worker/checkout/worktree.py", REUSE, "the last second stays in doubt", "folder.doubt(path)", "pass"),
     ("worker/checkout/index_slices.py", CLONE, "times follow paths", "number * step_ns", "0"),
     ("worker/checkout/contents.py", CLONE, "a base's submodule is there", "if via else ():", "if 0 else ():"),
-    ("worker/checkout/contents.py", CLONE, "so is its LFS content", "if not removed:", "if True:"),
+    ("worker/checkout/lfs_content.py", CLONE, "so is its LFS content", "if removed:", "if False:"),
     ("worker/checkout/worktree.py", REUSE, "git holds the lock", ", inherit=[self._lock]", ""),
     ("worker/checkout/lfs_files.py", SOURCES, "LFS content is hashed", "== pointer.oid:", "is not None:"),
     (

@@ -84,6 +84,9 @@ REMOTE = [
     "cd spec && git fetch -q origin main && git rev-parse FETCH_HEAD",
     "git worktree add -q --detach .w && cd .w && git fetch -q origin main && git rev-parse FETCH_HEAD",
     'GIT_LFS_SKIP_SMUDGE=1 git clone -q "$(git remote get-url origin)" .c && cat .c/tax.py',
+    "git fetch -q --deepen=5 origin $(git rev-parse HEAD)",
+    "git -C vendor fetch -q origin $(git rev-parse origin/main:vendor) && git -C vendor remote",
+    "git clone -q . .c && cat .c/*.bin",
     "git pull -q --no-rebase origin main && git status --short",
 ]
 BASE = [
@@ -98,6 +101,8 @@ BASE = [
     "git checkout -q origin/main && git submodule -q update --init --recursive && ls gone vendor/inner/src",
     "git checkout -q origin/main && git submodule -q update && git checkout -q - 2>&- && "
     "git submodule -q update && cat vendor/README",
+    "git worktree add -q --detach .base origin/main && cd .base && export GIT_LFS_SKIP_SMUDGE=1 && "
+    "git -c protocol.file.allow=always submodule -q update --init && cat vendor/README gone/README",
     "git lfs fetch origin origin/main >/dev/null && git lfs ls-files origin/main --name-only",
 ]
 GIT = [
@@ -112,6 +117,7 @@ GIT = [
     "git submodule status --recursive | cut -d'(' -f1; git submodule foreach -q 'echo $sm_path'",
     "git submodule -q sync && git submodule -q update --init --recursive && git status --short",
     "git lfs ls-files && git lfs fsck && git lfs pull && git status --short",
+    "echo x > logo.bin && git commit -qam x && git checkout -q @^ && cat *.bin",
     "git archive HEAD | tar -t | cksum; git describe --always --dirty | wc -c",
     "git config core.filemode; git config core.bare; git check-ignore out; git blame -s tax.py | wc -l",
     "printf 'exit 3' > .git/hooks/pre-commit; chmod +x .git/hooks/*; git commit --allow-empty -m x",
@@ -171,7 +177,7 @@ def in_shell(command, folder):
 
 @pytest.mark.parametrize(
     "commands",
-    [TIMES, REMOTE[:8], REMOTE[8:], BASE, GIT, RUNNERS],
+    [TIMES, REMOTE[:9], REMOTE[9:], BASE, GIT, RUNNERS],
     ids=["times", "remote", "more remote", "base", "git", "runners"],
 )
 async def test_a_command_does_the_same_in_a_clone_and_in_a_reused_checkout(

@@ -36,8 +36,8 @@ SPARE_ROOT_BYTES = 64 * 2**20
 _MISSHAPEN = (FolderDamaged, FileNotFoundError, FileExistsError, NotADirectoryError, IsADirectoryError)
 
 
-class CacheManifest(Struct):
-    """Written after the packs that it describes."""
+class CacheManifest(Struct, forbid_unknown_fields=True):
+    """Written after the packs that it describes. An unknown field is a damaged name of a known one."""
 
     version: Literal[1] = 1
     # Changes when the repository is emptied.

@@ -1,38 +1,31 @@
 """Puts into a checkout what a developer's recursive clone would hold: files, LFS content and submodules."""
 
 import contextlib
-import json
 import pwd
-import stat
 from collections.abc import Mapping, Sequence
 from functools import partial
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 from typing import NamedTuple
 
-from tollgate.git.command import GitFailed
-from tollgate.git.reader import object_id
-from tollgate.git.trees import SUBMODULE
-from tollgate.packs.declarations import LIST_CONFIG, lfs_url, parse_config, submodule_names, submodule_urls
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import ServerFault, TooLarge, Unbuildable
-from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Pointer, Via
+from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Via
 from tollgate.packs.ticket import Supply
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.repository import SharedRepository
-from tollgate.worker.cache.source import Source, batches, confirm, source_in
+from tollgate.worker.cache.source import Source, confirm, source_in
 from tollgate.worker.checkout import git_dir as repository
-from tollgate.worker.checkout import lfs_files
 from tollgate.worker.checkout.git_dir import History
 from tollgate.worker.checkout.leftovers import remove
+from tollgate.worker.checkout.lfs_content import LfsContent
 from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.checkout.tree_settings import Declared, declared_in, limit_urls, read_config
 from tollgate.worker.checkout.trees import Difference, Trees
 from tollgate.worker.checkout.worktree import Memory, WorkTree
 
 MOST_SUBMODULES = 1000
 MOST_NESTING = 10
-# Of all the URLs on the way to a submodule or an LFS server. They must fit in a request's address.
-MOST_URL_BYTES = 1500
 
 
 class Places(NamedTuple):
@@ -41,6 +34,9 @@ class Places(NamedTuple):
     loans: Path
     account: pwd.struct_passwd | None
     lock: int
+
+    def loan_of(self, path: Path) -> Path:
+        return folder_for(self.loans, str(path))
 
 
 class Wanted(NamedTuple):
@@ -54,23 +50,6 @@ class Wanted(NamedTuple):
     bases: tuple[str, ...]
     # It marks a submodule whose commit or URL is not the base's.
     is_new: bool = False
-
-
-class Declared(NamedTuple):
-    """What one tree says of a submodule."""
-
-    name: str
-    url: str
-    commit: str
-
-
-class _Repository(NamedTuple):
-    wanted: Wanted
-    work: WorkTree
-    trees: Trees
-    tree: bytes
-    # From the tree of each base.
-    differences: dict[bytes, Difference]
 
 
 class Contents:
@@ -105,19 +84,22 @@ class Contents:
             differences = await to_the_end(partial(_compare, trees, bases, tree))
             folder, pointers = await work.write(trees, tree, root)
             if self._settings.lfs:
-                lfs = _Repository(wanted, work, trees, tree, differences)
-                await self._provide_lfs(lfs, root, pointers)
+                lfs = LfsContent(self._cache, self._through_cell, via, work, trees, tree, differences)
+                await self._provide_lfs(lfs, wanted, root, pointers)
             has_submodules = self._settings.submodules and folder.submodules
             gitmodules: dict[str, str] = {}
             # A broken one matters only if there are submodules to fill.
             with contextlib.nullcontext() if has_submodules else contextlib.suppress(Unbuildable):
-                gitmodules = await _read_config(work, trees, tree, ".gitmodules")
+                gitmodules = await read_config(work, trees, tree, ".gitmodules")
             repository.show_submodule_moves(work.git_dir, gitmodules)
-            own = _declared(trees, tree, gitmodules) if has_submodules else {}
+            own = declared_in(trees, tree, gitmodules) if has_submodules else {}
+            for path, (name, url, _) in own.items():
+                repository.place_submodule(work.git_dir, name, url, places.loan_of(work.path / path))
             on_bases = [await self._submodules_of(work, trees, base) for base in differences]
-            for on_base in on_bases:
-                for path in on_base.keys() - own.keys():
-                    await self._keep_removed_submodule(work, via, on_base[path])
+            for path in set().union(*on_bases) - own.keys():
+                await self._keep_removed_submodule(
+                    work, via, [each[path] for each in on_bases if path in each]
+                )
             for path in folder.submodules.keys() - own.keys():
                 for entry in (work.path / path).iterdir():
                     await to_the_end(partial(remove, entry))
@@ -147,7 +129,7 @@ class Contents:
             tags = source.tags if self._settings.history else None
         commits += [] if via else others
         needed = commits if via else [*commits, self._ticket.tree]
-        self.loans.append(loan := Loan(folder_for(self._places.loans, str(wanted.path)), lenders, needed))
+        self.loans.append(loan := Loan(self._places.loan_of(wanted.path), lenders, needed))
         return loan, History(tuple(commits), tags)
 
     async def _fetch_commit(self, source: Source, commit: str) -> None:
@@ -163,119 +145,44 @@ class Contents:
         loan.take()
         root = stack.enter_context(work.open())
         trees = stack.enter_context(contextlib.closing(Trees(loan)))
-        repository.lay_out(work.git_dir, loan.folder)
         if via:
-            repository.write_submodule(work.git_dir, history)
-            return trees, trees.tree_of(history.commits[0]), root
-        repository.write_build(work.git_dir, self._ticket, trees.commit(self._ticket.base))
+            repository.lay_out_submodule(work.git_dir, loan.folder, history)
+        else:
+            base = trees.commit(self._ticket.base)
+            repository.lay_out_build(work.git_dir, loan.folder, history, self._ticket, base)
         # Git fetches only from a repository that its own account owns.
-        work.give_away(repository.add_origin(work.git_dir, loan.folder, self._ticket, history))
-        return trees, bytes.fromhex(self._ticket.tree), root
+        work.give_away(repository.origin_in(loan.folder))
+        return trees, trees.tree_of(history.commits[0]) if via else bytes.fromhex(self._ticket.tree), root
 
-    async def _provide_lfs(self, repo: _Repository, root: int, written: Mapping[str, bytes]) -> None:
-        """Fills the `written` pointers, and lets the job's git fill any of the tree's or the bases'."""
-        wanted, work, trees, tree, differences = repo
-        if memory_of_filled := work.memory.lfs_pointers:
-            work.memory.lfs_pointers = await to_the_end(
-                lambda: {
-                    path: (blob, stored)
-                    for path, (blob, stored) in memory_of_filled.items()
-                    if path not in written and (entry := trees.entry_at(tree, path)) and entry.id == blob
-                }
-            )
-        sources, confirmed = [], []
-        if written or work.memory.lfs_pointers:
-            config = await _read_config(work, trees, tree, ".lfsconfig")
-            sources += await self._fill_lfs(work, root, written, wanted.via, config)
-            if work.memory.lfs_pointers and (wanted.is_new or not wanted.via):
-                confirmed += await self._confirm_lfs(repo, lfs_url(config))
-        for base, difference in differences.items():
-            # The change may be the one that mends `.lfsconfig`, or replaces what a server has lost.
-            with contextlib.suppress(Unbuildable, TooLarge):
-                sources += await self._fetch_replaced_lfs(repo, base, difference.removed_pointers, confirmed)
-        if sources := list(dict.fromkeys(sources)):
-            filters = lfs_files.job_filters(source.lfs for source in sources)
-            repository.add_lfs(work.git_dir, [source.git_dir for source in sources], filters)
-
-    async def _fill_lfs(
-        self, work: WorkTree, root: int, written: Mapping[str, bytes], via: Via, config: Mapping[str, str]
-    ) -> list[Source]:
-        pointers = await lfs_files.wanted(work.git, written, config) if written else {}
-        # The cache may have dropped the content of files that the checkout still has.
-        kept = {path: pointer for path, (_, pointer) in work.memory.lfs_pointers.items()}
-        if not (stored := {path: pointers[path].stored for path in sorted(pointers)} | kept):
-            return []
-        source = await self._fetch_lfs(via, lfs_url(config), stored)
-        if pointers:
-            await lfs_files.fill(work.git, root, pointers, source.lfs)
-            await to_the_end(partial(lfs_files.verify, root, pointers, source.lfs))
-            await lfs_files.protect_lockable(work.git, root, pointers, config)
-        work.memory.lfs_pointers |= {
-            path: (object_id(b"blob", written[path]), pointers[path].stored) for path in pointers
-        }
-        return [source]
-
-    async def _fetch_lfs(self, via: Via, url: str | None, pointers: Mapping[str, Pointer]) -> Source:
-        try:
-            _limit_urls((*via, url or ""))
-            source = await source_in(self._cache, via, "lfs", url)
-            await self._through_cell(partial(source.ensure_lfs, url, list(pointers.values())))
-        except Unbuildable as error:
-            paths = [path for path, pointer in pointers.items() if pointer.oid in str(error)]
-            raise Unbuildable(f"can't fill {next(iter(paths or pointers))!r}: {error}") from None
-        return source
-
-    async def _confirm_lfs(self, repo: _Repository, url: str | None) -> list[str | None]:
-        """Those that the tree adds, which in a new submodule or on a new server may be any of them.
-
-        Returns `url` if it was asked.
-        """
-        wanted, work, trees, tree, differences = repo
-        pointers = list(work.memory.lfs_pointers.values())
-        if not wanted.via:
-            base, difference = next(iter(differences.items()))
-            if trees.entry_at(tree, ".lfsconfig") == trees.entry_at(base, ".lfsconfig"):
-                added = {entry.id for entry in difference.added}
-                pointers = [(blob, stored) for blob, stored in pointers if blob in added]
-        for batch in batches(stored for _, stored in pointers):
-            await self._confirm(ConfirmLfs(via=wanted.via, url=url, pointers=batch))
-        return [url] if pointers else []
-
-    async def _fetch_replaced_lfs(
-        self, repo: _Repository, base: bytes, removed: Mapping[str, bytes], needed_urls: Sequence[str | None]
-    ) -> list[Source]:
-        """It waits only for a server that the tree needs too, so that a change can leave a dead one."""
-        if not removed:
-            return []
-        work, trees = repo.work, repo.trees
-        config = await _read_config(work, trees, base, ".lfsconfig")
-        rules = {str(folder / ".gitattributes") for path in removed for folder in PurePosixPath(path).parents}
-        files = {path: entry for path in (*removed, *rules) if (entry := trees.entry_at(base, path))}
-        git = await work.git_with({path: entry for path, entry in files.items() if entry.is_file})
-        if pointers := await lfs_files.wanted(git, removed, config):
-            url, stored = lfs_url(config), {path: pointer.stored for path, pointer in pointers.items()}
-            with contextlib.nullcontext() if url in needed_urls else contextlib.suppress(ServerFault):
-                return [await self._fetch_lfs(repo.wanted.via, url, stored)]
-        return []
+    async def _provide_lfs(
+        self, lfs: LfsContent, wanted: Wanted, root: int, written: dict[str, bytes]
+    ) -> None:
+        await lfs.fill(root, written)
+        added = lfs.added() if wanted.is_new or not wanted.via else []
+        for question in added:
+            await self._confirm(question)
+        await lfs.lend(needs_server=bool(added))
 
     async def _submodules_of(self, work: WorkTree, trees: Trees, base: bytes) -> dict[str, Declared]:
         # The change may be the one that mends a broken `.gitmodules`.
         with contextlib.suppress(Unbuildable):
             if self._settings.submodules:
-                return _declared(trees, base, await _read_config(work, trees, base, ".gitmodules"))
+                return declared_in(trees, base, await read_config(work, trees, base, ".gitmodules"))
         return {}
 
-    async def _keep_removed_submodule(self, work: WorkTree, via: Via, submodule: Declared) -> None:
+    async def _keep_removed_submodule(self, work: WorkTree, via: Via, on_bases: Sequence[Declared]) -> None:
         """Where `git submodule update` looks first. The change may remove it because its server has gone."""
-        if ".." in submodule.name.split("/"):
+        (name, url, commit), commits = on_bases[0], tuple(each.commit for each in on_bases)
+        if ".." in name.split("/"):
             return
-        git_dir = Path(f"{work.git_dir}/modules/{submodule.name}")
+        git_dir = Path(f"{work.git_dir}/modules/{name}")
         with contextlib.suppress(Unbuildable, ServerFault):
-            self._limit_submodules(via, submodule.url)
-            loan, history = await self._borrow(Wanted(git_dir, (*via, submodule.url), submodule.commit, ()))
+            self._limit_submodules(via, url)
+            loan, history = await self._borrow(Wanted(git_dir, (*via, url), commit, commits))
             await to_the_end(loan.take)
-            repository.lay_out(git_dir, loan.folder)
-            repository.write_submodule(git_dir, history)
+            repository.lay_out_submodule(git_dir, loan.folder, history)
+            work.give_away(repository.origin_in(loan.folder))
+            repository.place_submodule(work.git_dir, name, url, loan.folder)
 
     async def _fill_submodules(
         self,
@@ -303,36 +210,8 @@ class Contents:
     def _limit_submodules(self, via: Via, url: str) -> None:
         if len(via) >= MOST_NESTING or len(self.loans) > MOST_SUBMODULES:
             raise Unbuildable(f"over {MOST_SUBMODULES} submodules, or nested over {MOST_NESTING} deep")
-        _limit_urls((*via, url))
+        limit_urls((*via, url))
 
 
 def _compare(trees: Trees, bases: Sequence[str], tree: bytes) -> dict[bytes, Difference]:
     return {base: trees.read_difference(base, tree) for base in map(trees.tree_of, bases)}
-
-
-def _declared(trees: Trees, tree: bytes, gitmodules: Mapping[str, str]) -> dict[str, Declared]:
-    """By path. One that `.gitmodules` does not name, or says not to update, stays empty, as in a clone."""
-    urls = submodule_urls(gitmodules)
-    return {
-        path: Declared(name, urls[path], entry.id.hex())
-        for path, name in sorted(submodule_names(gitmodules).items())
-        if (entry := trees.entry_at(tree, path)) and entry.mode == SUBMODULE
-    }
-
-
-async def _read_config(work: WorkTree, trees: Trees, tree: bytes, name: str) -> dict[str, str]:
-    """Git too ignores a link in its place."""
-    if not (entry := trees.entries(tree).get(name)) or not stat.S_ISREG(entry.mode):
-        return {}
-    try:
-        listing = await work.git(*LIST_CONFIG, "--file", "-", stdin=trees.blob(entry.id))
-    except GitFailed as error:
-        if "bad config" in str(error):
-            raise Unbuildable(f"{name}: {error}") from None
-        raise
-    return parse_config(listing)
-
-
-def _limit_urls(urls: Via) -> None:
-    if len(json.dumps(urls)) > MOST_URL_BYTES or not "".join(urls).isprintable():
-        raise Unbuildable(f"its URLs must be printable, and take at most {MOST_URL_BYTES} bytes together")

@@ -31,14 +31,7 @@ class History(NamedTuple):
     tags: bytes | None
 
 
-def lay_out(git_dir: Path, borrowed: Path) -> None:
-    _make(git_dir, FOLDERS, FILES, borrowed)
-
-
-def add_lfs(git_dir: Path, sources: Iterable[Path], filters: Mapping[str, str]) -> None:
-    """Git-lfs looks for content beside each borrowed object directory."""
-    with (git_dir / "objects/info/alternates").open("ab") as file:
-        file.writelines(bytes(source / "objects") + b"\n" for source in sources)
+def add_lfs(git_dir: Path, filters: Mapping[str, str]) -> None:
     _configure(git_dir, "filter", "lfs", **filters)
 
 
@@ -49,39 +42,58 @@ def show_submodule_moves(git_dir: Path, gitmodules: Mapping[str, str]) -> None:
             _configure(git_dir, "submodule", found[1], ignore="dirty")
 
 
-def write_build(git_dir: Path, ticket: Ticket, base_commit: bytes) -> None:
-    """HEAD is one commit on the base, and the same one in every shard of the build."""
+def origin_in(borrowed: Path) -> Path:
+    """A job has no login for the real remote. This one stands in, with what the checkout has borrowed."""
+    return borrowed / "origin.git"
+
+
+def lay_out_build(
+    git_dir: Path, borrowed: Path, history: History, ticket: Ticket, base_commit: bytes
+) -> None:
+    """HEAD is one commit on the base, and the same one in every shard. The origin's branch is at the base."""
+    branch, tracking = f"refs/heads/{ticket.branch}", f"refs/remotes/origin/{ticket.branch}"
+    # Each base is the parent of the one before.
+    history = history._replace(commits=history.commits[-1:])
+    _lay_out(git_dir, borrowed, history, {branch: ticket.base}, f"ref: {branch}", {tracking: ticket.base})
     committer = next(line for line in base_commit.split(b"\n") if line.startswith(b"committer "))
     base_at = committer.split()[-2]
     at = max(int(ticket.planned_at), int(base_at) if base_at.isdigit() and len(base_at) <= 10 else 0)
     signature = f"Tollgate <tollgate@localhost> {at} +0000"
     commit = f"tree {ticket.tree}\nparent {ticket.base}\nauthor {signature}\ncommitter {signature}\n"
-    head = write_loose(git_dir, "commit", f"{commit}\nThe tree under test\n")
+    # Jobs for shallow clones fetch HEAD by its id, to deepen it.
+    for each in (git_dir, origin_in(borrowed)):
+        head = write_loose(each, "commit", f"{commit}\nThe tree under test\n")
     (git_dir / "HEAD").write_text(f"{head}\n")
-
-
-def add_origin(git_dir: Path, borrowed: Path, ticket: Ticket, history: History) -> Path:
-    """A job has no login for the real one. It gets a repository whose branch is at the build's base."""
-    origin, branch = borrowed / "origin.git", ticket.branch
-    # Each base is the parent of the one before.
-    history = history._replace(commits=history.commits[-1:])
-    files = {"HEAD": f"ref: refs/heads/{branch}\n", "config": "[core]\n\tbare = true\n"}
-    _make(origin, _BARE_FOLDERS, files, borrowed)
-    _write_refs(origin, {f"refs/heads/{branch}": ticket.base}, history)
-    names = (f"refs/heads/{branch}", f"refs/remotes/origin/{branch}")
-    _write_refs(git_dir, dict.fromkeys(names, ticket.base), history)
     (git_dir / "refs/remotes/origin").mkdir(parents=True)
-    (git_dir / "refs/remotes/origin/HEAD").write_text(f"ref: refs/remotes/origin/{branch}\n")
+    (git_dir / "refs/remotes/origin/HEAD").write_text(f"ref: {tracking}\n")
+    _configure(git_dir, "branch", ticket.branch, remote="origin", merge=branch)
+
+
+def lay_out_submodule(git_dir: Path, borrowed: Path, history: History) -> None:
+    """`git submodule update` tries to fetch any commit that no ref leads to."""
+    refs = {f"refs/tollgate/{commit}": commit for commit in history.commits}
+    _lay_out(git_dir, borrowed, history, refs, history.commits[0], {})
+
+
+def place_submodule(git_dir: Path, name: str, url: str, borrowed: Path) -> None:
+    """A relative URL would lead nowhere from the origin that stands in."""
+    if url.startswith(("./", "../")):
+        _configure(git_dir, "submodule", name, url=str(origin_in(borrowed)))
+
+
+def _lay_out(
+    git_dir: Path, borrowed: Path, history: History, refs: dict[str, str], head: str, tracking: dict[str, str]
+) -> None:
+    _make(origin := origin_in(borrowed), _BARE_FOLDERS, {"config": "[core]\n\tbare = true\n"}, borrowed)
+    _make(git_dir, FOLDERS, FILES, borrowed)
+    for each, its_refs in ((origin, refs), (git_dir, refs | tracking)):
+        (each / "HEAD").write_text(f"{head}\n")
+        listing = "".join(f"{commit} {name}\n" for name, commit in its_refs.items())
+        (each / "packed-refs").write_bytes(listing.encode() + (history.tags or b""))
+        if history.tags is None:
+            (each / "shallow").write_text("".join(f"{commit}\n" for commit in history.commits))
     fetch = "+refs/heads/*:refs/remotes/origin/*"
     _configure(git_dir, "remote", "origin", url=str(origin), pushurl="/jobs/may/not/push", fetch=fetch)
-    _configure(git_dir, "branch", branch, remote="origin", merge=f"refs/heads/{branch}")
-    return origin
-
-
-def write_submodule(git_dir: Path, history: History) -> None:
-    """`git submodule update` tries to fetch any commit that no ref leads to."""
-    (git_dir / "HEAD").write_text(f"{history.commits[0]}\n")
-    _write_refs(git_dir, {f"refs/tollgate/{commit}": commit for commit in history.commits}, history)
 
 
 def _make(git_dir: Path, folders: Iterable[str], files: Mapping[str, str], borrowed: Path) -> None:
@@ -90,13 +102,6 @@ def _make(git_dir: Path, folders: Iterable[str], files: Mapping[str, str], borro
         (git_dir / folder).mkdir(parents=True)
     for name, text in {**files, "objects/info/alternates": f"{borrowed}\n"}.items():
         (git_dir / name).write_bytes(os.fsencode(text))
-
-
-def _write_refs(git_dir: Path, refs: Mapping[str, str], history: History) -> None:
-    listing = "".join(f"{commit} {name}\n" for name, commit in refs.items())
-    (git_dir / "packed-refs").write_bytes(listing.encode() + (history.tags or b""))
-    if history.tags is None:
-        (git_dir / "shallow").write_text("".join(f"{commit}\n" for commit in history.commits))
 
 
 def _configure(git_dir: Path, section: str, name: str, **settings: str) -> None:

@@ -1,16 +1,19 @@
 """Replaces the LFS pointers that git has just written with their content. It needs no git-lfs."""
 
+import contextlib
 import hashlib
 import os
 import shlex
 import shutil
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 from tollgate.git.command import GitFailed, Run, environment
 from tollgate.git.command import git as run_git
 from tollgate.packs.declarations import PointerFile, parse_pointer
 from tollgate.packs.disk import LfsStore
 from tollgate.packs.faults import Unbuildable
+from tollgate.packs.requests import Pointer
 from tollgate.worker.checkout.verify import opened
 
 # Git's filters, in shell. With the first, git sees a filled file as unchanged.
@@ -26,10 +29,17 @@ _SMUDGE = (
 )
 
 
-def job_filters(stores: Iterable[LfsStore]) -> dict[str, str]:
-    """Where there is a git-lfs, a job gets the settings that it expects, and its own commands work."""
+def lend(git_dir: Path, objects: Mapping[Pointer, LfsStore]) -> dict[str, str]:
+    """Lets the job's git fill these, and returns the filters that it needs. Call it in a thread."""
     if not shutil.which("git-lfs"):
-        return {"clean": CLEAN, "smudge": _smudge_from(stores)}
+        return {"clean": CLEAN, "smudge": _smudge_from(dict.fromkeys(objects.values()))}
+    # Git-lfs can borrow a whole store, but `git lfs fsck` and a clone of the checkout don't look there.
+    own = LfsStore(git_dir)
+    for pointer, store in objects.items():
+        (link := own.path(pointer)).parent.mkdir(parents=True, exist_ok=True)
+        # A base's pointer may give the same object another size.
+        with contextlib.suppress(FileExistsError):
+            link.symlink_to(store.path(pointer))
     filters = {name: f"git-lfs {name} -- %f" for name in ("clean", "smudge")}
     return filters | {"process": "git-lfs filter-process"}
 
