@@ -6,7 +6,6 @@ These need a real forge, store or git. `test_requests.py` has the rest.
 import pytest
 
 from tests.cluster.harness import tollgate, until
-from tests.forge.conftest import on_one_forge
 from tests.forge.github import model
 from tests.forge.team import seconds_pass
 
@@ -37,7 +36,6 @@ def stays_out(pull, states=()):
     assert [each["state"] for each in pull.changes()] == list(states)
 
 
-@on_one_forge
 def test_a_review_from_before_a_withdrawal_does_not_undo_it(team):
     pull = linted(team, "second-review")
     pull.review()
@@ -51,6 +49,17 @@ def test_a_review_from_before_a_withdrawal_does_not_undo_it(team):
     stays_out(pull, ["withdrawn"])
     pull.say("/merge")
     pull.queued()
+
+
+def test_a_review_that_is_first_read_after_the_withdrawal_does_not_undo_it(team):
+    pull = linted(team, "read-late")
+    pull.review()
+    change = pull.queued()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        pull.review(team.owner)
+        team.gate.cli("withdraw", change["id"])
+    stays_out(pull, ["withdrawn"])
 
 
 @pytest.mark.parametrize("how", ["edited", "deleted"])
@@ -274,7 +283,6 @@ def test_a_restore_takes_back_no_cancel_no_refusal_and_no_past_head(new_team):
         stays_out(pull)
 
 
-@on_one_forge
 def test_a_tokens_quick_verdict_is_told(team):
     team.require()
     team.gate.release()
@@ -286,7 +294,6 @@ def test_a_tokens_quick_verdict_is_told(team):
         conflicting.is_told("**Failed.**")
 
 
-@on_one_forge
 def test_a_retry_takes_no_child_along_that_was_cancelled_since(team):
     team.require()
     bottom = team.open("retried", {"broken": "yes"})
@@ -303,7 +310,6 @@ def test_a_retry_takes_no_child_along_that_was_cancelled_since(team):
     until(lambda: [each["state"] for each in top.changes()] == ["failed", "withdrawn"])
 
 
-@on_one_forge
 def test_an_admins_approval_and_a_pull_requests_are_not_confused_in_silence(team):
     held, free = linted(team, "held"), linted(team, "free")
     held.review()
