@@ -20,7 +20,8 @@ def test_a_job_that_tests_what_changed_sees_every_change(gate, project):
     project.git("tag", "--annotate", "--message", "One", "v1")
     project.git("push", "origin", "v1")
     gate.job = (
-        'echo "base $TOLLGATE_BASE $(git rev-parse origin/main) $(git describe)" &&'
+        'echo "base $TOLLGATE_TRUE_BASE $(git describe)" &&'
+        " test $TOLLGATE_BASE = $(git rev-parse origin/main) &&"
         r" git diff --name-only origin/main...HEAD | grep '\.py$' | xargs -r python3 -m py_compile"
     )
     api = gate.up("--workers", 3, settings="[checkout]\nhistory = true\n")
@@ -28,7 +29,7 @@ def test_a_job_that_tests_what_changed_sees_every_change(gate, project):
     changes = [api.approve(project.branch(name, {f"{name}.py": text})) for name, text in sources.items()]
     assert api.endings(*changes) == ["merged", "failed", "merged"]
     base = api.get(f"/v1/builds/{api.change(changes[2])['build']}")["base"]
-    assert f"base {base} {base} v1-" in gate.cli("logs", changes[2]).stdout
+    assert f"base {base} v1-" in gate.cli("logs", changes[2]).stdout
     gate.check_promises()
 
 
