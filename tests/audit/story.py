@@ -29,8 +29,10 @@ class Story:
         self.move_main(self.first)
         self.configure("job")
 
-    def audit(self) -> Findings:
-        return audit(Evidence(self.events, self.git, self.main, self.main, self.clients, self.ran))[1]
+    def audit(self, **status: Any) -> Findings:
+        return audit(Evidence(self.events, self.git, self.main, self.main, self.clients, self.ran, **status))[
+            1
+        ]
 
     def record(self, type: str, **fields: Any) -> Event:
         index = len(self.events) + 1

@@ -6,6 +6,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from tests.audit.side_proof import SideProof
 from tests.audit.story import Story
 from tollgate.audit import evidence
 from tollgate.audit.findings import CHECKS
@@ -59,6 +60,7 @@ def busy_day(story: Story) -> None:
 def test_an_honest_day_passes_every_check(tmp_path, method):
     story = Story(tmp_path, method)
     busy_day(story)
+    SideProof(story).tell()
     findings = story.audit()
     assert (findings.breaches, findings.unchecked) == ([], {})
     assert set(findings.checked) == set(CHECKS)
@@ -79,6 +81,19 @@ def test_a_retry_on_a_newer_base_passes_if_the_jobs_run_all_tests(tmp_path):
     story.configure("everything", runs_all_tests=True)
     lands_a_retry_on_a_newer_base(story)
     assert story.audit().breaches == []
+
+
+@pytest.mark.parametrize("declared", [True, False])
+def test_the_gate_says_what_the_jobs_declare_once_that_record_is_trimmed(tmp_path, declared):
+    story = Story(tmp_path)
+    story.configure("everything", runs_all_tests=declared)
+    cut = len(story.events)
+    story.push_outside()
+    lands_a_retry_on_a_newer_base(story)
+    del story.events[:cut]
+    assert [each.check for each in story.audit(runs_all_tests=declared).breaches] == ["selection"] * (
+        not declared
+    )
 
 
 def test_a_carried_landing_passes(tmp_path):
@@ -202,6 +217,11 @@ def fails_a_change_that_had_not_failed_before_its_control(story):
     deciding = story.build(like=first, outcome="failed")
     last = story.build(kind="main", subject=a)
     story.reject(a, deciding, control=control, first_failure=first, last_control=last, note="")
+
+
+@caught_by("proof")
+def fails_a_change_by_a_side_proof_in_which_it_passed(story):
+    SideProof(story, passes_once=True).tell()
 
 
 @caught_by("passed")

@@ -342,6 +342,8 @@ class Status(Struct, kw_only=True):
     # It is a live gate's backup in a dry run, which only answers questions and has no workers.
     is_backup: bool = False
     dry_run: bool = False
+    # Every job declares it.
+    runs_all_tests: bool = False
     # The address of each coordinator, by name.
     api: dict[str, str] = {}
 

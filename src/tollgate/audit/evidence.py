@@ -67,6 +67,8 @@ class Evidence:
     branch: str = "main"
     # The record may not say so: it is trimmed, or a backup that is only looked at.
     dry_run: bool = False
+    # What the jobs declare today. The record of that is soon trimmed.
+    runs_all_tests: bool = False
 
 
 async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:

@@ -4,6 +4,7 @@ from collections import Counter
 
 import msgspec
 
+TRIMMED = "the record's start was trimmed"
 PROMISES = {
     1: "Main only advances to a tree that passed, on that same base",
     2: "An acknowledged approval is never lost, and ends once, in order",
@@ -32,6 +33,7 @@ CHECKS = {
     "parent": 3,
     "unbuildable": 3,
     "control": 3,
+    "proof": 3,
     "void": 4,
     "selection": 4,
     "shards": 4,

@@ -9,6 +9,8 @@ from typing import Literal
 from tollgate.audit.evidence import Event
 
 State = Literal["queued", "merged", "failed", "withdrawn"]
+# In place of a failed test's name: an unusual silence, or a timeout.
+HUNG = "(a timeout)"
 
 
 @dataclass(slots=True)
@@ -50,7 +52,7 @@ class Era:
     landed_by: dict[str, int] = field(default_factory=dict)
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Build:
     planned: Event
     candidate: Candidate | None
@@ -62,6 +64,12 @@ class Build:
     # The `shard_ended` records between its start and its end.
     results: list[Event] = field(default_factory=list)
     endings: list[Event] = field(default_factory=list)
+    # The record that first told of each failed test, of `HUNG`, and under "" of any failure but that.
+    told: dict[str, int] = field(default_factory=dict)
+
+    def tell(self, cause: str, index: int) -> None:
+        for each in (cause,) if cause == HUNG else (cause, ""):
+            self.told.setdefault(each, index)
 
     @property
     def state(self) -> str:
@@ -84,6 +92,18 @@ class Build:
 
 
 @dataclass(slots=True)
+class Proof:
+    """A change's side proof, from its opening until it is closed or replaced."""
+
+    opened: Event
+    era: Era
+    builds: list[Build] = field(default_factory=list)
+    # Of its `proved` record.
+    cited: Event = field(default_factory=dict)
+    proved_index: int = 0
+
+
+@dataclass(slots=True)
 class Merge:
     """A commit that the record says the gate put on main."""
 
@@ -101,6 +121,7 @@ class History:
         self.queue: OrderedDict[int, None] = OrderedDict()
         self.candidates: dict[int, Candidate] = {}
         self.builds: dict[int, Build] = {}
+        self.proofs: dict[int, Proof] = {}
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
         self.intents: dict[str, Event] = {}
@@ -158,6 +179,14 @@ class History:
             path.append(self.candidates[at])
             at = path[-1].parent
         return path[::-1]
+
+    def held_by(self, id: int) -> set[int]:
+        """The changes that a candidate adds to the main that began its era, as far as they are on record."""
+        held = set[int]()
+        while (candidate := self.candidates.get(id)) and candidate.change and candidate.change not in held:
+            held.add(candidate.change)
+            id = candidate.parent or 0
+        return held
 
     def _on_elected(self, event: Event) -> None:
         format = event.get("format", 1)
@@ -242,15 +271,37 @@ class History:
 
     def _on_planned(self, event: Event) -> None:
         candidate = self.candidates.get(event["candidate"])
-        self.builds[event["build"]] = Build(event, candidate, self.root, self.era, len(self.era.landed))
+        build = Build(event, candidate, self.root, self.era, len(self.era.landed))
+        self.builds[event["build"]] = build
+        is_aside = event.get("purpose") in ("proof", "sentry")
+        if is_aside and (proof := self.proofs.get(event["subject"] or build.change or 0)):
+            proof.builds.append(build)
+
+    def _on_proof_opened(self, event: Event) -> None:
+        self.proofs[event["change"]] = Proof(event, self.era)
+
+    def _on_proved(self, event: Event) -> None:
+        if proof := self.proofs.get(event["change"]):
+            proof.cited, proof.proved_index = event["cited"], event["index"]
+
+    def _on_proof_closed(self, event: Event) -> None:
+        self.proofs.pop(event["change"], None)
 
     def _on_started(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and not build.endings:
             build.started, build.results = event, []
 
+    def _on_symptom_seen(self, event: Event) -> None:
+        if (build := self.builds.get(event["build"])) and build.state == "running":
+            build.tell(event["symptom"]["test"] or HUNG, event["index"])
+
     def _on_shard_ended(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and build.state == "running":
             build.results.append(event)
+            if (outcome := event["result"]["outcome"]) != "passed":
+                build.tell(
+                    HUNG if outcome == "timeout" else event["result"].get("test") or "", event["index"]
+                )
             if (
                 event["result"]["outcome"] != "passed"
                 and build.candidate
@@ -325,7 +376,10 @@ class History:
         self.main, self.first_main = commit, self.first_main or commit
 
     def _begin_era(self, root: int, tree: str | None) -> None:
-        self.root, self.era = root, Era(bool(self.configured and self.configured.get("runs_all_tests")))
+        declared = (
+            self.configured.get("runs_all_tests", False) if self.configured else self.era.runs_all_tests
+        )
+        self.root, self.era = root, Era(declared)
         self.candidates[root] = Candidate(tree=tree)
 
     def _end(
@@ -334,5 +388,6 @@ class History:
         change = self.changes.setdefault(id, Change(id))
         change.state, change.ending, change.build, change.merged_as = state, event, build, merged_as
         self.queue.pop(id, None)
+        self.proofs.pop(id, None)
         if self.paused_over == id:
             self.paused_over = None

@@ -7,10 +7,9 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import combinations
 from typing import NamedTuple
 
-from tollgate.audit.findings import Findings
+from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import Change, History, Merge
 from tollgate.audit.origin import Commit, Origin
-from tollgate.audit.record_checks import TRIMMED
 from tollgate.audit.squashed_work import SquashedWork
 
 GONE = "the approved commit is no longer on the origin or on record"

@@ -4,18 +4,21 @@ from collections.abc import Sequence
 from itertools import islice
 
 from tollgate.audit.evidence import Event
-from tollgate.audit.findings import Findings
+from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import Build, History
+from tollgate.audit.side_proofs import check_side_proof
 from tollgate.base.errors import TollgateError
 
-TRIMMED = "the record's start was trimmed"
-PROBE = ("scout", "partner")
+PROBE, SENTRY = ("scout", "partner"), ("main", "sentry")
 LEAST_ABORTS = 3
 LEAST_RUNS_WITHOUT_CONTROL = 3
 
 
-def replay(events: Sequence[Event], findings: Findings) -> History:
+def replay(events: Sequence[Event], findings: Findings, *, runs_all_tests: bool = False) -> History:
     history = History(trimmed=bool(events) and events[0].get("index") != 1)
+    # If the jobs have been edited since the record's start, nothing tells what they declared before.
+    is_edited = any(each.get("type") == "configured" for each in events)
+    history.era.runs_all_tests = history.trimmed and (runs_all_tests or is_edited)
     checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
     for event in events:
         try:
@@ -29,14 +32,15 @@ def replay(events: Sequence[Event], findings: Findings) -> History:
 
 
 def _shards(build: Build) -> Sequence[int]:
-    """Only a scout may leave some out."""
-    only: list[int] = build.planned.get("only", []) if build.planned["kind"] == "scout" else []
+    """Only a scout or a sentry may leave some out."""
+    may = build.planned["kind"] == "scout" or (build.planned["kind"], build.planned.get("purpose")) == SENTRY
+    only: list[int] = build.planned.get("only", []) if may else []
     return only or range(build.planned["shards"])
 
 
 class _Checker:
     def __init__(self, history: History, findings: Findings, restores: Sequence[Event]) -> None:
-        self._history = history
+        self._history, self._findings = history, findings
         # A restore skips indexes, from its first new record on.
         self._skips_to = {each.get("first_new", 0) + each.get("skipped", 0) for each in restores}
         self._require = findings.require
@@ -234,8 +238,10 @@ class _Checker:
         self._exact("prefix", build, [id], what)
         if build.candidate.broken == "parent":
             self._lost_parent(id, what)
+        if event.get("second_failure"):
+            check_side_proof(history, self._findings, event, build)
         # Format 2 had no controls.
-        if "control" in event and not (aborted or build.candidate.broken):
+        elif "control" in event and not (aborted or build.candidate.broken):
             self._control(event, build, what)
 
     def _control(self, event: Event, build: Build, what: str) -> None:
@@ -264,6 +270,8 @@ class _Checker:
         first, last = self._build(event["first_failure"]), self._build(event["last_control"])
         if not (first and last and build.candidate):
             return
+        is_whole = not (control.planned.get("only") or last.planned.get("only"))
+        self._require("control", is_whole, f"{what}, whose control ran only some shards")
         for passed, failed in ((control, first), (last, build)):
             same_tests = (
                 passed.planned["subject"] == event["change"]

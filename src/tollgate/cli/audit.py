@@ -125,5 +125,9 @@ async def _read_live(
         )
     async with gate.client() as client:
         found = await evidence.read_live(client, repo, branch or "main", scratch, credentials)
-        found.dry_run = (await client.get("/v1/status")).get("dry_run", False)
+        status = await client.get("/v1/status")
+        found.dry_run, found.runs_all_tests = (
+            status.get("dry_run", False),
+            status.get("runs_all_tests", False),
+        )
         return found

@@ -95,5 +95,6 @@ class Views:
             other_gate=other_gate,
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
+            runs_all_tests=self._config.runs_all_tests,
             api=self._config.cluster.coordinators,
         )
