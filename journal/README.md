@@ -78,12 +78,15 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [pack-streams](pack-streams.md): Getting trees to hundreds of machines
 - [checkouts](checkouts.md): Reusing a checkout safely
 - [verified-checkouts](verified-checkouts.md): Verifying the files that git wrote
+- [file-times](file-times.md): Giving a reused checkout a clone's times
+- [like-a-clone](like-a-clone.md): Comparing a checkout with a real clone
 - [lfs-and-submodules](lfs-and-submodules.md): Fetching LFS content and submodules
 - [whose-fault](whose-fault.md): Whose fault a lost shard or a failing server is
 - [dropped-content](dropped-content.md): Keeping content that its server has dropped out of main
 - [credentials](credentials.md): Keeping credentials out of verdicts and logs
 - [isolation](isolation.md): Isolating jobs
 - [job-home](job-home.md): A home whose changes end with the job
+- [other-accounts](other-accounts.md): A checkout that a job's other accounts can reach
 - [job-costs](job-costs.md): What the fixes to jobs cost
 - [fixed-ports](fixed-ports.md): Jobs that bind the same port on one machine
 - [job-processes](job-processes.md): Killing a job whatever happens to its worker

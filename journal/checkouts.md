@@ -46,7 +46,7 @@ one differs. A job can set an mtime back, but not a ctime. The same six checkout
 
 | page | found |
 | --- | --- |
-| `racy-git` | Times are whole seconds, and in the index's own second git compares only content. **A `chmod a-w` in that second reached the next job.** A directory written in that second now stays in doubt, and its files go if touched since the hand-over. |
+| `racy-git` | Times are whole seconds, and in the index's own second git compares only content. **A `chmod a-w` in that second reached the next job.** A directory written in that second then stayed in doubt ([since replaced](file-times.md#making-it-cheap)), and its files go if touched since the hand-over. |
 | `gitformat-index` | Directories have no entries, so **a read-only directory stayed read-only**. Its mode is now restored. The flags live in the index, which the job shares by a hard link: **`cat other > .git/index` carried skip-worktree, and an edit, into the next job.** An index whose size or time moved is now dropped. |
 | `gitformat-pack` | Offsets above 2 GiB need a second table, which `join` lacks, but it only gets packs under 1 MiB each. Deltas by distance survive a join. Trying an index with one id twice showed that **`verify-pack` rejects it**, and packs of single trees overlap. Only disjoint packs are joined now. |
 | `gitattributes` (to the section on filters) | A checkout falls back on a `.gitattributes` in the work tree, so the sweep must come first, as it does. No filter is configured, so none runs. |

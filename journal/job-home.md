@@ -74,3 +74,10 @@ Each was tried on a copy of `own_locks.py`, beside a neighbour, with jobs from `
 
 None was kept. Today's rule already errs that way once: reinstalling a package whose small script is in `~/venv/bin` makes a job run alone. That costs only time, and sparing programs could miss a real token.
 Nothing was left to try for links, groups and renames, which the kernel refuses.
+
+## Limits, and not bugs
+
+For 0.5.0 an outside study argued that the three have no safe fix, and we checked its argument. `experiments/home_edges.sh` gave the same refusals again on Linux 7.3. The study also tried a lasting home on a running gate, where a broken change merged on a module that a failed one had left. That was not repeated here.
+Two more ideas failed on paper. A checkout inside `~/.cache` could link from there, but no longer from `/tmp` or the other caches. More groups can be mapped only if root has granted them to the account.
+
+So the manual states each as a limit, with its remedy, and each remedy has a test. No more rules for noticing locks will be added: every wider one above made ordinary jobs run alone.

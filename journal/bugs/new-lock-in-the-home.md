@@ -22,4 +22,4 @@ A third tester left a stale lock in the real home, which each job broke and took
 
 **Cost.** Such a job runs alone, and often starts twice. One whose lock has no telling name first runs to its end. Every other job's home is listed 20 times a second, within 5% of one core. An empty job took 39 to 46 ms, against 41 to 45 before, in three alternating runs on an idle machine.
 
-**Open.** A lock is not noticed in a listed tool's folder. Nor, but for a `flock`, is one that is deeper than four levels or gone within about 100 ms. One with no telling name is missed if the job fails while it holds it, so that failure counts. Running again every failed job that has left something in its home would empty the machine for each failure. `test_every_lock_in_the_home_is_noticed` is expected to fail.
+**Left, as a [stated limit](../job-home.md#limits-and-not-bugs).** A lock is not noticed in a listed tool's folder. Nor, but for a `flock`, is one that is deeper than four levels or gone within about 100 ms. One with no telling name is missed if the job fails while it holds it, so that failure counts. Running again every failed job that has left something in its home would empty the machine for each failure. `test_every_lock_in_the_home_is_noticed` is expected to fail.

@@ -14,7 +14,7 @@
 
 **Cost.** With such a `HOME`, jobs can't use git's credential cache at its default place.
 
-**Open.** The first test is expected to fail for `~/.config`, `~/.local` and `~/.ssh`. Two fixes were considered and not built, since neither is plainly safe. Root's git reads settings from `~/.config`, so giving that to the account would let jobs plant some wherever `show_to_jobs` lists it.
+**Open in 0.4.0.** The first test is expected to fail for `~/.config`, `~/.local` and `~/.ssh`. Two fixes were considered and not built, since neither is plainly safe. Root's git reads settings from `~/.config`, so giving that to the account would let jobs plant some wherever `show_to_jobs` lists it.
 Switching to root's own home would change the credentials that a running gate uses, and lose its list of the stopped gates to hide.
 
 An independent, model-run tester of this fix showed that it misses the reported case. `up` checks the isolation before any worker starts, without the job's account, and so still makes `~/.cache` as root.
@@ -22,3 +22,6 @@ An independent, model-run tester of this fix showed that it misses the reported 
 
 The same tester cleared `~/.cache` under a running worker, and the next job made the folder of root's credential cache its own. The names are now reserved before each job, for a few calls of `mkdir`
 (`test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is_cleared`). A job that is running at the moment of the clearing can still make that folder.
+
+**Closed in 0.5.0.** A worker, and `up`, now refuse to start if `HOME` or an XDG folder lies in the home of the jobs' account, and say what to do. Refusing only while a folder is missing would have kept both special cases above, and root's git would still
+read that account's settings. Both are deleted. `test_a_gate_refuses_to_start_in_the_home_of_the_jobs_account` replaces the tests that were expected to fail.

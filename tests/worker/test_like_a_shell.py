@@ -236,6 +236,16 @@ async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeyp
     assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == Verdict(True)
 
 
+async def test_a_lock_in_the_cache_keeps_another_job_out(tmp_path, monkeypatch):
+    make_home(tmp_path, monkeypatch)
+    hold = "touch $OUTSIDE/held; until [ -e $OUTSIDE/done ]; do sleep 0.02; done"
+    holder, _ = start(tmp_path, f"flock ~/.cache/db.lock sh -c '{hold}'")
+    await until((tmp_path / "held").exists)
+    other = await start(tmp_path / "other", "flock --nonblock ~/.cache/db.lock true")[0]
+    (tmp_path / "done").touch()
+    assert (await holder, other) == (Verdict(True), Verdict(False))
+
+
 async def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
     make_home(tmp_path, monkeypatch)
     (tmp_path / "cache").mkdir()
