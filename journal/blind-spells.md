@@ -49,6 +49,7 @@ So the simplest rule was too dear. On a busy day some pull request changes in ne
 | A lasting spell for each failed reading | Rejected: one 502 would ask some 80 people. That spell lasts only while the pull request can't be read, and is then judged like any other. |
 | Dates from the forge's list of commits | Git has them for both forges and for any number of commits, so that code is gone. |
 | Exempting a first start altogether | Built first. Under load, a story killed the gate before its first listing, and a hidden head landed. Erasures now count from when the gate was connected. |
+| Ending the spell when the new leader takes webhooks | Rejected, since a comment in the next moment would hide one that was deleted in the outage. But the independent check commented right after `tollgate up`, and was asked. So `up` now waits for the first listing, for ten seconds at most. |
 
 Three reconstructions went: the outline of a pull request that can't be read, the earlier name of a renamed branch, and the second list that told a `/cancel` from a comment on a line.
 
@@ -56,13 +57,13 @@ Three reconstructions went: the outline of a pull request that can't be read, th
 
 `stacks.py` decided through 30 awaits, so each of its stories needed a gate and a forge. Now `stack_reader.py` reads a snapshot and `stacks.decide` is a pure function of it.
 The reader asks `stacks.owners` and `stacks.commits_to_walk` what to read, so a pull request that shares no commit still costs no call.
-About 100 stories run in `tests/forge/stack_world.py`, in about a second together. The 32 checks that they guard were each removed once, and each removal was noticed.
+96 stories run in `tests/forge/stack_world.py`, in 0.3 s together. The 32 checks that they guard were each removed once, and each removal was noticed.
 The stories that depend on a forge's own ways stay in `test_stacks.py` and `test_blind_spells.py`.
 
 ## What it costs
 
 - One write to the store for each listing that shows a change, and two more reads at each look at an approved pull request.
 - After a long outage, each queued pull request that nobody answers for holds the queue for `hold_seconds`. Only those in one push wait together.
-- The hope was for less code. The rules shrank, but asking is new work, and the sum is about even.
+- The hope was for less code. The rules shrank, but asking is new work, and these files went from 2,413 lines to 2,448.
 - A commit whose date is later than the truth escapes the question. So does a `/cancel` that comes and goes in the second of a request.
 - On GitHub only the stand-in has shown that a deleted comment moves the date.

@@ -131,6 +131,7 @@ def test_an_ordinary_failover_asks_nobody_again(new_team):
         team.wait_until_logged(head)
     busy.review(commit_id=head)
     team.gate.cli("up")
+    queued.say("It is back.")
     (pushed_after := team.open("pushed-after", on=begun_before)).review()
     ids = [change["id"], busy.queued()["id"], pushed_after.queued()["id"]]
     team.gate.release()

@@ -458,7 +458,9 @@ def test_a_squash_by_hand_does_not_overwrite_mains_later_edit_of_its_lines(team)
     team.main()
     team.force_main(team.project.branch("follow-up", {"followed-up": "more"}, on="FETCH_HEAD", push=False))
     team.gate.release()
-    assert team.api.verdict(change["id"])["reason"] == "conflict"
+    # It conflicts, unless a look at the pull request has found first that main differs.
+    assert team.api.verdict(change["id"])["state"] in ("failed", "withdrawn")
+    assert team.main()["followed-up"] == "more"
 
 
 def test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed(team):

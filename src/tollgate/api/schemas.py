@@ -15,6 +15,8 @@ Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\
 # Only a suspect is ever `failing`.
 Phase = Literal["waiting", "scouting", "building", "passed", "failing", "landing"]
 Direction = Literal["growing", "steady", "shrinking"]
+# The notice whose end `tollgate up` waits for.
+READING_FORGE = "the leader is reading the pull requests"
 
 
 class Request(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):

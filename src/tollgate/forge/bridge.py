@@ -12,7 +12,7 @@ from collections.abc import Awaitable, Callable, Iterable
 import aiohttp
 from aiohttp import web
 
-from tollgate.api.schemas import ApprovalRequest, ChangeView
+from tollgate.api.schemas import READING_FORGE, ApprovalRequest, ChangeView
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.claims import AT_ONCE, Claims
@@ -50,6 +50,8 @@ SYNCS_OF_REPEATS = (8, 16, 32, 64, 128, 256)
 RECENT_ENDINGS = 200
 # A forge lists a push a moment after it has taken it, and a script may approve at once.
 LAG_SECONDS = (0, 0.5, 1.5)
+# A slow forge must not hold up `tollgate up`. The listing comes early in a start.
+START_NOTICE_SECONDS = 10
 MOST_DUE = 10_000
 
 
@@ -109,7 +111,7 @@ class Bridge:
         # Those whose new head a webhook has told of. The next push may erase it from the forge.
         self._moved: set[int] = set()
         self._has_moved = asyncio.Event()
-        self._is_started = False
+        self._is_started, self._starting_until = False, time.monotonic() + START_NOTICE_SECONDS
         self._syncs, self._sweep_due = 0, False
         self._problems: list[str] = []
         # By change id, the pull requests that were queued when this leader began.
@@ -118,7 +120,11 @@ class Bridge:
 
     @property
     def notices(self) -> list[str]:
-        return self._troubles.notices + self._problems
+        return (
+            self._troubles.notices
+            + self._problems
+            + [READING_FORGE] * (time.monotonic() < self._starting_until)
+        )
 
     async def handle(self, request: web.Request) -> web.Response:
         if request.match_info["forge"] != self._forge.name:
@@ -184,6 +190,7 @@ class Bridge:
         while not self._is_started:
             with self._troubles.noting("sync"):
                 await self._start()
+            self._starting_until = 0
             if not self._is_started:
                 await asyncio.sleep(self._retry_seconds)
         async with asyncio.TaskGroup() as tasks:

@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Collection, Iterable
 
 from tollgate.api.client import Client, NoAnswer
+from tollgate.api.schemas import READING_FORGE
 from tollgate.base.errors import TollgateError
 from tollgate.local import processes
 from tollgate.local.manifest import Manifest, Node
@@ -43,6 +44,9 @@ async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> st
             return f"a leader: {status['paused']}"
         if status.get("other_gate"):
             raise BranchTaken(status["other_gate"])
+        # Whoever changes a pull request before that would be asked to approve it again.
+        if READING_FORGE in status["notices"]:
+            return "the pull requests to be read"
     return None
 
 
