@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, elect_again, lead_until_caught_up, resume, take_backup
 from tests.coordinator.rig import until
@@ -162,6 +163,27 @@ async def test_a_queued_change_still_runs_the_tests_that_it_failed(site, monkeyp
     if first_is == "merged by hand meanwhile":
         host.set_main(test)
     await catch_up_from(site, file)
+    assert jobs.diffs[(await jobs.of(second, after=failed.id + 1000)).id] == {"a/test", "b/code"}
+
+
+@pytest.mark.parametrize("second_is", ["queued", "approved again"])
+async def test_even_if_the_job_ran_all_tests_when_the_backup_was_taken(site, monkeypatch, second_is):
+    jobs, host, selective = Jobs(site, monkeypatch), site.host, site.config
+    site.config = replace(selective, jobs=tuple(replace(job, runs_all_tests=True) for job in selective.jobs))
+    await lead_until_caught_up(site)
+    await until(lambda: jobs.state.runs_all_tests)
+    file, site.config = await take_backup(site), selective
+    await lead_until_caught_up(site)
+    test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+    first, second = await site.approve(test), await site.approve(code)
+    await jobs.end(failed := await jobs.of(second), passes=False)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    if second_is == "approved again":
+        await site.ask(lambda service: service.withdraw(second.id))
+    await catch_up_from(site, file)
+    if second_is == "approved again":
+        second = await site.approve(code, "again")
     assert jobs.diffs[(await jobs.of(second, after=failed.id + 1000)).id] == {"a/test", "b/code"}
 
 

@@ -28,6 +28,9 @@ LISTED = {
     ("coordinator/landing/lost_diffs.py", "tests/upgrade/test_old_landings.py"): [
         ("an old approval does not date the upgrade", "each.title_given is not None", "True"),
     ],
+    ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
+        ("a restore goes by today's jobs", "if state.runs_all_tests:", "if False:"),
+    ],
     ("base/config.py", "tests/stories/test_runs_all_tests.py"): [
         ("it takes every job to end the debts", "all(job.runs_all_tests", "any(job.runs_all_tests"),
     ],

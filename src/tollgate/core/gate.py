@@ -149,12 +149,16 @@ class Gate:
                 ledger.write(r.Reached(now, tuple(reached[first : first + REACHED_AT_ONCE])))
             ledger.write(r.MainMoved(now, commit, tree, state.next_candidate))
             ledger.cancel_void(scouts_too=True)
-        if not self._is_configured():
-            config, root = self._config, state.next_candidate
-            job, method = config.job_digest, config.repo.merge_method
-            ledger.write(r.Configured(now, job, config.shards, method, root, config.runs_all_tests))
+        self.configure(now)
         self.pauses.end(*MAIN_IN_DOUBT)
         self._main_is_fresh = True
+
+    def configure(self, now: float) -> None:
+        """Puts an edit of the jobs, or of the merge method, on record."""
+        if not self._is_configured():
+            config, root = self._config, self.state.next_candidate
+            job, method = config.job_digest, config.repo.merge_method
+            self._at(now).write(r.Configured(now, job, config.shards, method, root, config.runs_all_tests))
 
     def arrived(self, now: float, commit: str, id: int) -> None:
         """To tell of many in turns: after `doubt_main`, and before the `main_read` of that commit."""

@@ -100,6 +100,9 @@ class Recovery:
         lost_ids = range(state.known_below or state.next_change, state.next_change)
         # Before the changes end, and take their builds along.
         diffs = LostDiffs(state)
+        if state.runs_all_tests:
+            # The jobs may have stopped doing so since the backup, and what the changes owe must then be kept.
+            self._engine.submit(Gate.configure)
         await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
         pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
