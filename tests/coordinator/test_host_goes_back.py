@@ -54,6 +54,19 @@ async def until_main_is_read(site):
     await until(lambda: site.current.leader.engine.state.main == site.host.main)
 
 
+def fail_over_with_a_push(host, copy):
+    host.path, primary = copy, host.path
+    host.set_main(hotfix := host.change("hotfix", host.main))
+    host.path = primary
+    fail_over(host, copy)
+    return hotfix
+
+
+def merge_the_lost(host, landed):
+    files = {f"src/{name}.txt": f"{name}\n" for name in "BC"}
+    host.set_main(host.commit(host.main, files, extra=f"merge {landed[-1].merged_as}\n"))
+
+
 async def elect_with_the_last_mirror(site, *traps):
     """A standby keeps its own up to date."""
     old = site.current
@@ -126,10 +139,7 @@ async def test_a_lost_push_from_outside_is_put_back(site):
 async def test_if_someone_has_pushed_since_the_gate_pauses_and_names_what_is_lost(site, method, remedy):
     copy, landed = await two_landings_after_a_copy(site, method)
     host = site.host
-    host.path, primary = copy, host.path
-    host.set_main(hotfix := host.change("hotfix", host.main))
-    host.path = primary
-    fail_over(host, copy)
+    hotfix = fail_over_with_a_push(host, copy)
 
     reason = await until_paused_for_lost_merges(site)
     (ref,) = host.refs("refs/tollgate/branches/main/@lost")
@@ -149,8 +159,7 @@ async def test_if_someone_has_pushed_since_the_gate_pauses_and_names_what_is_los
     await leader.checkpoints.lander_has_had_its_turn()
     assert await site.paused() == reason and host.main == hotfix
     if remedy == "merge":
-        files = {f"src/{name}.txt": f"{name}\n" for name in "BC"}
-        host.set_main(host.commit(hotfix, files, extra=f"merge {landed[-1].merged_as}\n"))
+        merge_the_lost(host, landed)
         await until_main_is_read(site)
         assert not (await site.change(2)).note
     else:
@@ -159,6 +168,60 @@ async def test_if_someone_has_pushed_since_the_gate_pauses_and_names_what_is_los
     await resume(site)
     assert (await site.verdict(waiting.id)).state == "merged"
     await site.check()
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+async def test_a_queued_child_of_a_lost_squash_lands_once_that_is_merged_back(site, new_leader):
+    copy, landed = await two_landings_after_a_copy(site, "squash")
+    host, site.farm.held = site.host, True
+    undoing = await site.approve(host.commit(landed[0].commit, {"src/B.txt": None}))
+    fail_over_with_a_push(host, copy)
+    await until_paused_for_lost_merges(site)
+    if new_leader:
+        await site.elect()
+        await site.change(undoing.id)
+    merge_the_lost(host, landed)
+    await until_main_is_read(site)
+    await resume(site)
+    site.farm.held = False
+    assert (await site.verdict(undoing.id)).state == "merged"
+    assert "src/B.txt" not in host.git("ls-tree", "-r", "--name-only", "main")
+    await site.check()
+
+
+@pytest.mark.parametrize("new_leader", [False, True])
+async def test_while_the_host_is_read_only_status_names_what_main_lacks(site, new_leader):
+    copy, landed = await two_landings_after_a_copy(site)
+    (copy / "hooks").mkdir(exist_ok=True)
+    if new_leader:
+        await site.current.kill()
+    hook = site.host.hook("pre-receive", "exit 1")
+    hook.rename(copy / "hooks/pre-receive")
+    fail_over(site.host, copy)
+    if new_leader:
+        await site.elect()
+    await until(lambda: site.current.leader.engine.view.pauses.find("origin"))
+    await until(lambda: site.current.leader._takeover.lost_merges.notices)
+    assert "main without the merges of changes 2-3" in await notices(site)
+
+    site.host.git("fetch", "--quiet", str(copy), "main:refs/heads/from-a-clone")
+    hook.unlink()
+    await until(lambda: site.host.main == landed[-1].merged_as)
+    await land(site, "D")
+    assert "main without" not in await notices(site)
+
+
+async def test_a_host_that_is_restored_to_an_earlier_time_than_the_store_has_lost_merges(site):
+    copy, _ = await two_landings_after_a_copy(site)
+    await until(lambda: not site.current.leader.engine.state.unsaved)
+    backup = await take_backup(site)
+    await site.current.kill()
+    fail_over(site.host, copy)
+    state = (await catch_up_from(site, backup)).leader.engine.state
+    assert "the merges of changes 2-3" in state.pause_of("lost_merges").detail
+    assert [each.text for each in (await findings_of(site)).breaches] == [
+        f"change {id} was merged, and the git host has lost it" for id in (2, 3)
+    ]
 
 
 async def test_a_new_leader_that_never_had_the_commits_pauses_and_failing_back_is_followed(site):

@@ -24,11 +24,13 @@ LISTED = {
             "True",
         ),
         ("putting back overwrites nothing", "return is_behind and (", "return ("),
+        ("lost squashes stay known", "await self._origin.put_back(self._engine.mark, tip, vouch)", "pass"),
         ("a promoted change ends no search", " and _landed_in_its_turn(each)", ""),
     ],
     ("coordinator/landing/takeover.py", GOES_BACK): [
         ("lag is no reason to move the fence", "|= not isinstance(error, Lagging)", "= True"),
         ("a lost push from outside is noticed", "self._fence_was_lost = True", "pass"),
+        ("so are pushes lost during a restore", "time.\n            await self._mend()", "time."),
     ],
     ("core/pauses.py", GOES_BACK): [
         ("lost merges stop landings", '"lost_merges": Stops.DECISIONS', '"lost_merges": Stops.NOTHING'),

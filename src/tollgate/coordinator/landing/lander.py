@@ -23,6 +23,7 @@ from tollgate.core.model import Change, Landing, Pause
 from tollgate.git.mirror.lost import Lost, ends_of_lost, still_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
+from tollgate.git.origin.replicas import Lagging
 from tollgate.packs.publish.added_content import AddedContent
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
@@ -115,6 +116,8 @@ class Lander:
                     self._takeover.retake()
                 self._takeover.origin_failed(error)
                 rest = REFUSED_SECONDS if self._takeover.branch is BranchState.REFUSED else RETRY_SECONDS
+                if not isinstance(error, Lagging):
+                    await self._takeover.lost_merges.look()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(rest):
                     await self._due.wait()

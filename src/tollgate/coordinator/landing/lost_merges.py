@@ -11,6 +11,7 @@ from collections.abc import Sequence
 
 import structlog
 
+from tollgate.base.errors import Unavailable
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
@@ -33,13 +34,33 @@ class LostMerges:
         self._engine, self._state, self._archive = engine, engine.state, archive
         self._mirror, self._origin = mirror, origin
         self._put_back, self._notice_ends_at = "", 0.0
+        # At the last `look`: the host's main and the record's, and the merged changes that the first lacks.
+        self._looked_at, self._lacking = ("", ""), list[int]()
 
     @property
     def notices(self) -> list[str]:
         notices = [self._put_back] if time.monotonic() < self._notice_ends_at else []
         if self._state.off_main and self._engine.now() - self._state.off_main_at < NOTICE_SECONDS:
             notices.append(f"main has lost the merges of {_named(sorted(self._state.off_main))}")
+        if self._lacking and self._engine.view.pauses.find("origin"):
+            notices.append(
+                f"the git host shows a main without the merges of {_named(self._lacking)},"
+                " and the gate can do nothing about that until it can push"
+            )
         return notices
+
+    async def look(self) -> None:
+        """For while the fence can't be moved. A host often stays read-only for a time after a failover."""
+        state, mirror = self._state, self._mirror
+        with contextlib.suppress(Unavailable), self._engine.faults.contained(None):
+            if not (shown := mirror.ref(mirror.branch)) or (shown, state.main) == self._looked_at:
+                return
+            self._lacking = []
+            # The last fetch may be older than this leader's last landing.
+            if state.main and not await self._holds(shown, state.main) and await mirror.peek_main() == shown:
+                lost = await self._newly_lost(await mirror.main_at(shown, mirror.ref(mirror.fence_ref)))
+                self._lacking = [each.id for each in lost]
+            self._looked_at = shown, state.main
 
     async def follow(self, main: Main, *, may_have_lost: bool) -> None:
         """Call before a move of main from outside is recorded."""
@@ -63,11 +84,11 @@ class LostMerges:
         # A `git push --mirror` that purges a secret deletes the fence too, and must not be undone.
         if not fence_was_missing and await self._has_only_gone_back(main):
             with contextlib.suppress(PushRefused):
-                await self._origin.put_back(self._engine.mark, main.commit, state.main, vouch)
+                await self._origin.put_back(self._engine.mark, state.main, vouch, main_from=main.commit)
                 self._tell_of_putting_back(main, lost)
                 return
         if lost:
-            ref = None if fence_was_missing else await self._keep_on_origin(state.main)
+            ref = None if fence_was_missing else await self._keep_on_origin(state.main, vouch)
             self._record(lost, by_host=True)
             reason = _pause_reason(lost, state.main, ref)
             self._write(r.Paused(self._engine.now(), reason, lost_merges=True, replaces=False))
@@ -105,17 +126,20 @@ class LostMerges:
         is_behind = await self._holds(self._state.main, main.commit)
         return is_behind and (not left_at or await self._holds(main.commit, left_at))
 
-    async def _keep_on_origin(self, tip: str) -> str | None:
+    async def _keep_on_origin(self, tip: str, vouch: Vouch) -> str | None:
         """Returns the ref. A mirror may be deleted at any time, and may hold the last copy."""
         ref = LOST.format(self._mirror.repo.branch) + tip[:12]
         with contextlib.suppress(PushRefused):
             if self._mirror.has(tip):
+                # Once someone has merged `tip`, the children of its squashes must know them again.
+                await self._origin.put_back(self._engine.mark, tip, vouch)
                 await push(self._mirror, [f"{tip}:{ref}"])
                 return ref
         return None
 
     def _tell_of_putting_back(self, found: Main, lost: Sequence[Change]) -> None:
         log.warning("put back pushes that the host had lost", found=found.commit, now=self._state.main)
+        self._looked_at, self._lacking = ("", ""), []
         self._notice_ends_at = time.monotonic() + NOTICE_SECONDS
         self._put_back = (
             f"the git host lost the pushes that followed {found.commit[:12]}, and the gate has put main back"

@@ -323,15 +323,18 @@ class Takeover:
         steps = [(step.build, step.tree) for step in landing.steps]
         return [commits[step] for step in steps] if commits.keys() >= set(steps) else []
 
+    async def _mend(self) -> None:
+        await self.lost_merges.mend(
+            self._lineage.made_here,
+            fence_was_set_back=self._fence_was_lost,
+            fence_was_missing=self._fence_was_missing,
+        )
+
     async def _adopt(self) -> str | None:
         """Returns what `Recovery.catch_up` does."""
         state, origin, compared = self._state, self._origin, None
         if state.known_below is None:
-            await self.lost_merges.mend(
-                self._lineage.made_here,
-                fence_was_set_back=self._fence_was_lost,
-                fence_was_missing=self._fence_was_missing,
-            )
+            await self._mend()
         # Read again: an old leader could drop pins until the fence moved.
         pins, fence = await origin.read_pins(), await origin.last_fence()
         if state.known_below is not None:
@@ -344,6 +347,8 @@ class Takeover:
             landings = await self._all_landings()
             trace = Trace(fence, pins, landings.own, endings, unnamed=landings.unnamed)
             compared = await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
+            # The host may have been restored too, and to an earlier time.
+            await self._mend()
         elif self._branch is BranchState.TAKING:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
             unrecorded = self._last_epoch, state.next_change

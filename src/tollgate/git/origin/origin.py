@@ -147,13 +147,17 @@ class Origin:
                     return seen.fence
             raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
 
-    async def put_back(self, mark: Mark, found: str, tip: str, vouch: Vouch) -> None:
-        """Moves main from `found` to `tip`, where it was before the host lost pushes."""
+    async def put_back(self, mark: Mark, tip: str, vouch: Vouch, *, main_from: str | None = None) -> None:
+        """Puts back the squash history of `tip`, where main was before the host lost pushes.
+
+        With `main_from`, main moves from there to `tip` in the same push.
+        """
         async with self._lock:
             seen = (await self._recall())[1]
             self._require_holding(mark, seen)
             kept = await self._relink(mark, await self._mirror.main_at(tip, seen.commit), seen, vouch)
-            await self._push_fenced(seen, replace(seen.fence, mark=mark), kept, {}, (found, tip))
+            move = (main_from, tip) if main_from else None
+            await self._push_fenced(seen, replace(seen.fence, mark=mark), kept, {}, move)
             self._main = None
 
     async def land(
