@@ -186,12 +186,10 @@ LISTED = {
         ),
         ("a worker says that it is leaving", "leaving=self._leaving.is_set(),", ""),
         ("a shutdown gives no result", 'raise MachineFault("it was shut down")', "pass"),
-        (
-            "a signalled job waits for notice",
-            "NOTICE_SECONDS if shard.was_signalled else",
-            "0 if True else",
-        ),
-        ("so does a long job's pass", "PASS_SHARE * seconds_run if", "0 if"),
+        ("a signalled job waits for notice", "NOTICE_SECONDS - wait", "0"),
+        ("so does a long job's pass", "PASS_SHARE * seconds_run", "0"),
+        ("and that of a job that catches SIGTERM", "elif shard.catches_sigterm:", "elif False:"),
+        ("a signalled job never passes", "shard.was_signalled if has_passed else ", ""),
         ("a result is kept until the Stop", "self._held if settled and not self._stopped else None", "None"),
     ),
     "worker/shard.py": (

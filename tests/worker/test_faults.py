@@ -21,7 +21,7 @@ async def held_after(error):
     node = Node("w", SimpleNamespace(session=None, tokens=None), ["no cell"])
     node._held = Held(build=1, shard=0, tree="t", job_digest="j", epoch=1)
     shard = SimpleNamespace(run=run, ship_log=lambda: asyncio.sleep(0), log=SimpleNamespace(close=int))
-    shard.was_signalled = False
+    shard.was_signalled = shard.catches_sigterm = False
     await node._serve(shard, 1)
     return node._held
 

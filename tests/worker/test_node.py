@@ -63,8 +63,15 @@ async def test_a_node_heeds_no_order_about_another_build(node):
     await until(lambda: node.report().held is None, 10)
 
 
-async def test_a_long_jobs_pass_waits_for_news_of_a_shutdown(node, monkeypatch):
-    monkeypatch.setattr("tollgate.worker.node.PASS_SHARE", 1e9)
+async def result_of(node):
+    held = await until(lambda: (held := node.report().held) and (held.ending or held.error) and held, 10)
+    return held.ending, held.error
+
+
+@pytest.mark.parametrize("job", ["is long", "catches SIGTERM"])
+async def test_a_pass_waits_for_news_of_a_shutdown(node, monkeypatch, job):
+    monkeypatch.setattr(f"tollgate.worker.node.{'PASS_SHARE' if job == 'is long' else 'CAUGHT_SECONDS'}", 1e9)
+    monkeypatch.setattr(Runner, "catches_sigterm", lambda _: job == "catches SIGTERM")
     monkeypatch.setattr("tollgate.worker.node.NOTICE_SECONDS", 60)
     node.may_end.set()
     node.obey(start(1))
@@ -72,8 +79,15 @@ async def test_a_long_jobs_pass_waits_for_news_of_a_shutdown(node, monkeypatch):
     await asyncio.sleep(0.05)
     monkeypatch.setattr(Runner, "was_signalled", lambda _: True)
     node._leaving.set()
-    held = await until(lambda: (held := node.report().held) and (held.ending or held.error) and held, 10)
-    assert (held.ending, held.error) == (None, "it was shut down")
+    assert await result_of(node) == (None, "it was shut down")
+
+
+async def test_the_pass_of_a_signalled_job_does_not_count_though_no_notice_comes(node, monkeypatch):
+    monkeypatch.setattr("tollgate.worker.node.NOTICE_SECONDS", 0)
+    monkeypatch.setattr(Runner, "was_signalled", lambda _: True)
+    node.may_end.set()
+    node.obey(start(1))
+    assert await result_of(node) == (None, "it was shut down")
 
 
 async def test_no_job_runs_on_another_tree(node):

@@ -110,6 +110,17 @@ def holding_a_lock(folder, starter=""):
     return f"{starter} sh $OUTSIDE/script; true"
 
 
+async def test_a_process_that_could_turn_sigterm_into_a_pass_is_noticed(tmp_path, isolation):
+    plain = shell_runner(tmp_path, "sleep 0.3", isolation)
+    assert await run(plain, len) == Verdict(True) and not plain.catches_sigterm()
+    inner = "trap exit TERM; until [ -e $OUTSIDE/end ]; do sleep 0.02; done"
+    catching = shell_runner(tmp_path, f"sleep 0.3; setsid --wait sh -c '{inner}'; true", isolation)
+    job = asyncio.create_task(run(catching, len))
+    await until(catching.catches_sigterm)
+    (tmp_path / "end").touch()
+    assert await job == Verdict(True) and catching.catches_sigterm()
+
+
 @pytest.mark.parametrize("starter", ["", "setsid --wait"])
 async def test_a_cancelled_job_may_give_back_its_lock(tmp_path, isolation, starter):
     shell = shell_runner(

@@ -34,8 +34,9 @@ LAST_RESULT_SECONDS = 60.0
 # signalled, it waits no more than a share of the job's run, so that short jobs stay quick.
 NOTICE_SECONDS = 2.0
 PASS_SHARE, FAILURE_SHARE, FAILURE_SECONDS = 0.001, 0.02, 0.1
-# How long a leaving node's pass waits for a sign that the job was signalled too.
-LAST_PASS_SECONDS = 0.5
+# The least that a pass waits for a sign that its job was signalled, if the job catches SIGTERM or the node is
+# leaving.
+CAUGHT_SECONDS = 0.5
 
 
 class Node:
@@ -185,18 +186,26 @@ class Node:
     async def _rule_out_shutdown(self, shard: Shard, *, has_passed: bool, seconds_run: float) -> None:
         """A shutdown stops the job and what it needs, perhaps just before this process hears of it.
 
-        So a leaving worker's job never fails. Nor does it pass if it was signalled: it may then exit with 0.
+        So a leaving worker's job never fails. And no signalled job passes, since a handler may exit with 0.
         """
-        wait = PASS_SHARE * seconds_run if has_passed else max(FAILURE_SHARE * seconds_run, FAILURE_SECONDS)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(NOTICE_SECONDS if shard.was_signalled else min(wait, NOTICE_SECONDS)):
-                await self._leaving.wait()
-        if not self._leaving.is_set():
-            return
-        if has_passed:
-            await asyncio.sleep(LAST_PASS_SECONDS)
-        if shard.was_signalled or not has_passed:
+        if not has_passed:
+            wait = max(FAILURE_SHARE * seconds_run, FAILURE_SECONDS)
+        elif shard.catches_sigterm:
+            wait = max(FAILURE_SHARE * seconds_run, CAUGHT_SECONDS)
+        else:
+            wait = PASS_SHARE * seconds_run
+        await self._wait_for_notice(min(wait, NOTICE_SECONDS))
+        if shard.was_signalled:
+            await self._wait_for_notice(NOTICE_SECONDS - wait)
+        elif has_passed and self._leaving.is_set():
+            await asyncio.sleep(CAUGHT_SECONDS)
+        if shard.was_signalled if has_passed else self._leaving.is_set():
             raise MachineFault("it was shut down")
+
+    async def _wait_for_notice(self, seconds: float) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(seconds):
+                await self._leaving.wait()
 
     async def _give_up(self, fault: TreeFault | MachineFault | ServerFault) -> None:
         if self._last_was_servers and isinstance(fault, TreeFault):

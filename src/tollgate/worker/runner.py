@@ -77,6 +77,10 @@ class Runner(ABC):
         """After `run`: whether a signal seems to have reached the job, as in a shutdown of the machine."""
         return False
 
+    def catches_sigterm(self) -> bool:
+        """After `run`: whether the job could have answered that signal with a pass."""
+        return False
+
 
 def load_runners() -> None:
     """Before the first shard: by then, another release may have been installed over this one."""

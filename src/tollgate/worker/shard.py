@@ -105,6 +105,10 @@ class Shard:
     def was_signalled(self) -> bool:
         return self._runner is not None and self._runner.was_signalled()
 
+    @property
+    def catches_sigterm(self) -> bool:
+        return self._runner is not None and self._runner.catches_sigterm()
+
     async def _run(self, runner: Runner) -> Ending:
         await self._prepare_or_blame(runner)
         held = self._order.held

@@ -68,7 +68,7 @@ class JobProcess:
     def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float) -> None:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
-        self._is_over = False
+        self._is_over = self.catches_sigterm = False
         self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
@@ -148,7 +148,12 @@ class JobProcess:
     async def _listen(self) -> bytes:
         loop = asyncio.get_running_loop()
         with contextlib.suppress(OSError):
-            while (answer := await loop.sock_recv(self._reaper.line, reaper.MESSAGE_BYTES)) == reaper.GO:
-                self._has_turn.set()
-            return answer
+            while True:
+                answer = await loop.sock_recv(self._reaper.line, reaper.MESSAGE_BYTES)
+                if answer == reaper.GO:
+                    self._has_turn.set()
+                elif answer == reaper.CATCHES:
+                    self.catches_sigterm = True
+                else:
+                    return answer
         return b""

@@ -31,6 +31,8 @@ from tollgate.worker.sandbox.ports import AddressWatch
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
 GO = b"g"
+# To the worker, once a process of the job is seen to catch SIGTERM. A signal may then end in any status.
+CATCHES = b"c"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
@@ -44,6 +46,7 @@ ENDINGS = {0: PASSED} | {
 }
 MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
+FIRST_LOOK_SECONDS, LOOK_SECONDS = 0.1, 1.0
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
 # Enough to give back a lock or delete half a file. A job that ignores SIGTERM holds its worker this long.
@@ -98,20 +101,34 @@ class Worker:
                 self.begin_lease(self._lease_seconds)
 
 
-def attend(worker: Worker, addresses: AddressWatch, *others: int) -> None:
+def attend(worker: Worker, addresses: AddressWatch, *others: int, until: float = math.inf) -> None:
     """Returns once something has happened."""
-    worker.wait(addresses.due, *addresses.listeners, *others)
+    worker.wait(min(addresses.due, until), *addresses.listeners, *others)
     addresses.answer()
     if addresses.taken:
         raise Interrupted
 
 
 def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
+    began = time.monotonic()
+    look_at = began + FIRST_LOOK_SECONDS
     while True:
         while (child := os.waitpid(-1, os.WNOHANG))[0]:
             if child[0] == job:
                 return ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
-        attend(worker, addresses)
+        if (now := time.monotonic()) >= look_at:
+            look_at = now + min(now - began, LOOK_SECONDS)
+            if any(map(catches_sigterm, descendants(os.getpid()))):
+                worker.line.send(CATCHES)
+                look_at = math.inf
+        attend(worker, addresses, until=look_at)
+
+
+def catches_sigterm(process: int) -> bool:
+    with contextlib.suppress(OSError, IndexError):
+        caught = Path(f"/proc/{process}/status").read_bytes().partition(b"\nSigCgt:")[2].split()[0]
+        return bool(int(caught, 16) >> (signal.SIGTERM - 1) & 1)
+    return False
 
 
 def children() -> list[int]:
@@ -123,14 +140,20 @@ def children() -> list[int]:
     return found
 
 
+def descendants(parent: int) -> Iterator[int]:
+    """A storm can't afford a scan of the machine for each job."""
+    with contextlib.suppress(OSError):
+        for listing in Path(f"/proc/{parent}/task").glob("*/children"):
+            with contextlib.suppress(OSError):
+                for child in map(int, listing.read_bytes().split()):
+                    yield child
+                    yield from descendants(child)
+
+
 def groups_below(parent: int) -> Iterator[int]:
-    """The process groups of its descendants. A storm can't afford a scan of the machine for each job."""
-    for listing in Path(f"/proc/{parent}/task").glob("*/children"):
+    for process in descendants(parent):
         with contextlib.suppress(OSError):
-            for child in map(int, listing.read_bytes().split()):
-                with contextlib.suppress(OSError):
-                    yield os.getpgid(child)
-                    yield from groups_below(child)
+            yield os.getpgid(process)
 
 
 def signal_groups(groups: Iterable[int], number: int) -> set[int]:

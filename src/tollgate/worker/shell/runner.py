@@ -124,6 +124,9 @@ class ShellRunner(Runner):
     def was_signalled(self) -> bool:
         return self._job is not None and self._job.was_signalled()
 
+    def catches_sigterm(self) -> bool:
+        return self._job is not None and self._job.catches_sigterm
+
     async def _run_to_verdict(self, log: LogSink) -> Verdict:
         self._running_flag.touch()
         began = self._running_flag.stat().st_mtime
