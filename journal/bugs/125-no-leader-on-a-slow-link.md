@@ -11,4 +11,12 @@ The tester's script now sees a landing after 17 to 19 s, in one term. Meanwhile 
 
 **Tests.** `tests/store/test_slow_links.py`, with real etcd behind a narrow link, and `tests/coordinator/test_slow_store.py`.
 
+Another independent, model-run tester killed the leader of 400 queued changes on worse links between coordinators and the store, and then again together with a store member. Each was timed once, on a crowded machine.
+
+| link, each way | seconds to the next landing |
+| --- | --- |
+| 150 ms, 8% loss | 28 and 37 |
+| 30 ms, 0.4 Mbit/s | 36 and 36 |
+| 400 ms, 1% loss | 64 and 67 |
+
 **What is left.** A standby fetches nothing until it leads, so a takeover lasts as long as the link needs for the snapshot and the later records.

@@ -19,5 +19,7 @@ The 409 carries `paused` and `pauses`, since scripts read the first from the ans
 `test_format_4_keeps_its_pauses_and_their_ids_and_its_records_replay_as_they_did`.
 
 The outside case for [bug 61](061-orders-lost-in-restore.md) sends a bare resume while a freeze and a restore's pause are in force, and so can no longer tell. A copy that names the restore's pause, and changes nothing else, holds.
+Another independent, model-run tester confirmed that. The original and the copy both hold on 0.4.0, which had fixed that bug, and the copy fails once a restore no longer brings pauses back.
+That tester also took four pauses, one of them from 0.4.0, through a rolling upgrade, a failover, two restores of a backup of 0.4.0 and a take-over, and none was lost or came back after its end.
 
 **Cost.** A script that pauses, restores and sends a bare resume must now name a pause or ask for all. Two people who share a token and give the same reason, or none, share a pause. At most 50 can be in force, since each fence lists them.

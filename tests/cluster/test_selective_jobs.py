@@ -395,7 +395,7 @@ def test_nor_under_one_that_selects_by_what_was_done_to_a_file(gate, project, tm
 )
 def test_a_broken_change_fails_under_a_job_that_lets_no_line_go(gate, project, main, base):
     """Against a made base, its narrower controls look like the change undone."""
-    gate.job += f"; ! git diff -w {base} HEAD -- b | grep -q '^-[^-]'"
+    gate.job += f"; ! git diff -w {base}...HEAD -- b | grep -q '^-[^-]'"
     if main != "green":
         project.branch("red", {"a/test.sh": "false\n"})
         project.git("push", "origin", "red:main")
