@@ -17,13 +17,12 @@ _WHOLE, _IN_CONFLICT, _MISSING = range(3)
 async def landing_again(
     mirror: Mirror, main: Main, commit: str, covers: Sequence[str], tree: str
 ) -> list[str]:
-    """The squashes of `commit`'s ancestors of which git finds more in `tree` than on main, oldest first."""
+    """The squashes under `commit` of which git finds more in `tree` than on main, oldest first."""
     shown = await mirror.ancestry.between([commit], [main.commit], limit=len(covers) + MOST_COMMITS)
     if not (squashed := [each for each in shown if each not in covers]):
         return []
-    squashes = await mirror.squashes.since(squashed[-1], main.history)
     found = []
-    for squash in [squashes[each] for each in reversed(squashed) if each in squashes]:
+    for squash in await _squashes_of(mirror, main, squashed):
         try:
             before, after = [await _lacking(mirror, each, squash) for each in (main.tree, tree)]
         except GitFailed:
@@ -31,6 +30,22 @@ async def landing_again(
             continue
         if any(after.get(path, _WHOLE) < state for path, state in before.items()):
             found.append(squash)
+    return found
+
+
+async def _squashes_of(mirror: Mirror, main: Main, commits: Sequence[str]) -> list[str]:
+    """A commit may have been squashed inside a later one of its branch."""
+    since, sought = await mirror.squashes.since(commits[-1], main.history), set(commits)
+    # The others stand for merges and pushes from outside.
+    approved = [each for each in reversed(since) if not mirror.squashes.is_history(each)]
+    graph, found = await mirror.ancestry.between(approved, [main.commit]), []
+    for tip in approved:
+        brought = [tip]
+        for each in brought:
+            brought += graph.pop(each, ())
+        if not sought.isdisjoint(brought):
+            found.append(since[tip])
+            sought.difference_update(brought)
     return found
 
 

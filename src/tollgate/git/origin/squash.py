@@ -17,6 +17,7 @@ from tollgate.git.origin.relanding import landing_again
 _FORMAT = "--format=%H%x00%P%x00%an <%ae>%x00%B%x00%(trailers)"
 # Nobody's text may pass for one of the gate's trailers. Git sees no trailer below a line of scissors.
 _GATES_TRAILER = re.compile(rb"(?i)(?<![^\r\n])(?=tollgate-(?:change|build|gate)[ \t]*:)")
+_GATES_LINE = re.compile(rb"(?m)^Tollgate-(?:Change|Build|Gate): .*\n?")
 _SCISSORS = re.compile(rb"(?m)^(?=# -{24} >8 -{24}$)")
 # With its continuation lines. A block of trailers may hold some prose too.
 _TRAILER = re.compile(rb"(?m)^(?:[A-Za-z0-9-]+[ \t]*:|\(cherry picked from commit ).*(?:\n[ \t].*)*")
@@ -35,6 +36,11 @@ class _Original(NamedTuple):
         """The merge of main that git describes by itself has only comments below its subject."""
         return any(line.strip() and not line.startswith(b"#") for line in self.message.split(b"\n")[1:])
 
+    def unstamped(self) -> "_Original":
+        """An earlier squash, without the gate's account of that landing."""
+        message, block = (_GATES_LINE.sub(b"", each) for each in (self.message, self.block))
+        return self._replace(message=message, block=block)
+
 
 async def write_squash(mirror: Mirror, main: Main, step: LandingStep, covers: Sequence[str]) -> str:
     """The author of the oldest commit stays the author, and the others are named as co-authors."""
@@ -49,7 +55,7 @@ async def write_squash(mirror: Mirror, main: Main, step: LandingStep, covers: Se
     own = [each for each in originals if each.id not in bare]
     has_merged = any(each.is_merge for each in originals)
     squashes = await landing_again(mirror, main, change.commit, covers, step.tree) if has_merged else []
-    again = await _read(mirror, squashes) if squashes else []
+    again = [each.unstamped() for each in await _read(mirror, squashes)] if squashes else []
     # What lands again may be a small part of the change, so it leads only where nothing is new.
     leading = own + again or originals[-1:]
     first = next((each for each in leading if not each.is_merge), leading[0])
