@@ -25,3 +25,12 @@ def test_the_expected_time_is_a_range(facts, expected):
     change = SimpleNamespace(id=1, position=3, phase="building", suspect=False, **times | facts)
     messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
     assert messages.progress(change, None, minor=False).text == expected
+
+
+def test_a_status_never_shows_part_of_a_command():
+    messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
+    command = "`git rebase --onto origin/main 1a2b3c4d5e6f`"
+    for length in range(150, 250):
+        status = messages.not_queued(why := f"{'x' * length} run {command} and approve that")
+        assert command in status.text or "`" not in status.text
+        assert why in status.text + status.detail

@@ -304,6 +304,23 @@ def test_a_closed_twin_does_not_write_over_its_successors_status(world):
     assert "is closed" in old.comments[-1] and old.status.state == "success"
 
 
+@pytest.mark.parametrize("way", ["review", "/merge"])
+def test_a_reason_that_is_too_long_for_a_status_is_told_once_in_full(world, monkeypatch, way):
+    async def refuse(*_):
+        raise Conflict(why)
+
+    why = f"it holds {'squashed work, ' * 20}so run `git rebase --onto origin/main 1a2b3c4d5e6f`"
+    monkeypatch.setattr(world.queue, "approve_pull_request", refuse)
+    pull = world.open()
+    pull.review() if way == "review" else pull.say(way)
+    world.start()
+    [told] = pull.comments
+    assert why in told
+    why = why.replace("1a2b", "9f8e")
+    world.tick()
+    assert why in pull.comments[-1]
+
+
 def test_a_reverted_squash_is_not_shown_as_merged_when_it_is_proposed_again(world):
     world.end((old := queued(world)).changes[0], "merged")
     assert (old.pull.state, old.status.state) == ("merged", "success")

@@ -169,6 +169,36 @@ async def test_the_advice_keeps_a_childs_undoing_of_its_parent(stack, host):
     assert stack.file("f") == edited(at3="b")
 
 
+async def test_a_branch_of_nothing_but_merges_gets_no_command(stack, host):
+    one, other = host.change("one"), host.change("other")
+    await stack.land(one)
+    await stack.land(other)
+    host.set_main(host.commit(host.main, {"src/one.txt": None}))
+    both = host.commit(one, {"src/other.txt": "other\n"}, extra=f"merge {other}\n")
+    advice = await stack.objection(both) or ""
+    assert "`" not in advice and "a new branch from main" in advice
+    await stack.land(stack.merge_main(both))
+    assert stack.file("src/one.txt") == "one\n"
+
+
+async def test_the_advice_picks_commits_in_order_though_they_share_a_date(stack, host, monkeypatch):
+    def made(files: Files, *parents: str) -> str:
+        tree = host.tree(host.commit(parents[0], files))
+        return host.git("commit-tree", "-mEdit", *(f"-p{each}" for each in parents), tree)
+
+    [parent] = stack.on_main({}, {"debug": "on\n"})
+    await stack.land(other := host.change("other", host.main))
+    await stack.land(parent)
+    host.set_main(host.commit(host.main, {"debug": None}))
+    monkeypatch.setenv("GIT_COMMITTER_DATE", "1700000000 +0000")
+    tip = first = made({"n": "0\n"}, parent)
+    for number in range(1, 4):
+        tip = made({"n": f"{number}\n"}, tip)
+    tip = made({"side": "x\n"}, tip, made({"side": "x\n"}, first))
+    await stack.land_as_advised(host.commit(tip, {"src/other.txt": "other\n"}, extra=f"merge {other}\n"))
+    assert (stack.file("n"), stack.file("side")) == ("3\n", "x\n")
+
+
 @pytest.mark.parametrize("others", [0, 1])
 @pytest.mark.parametrize("is_undone", [False, True])
 async def test_a_parents_merge_of_main_does_not_hide_the_work_beneath_it(stack, host, is_undone, others):
@@ -238,7 +268,17 @@ async def test_work_that_lands_again_keeps_its_author_and_message(stack, host, f
     trailers = host.git("log", "-1", "--format=%(trailers)", "main").splitlines()
     assert "Fixes: #7" in trailers
     assert ("Co-authored-by: Bo <bo@example.com>" in trailers) == bool(fix)
-    assert sum(each.startswith("Tollgate-Change") for each in trailers) == 1
+    assert host.git("log", "-1", "--format=%B", "main").count("Tollgate-Change") == 1
+
+
+async def test_so_does_a_draft_whose_branch_went_on_before_it_was_squashed(stack, host):
+    draft = host.commit(host.main, {"f": LINES}, "Add the feature", author="Bo")
+    await stack.land(host.commit(draft, {"test": "of it\n"}, "Test it", author="Bo"))
+    await stack.land(host.commit(host.first, {"other": "other\n"}, "Other work", author="Di"))
+    host.set_main(host.commit(host.main, {"f": None, "test": None}))
+    await stack.land(stack.merge_main(host.commit(draft, {"child": "x"}, "Use it", "Cy")))
+    message = host.git("log", "-1", "--format=%B", "main")
+    assert "Add the feature" in message and "Co-authored-by: Bo" in message and "Other work" not in message
 
 
 @pytest.mark.parametrize("since", ["kept", "edited", "undone"])

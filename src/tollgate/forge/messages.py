@@ -40,6 +40,10 @@ def answer_marker(command: Event) -> str:
     return f"<!-- tollgate: answer {command.id} -->"
 
 
+def obstacle_marker(head: str) -> str:
+    return f"<!-- tollgate: not queued {head} -->"
+
+
 def comments_by(account: str, pull: Pull) -> list[Event]:
     return [each for each in pull.events if (each.kind, each.by) == ("comment", account)]
 
@@ -61,7 +65,10 @@ class Messages:
         self._ways = " or ".join([*(way for way, works in ways.items() if works), "comment `/merge`"])
 
     def not_queued(self, why: str, *, minor: bool = True) -> CommitStatus:
-        return CommitStatus("pending", _line(f"{NOT_QUEUED}{why}"), f"{self._dashboard}/", minor=minor)
+        """It has a detail only if the reason does not fit in its line."""
+        text = f"{NOT_QUEUED}{why}"
+        detail = _block(why) if len(text) > MOST_STATUS_CHARACTERS else ""
+        return CommitStatus("pending", _line(text), f"{self._dashboard}/", detail, minor)
 
     def not_asked(self) -> CommitStatus:
         return self.not_queued(f"when it is ready, {self._ways.replace('`', '')}")
@@ -209,7 +216,11 @@ def _expected(change: ChangeView) -> str:
 
 def _line(text: str) -> str:
     text = " ".join(_TERMINAL_CODES.sub("", text).split())
-    return text if len(text) <= MOST_STATUS_CHARACTERS else text[: MOST_STATUS_CHARACTERS - 1] + "…"
+    if len(text) <= MOST_STATUS_CHARACTERS:
+        return text
+    text = text[: MOST_STATUS_CHARACTERS - 1]
+    # Part of a command may be another command.
+    return (text.rpartition("`")[0] if text.count("`") % 2 else text) + "…"
 
 
 def _block(text: str) -> str:

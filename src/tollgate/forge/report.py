@@ -1,7 +1,7 @@
 """What a pull request has yet to be told. A marker in each comment shows what has been said. No I/O."""
 
 import math
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -18,6 +18,7 @@ from tollgate.forge.messages import (
     answer_marker,
     comments_by,
     marker,
+    obstacle_marker,
     voided_by,
 )
 from tollgate.forge.timeline import Signal, is_cancel, is_command
@@ -68,7 +69,8 @@ class Report:
 
     def writes(self, shown: CommitStatus | None, writers: Set[str]) -> list[list[Write]]:
         """In groups. If a write is held back, so is the rest of its group."""
-        groups = [*map(self._tell, self._look.changes), *map(self._answer, self._look.signals)]
+        answers = [[*self._answer(each)] for each in self._look.signals]
+        groups = [*map(self._tell, self._look.changes), *answers, self._explain(answers)]
         groups += [self._confirm_cancel(), self._decline_cancel(), self._admit_lateness(writers)]
         return [[*each] for each in (*groups, self._show(shown))]
 
@@ -150,7 +152,7 @@ class Report:
         came_first = merged_at <= self._clock.latest(change.ended_at or 0)
         return self._messages.overtaken(change, pull.merged_as) if is_here and came_first else None
 
-    def _answer(self, signal: Signal) -> Iterator[Write]:
+    def _answer(self, signal: Signal) -> Iterator[Comment]:
         look, event, change = self._look, signal.event, self._look.answer_to(signal)
         if not (is_command(event) and look.answers_commands) or self._now - event.at > ANSWER_SECONDS:
             return
@@ -166,6 +168,15 @@ class Report:
         # A terse forge has the status for an answer.
         elif not self._is_terse:
             yield Comment(self._messages.acceptance(event, change, look.obstacle))
+
+    def _explain(self, answers: Sequence[Sequence[Comment]]) -> Iterator[Write]:
+        """An obstacle that its status is too short for. The remedy comes last, and would be cut off."""
+        if self._look.carrier or not (self._look.obstacle and self.status):
+            return
+        reason, opening = self.status.detail, obstacle_marker(self._pull.head)
+        is_in_an_answer = any(reason in each.text for answer in answers for each in answer)
+        if reason and not (is_in_an_answer or self._said("", reason)):
+            yield Comment(f"{opening}\n\n**Not queued.**\n\n{reason}", replaces=self._said(opening))
 
     def _confirm_cancel(self) -> Iterator[Write]:
         """For requests that were still waiting, so that no ending speaks of them."""

@@ -34,15 +34,20 @@ class Advice:
 
     async def _move(self) -> str:
         main, forks = f"origin/{self._branch}", sorted(await self._ancestry.independent(self._forks))
+        own = await self._ancestry.between([self._commit], forks)
+        merges = sum(len(parents) > 1 for parents in own.values())
+        if merges == len(own):
+            return (
+                f"repeat any edits of its merge commits on a new branch from {self._branch}, and approve that"
+            )
         if len(forks) == 1:
             command = f"git rebase --onto {main} {forks[0][:12]}"
         else:
             # A rebase takes one upstream, and would also pick the commits of main that the branch has merged.
             commits = " ".join([self._commit[:12], "--not", *(fork[:12] for fork in forks)])
-            pick = "git cherry-pick --no-merges --keep-redundant-commits"
+            pick = "git cherry-pick --topo-order --no-merges --keep-redundant-commits"
             command = f"git switch --detach {main} && {pick} {commits}"
-        own = await self._ancestry.between([self._commit], forks)
-        by_hand = ", repeat any edit that was made in a merge commit" * any(p[1:] for p in own.values())
+        by_hand = ", repeat any edit that was made in a merge commit" * bool(merges)
         return f"fetch, move its own commits onto {self._branch} with `{command}`{by_hand}, and approve that"
 
 
