@@ -9,6 +9,8 @@
 **Fix.** The steps now include `scripts/catch_up_0_1.py`, which runs on 0.1.0's own code, and gives the restored store every ending and pin first. That also keeps the
 withdrawals and keys since the backup, which were a known loss. The tester's script was adapted to that, and its copy still fails on 0.3.0.
 
+**Since 0.5.0** the script and those steps are gone, since they served only a program four releases old. Data of 0.1.0 still opens.
+
 **Test.** None in the suite, which has no old release to run. The tester's script, reading the steps from the runbook, holds with 693b42d.
 
 **Cost.** 0.1.0 can't store a failure without its build, so a failure since the backup reads as withdrawn, with a note.

@@ -3,8 +3,8 @@
     python -m tests.upgrade.rolling PATH/TO/ITS/VENV/bin/tollgate [--order usual|reverse|up] [--store KIND]
 
 Every fourth change is broken. It fails unless each gets the right verdict, and the audit finds no breach.
-It ends by rolling back to the old release, from a backup, which must give the same endings. Release 0.1.0
-needs more steps for that, so leave it out with --no-roll-back.
+It ends by rolling back to the old release, from a backup, which must give the same endings. That is
+supported only for the last release, so for an earlier one give --no-roll-back.
 """
 
 import asyncio
