@@ -59,16 +59,11 @@ async def test_a_worker_that_dials_again_outlasts_its_old_link(cell):
     await until(lambda: list(hub.reports()), 10)
 
 
-async def test_an_ailing_cell_tells_new_workers_and_turns_away_those_of_the_last_release(cell):
+async def test_an_ailing_cell_tells_its_workers(cell):
     hub, dial = cell
-    old = await dial("worker", worker="old", boot="1")
-    new = await dial("worker", worker="new", boot="1", reads_ailing="true")
-    hub.turns_away_old_workers = True
+    worker = await dial("worker", worker="a", boot="1")
     hub.tell_workers_it_ails()
-    await closed(old)
-    with pytest.raises(aiohttp.WSServerHandshakeError, match="503"):
-        await dial("worker", worker="old", boot="1")
-    while b"Ailing" not in await new.receive_bytes(timeout=10):
+    while b"Ailing" not in await worker.receive_bytes(timeout=10):
         pass
 
 

@@ -32,8 +32,6 @@ MAX_REPORT_BYTES = 2**20
 class WorkerQuery(msgspec.Struct):
     worker: str
     boot: str
-    # A worker of 0.3.0 can't read `Ailing`, and cells are upgraded first.
-    reads_ailing: bool = False
 
 
 class LeaderQuery(msgspec.Struct):
@@ -46,7 +44,6 @@ class Attachment:
     link: Connection
     authorization: str
     boot: str = ""
-    reads_ailing: bool = False
     report: Report | None = None
 
 
@@ -54,7 +51,7 @@ class Hub:
     def __init__(self, tokens: Tokens, lease_seconds: float, coordinators: Collection[str]) -> None:
         self.epoch = 0
         self.leader_url: str | None = None
-        self._closed = self.turns_away_old_workers = False
+        self._closed = False
         self._tokens, self._coordinators = tokens, coordinators
         self._lease = lease_seconds
         # A listed leader has until then to connect.
@@ -72,10 +69,7 @@ class Hub:
 
     def tell_workers_it_ails(self) -> None:
         for worker in self._workers.values():
-            if worker.reads_ailing:
-                worker.link.send(Ailing())
-            elif self.turns_away_old_workers:
-                worker.link.drop()
+            worker.link.send(Ailing())
 
     def close(self) -> None:
         """The leader goes first, so that it takes this for the cell's end and not for its workers'."""
@@ -104,14 +98,13 @@ class Hub:
     async def serve_worker(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "worker")
         query = msgspec.convert(dict(request.query), WorkerQuery, strict=False)
-        if self._closed or (self.turns_away_old_workers and not query.reads_ailing):
+        if self._closed:
             raise Unavailable("this cell can't serve now: attach to another")
         earlier = self._workers.get(query.worker)
         if earlier and earlier.boot != query.boot:
             raise Conflict(f"another process is attached as {query.worker}: worker names must be unique")
         socket = await _accept(request, MAX_REPORT_BYTES)
         worker = Attachment(Connection(socket, self._lease), request.headers["Authorization"], query.boot)
-        worker.reads_ailing = query.reads_ailing
         self._workers[query.worker] = worker
         if earlier:
             earlier.link.drop()

@@ -95,12 +95,9 @@ async def _watch(
         await asyncio.sleep(beat_seconds)
         hub.drop_revoked()
         ailing = 0 if status().can_serve else ailing + 1
-        if ailing < AILING_BEATS:
-            hub.turns_away_old_workers = False
-        else:
+        if ailing >= AILING_BEATS:
             # A peer that is silent must not hold the workers up, so it has only part of a beat.
             others = await asyncio.gather(*(cell_status(session, peer, beat_seconds / 2) for peer in peers))
-            hub.turns_away_old_workers = any(other and other.can_serve for other in others)
             if not status().can_serve and any(other is None or other.can_serve for other in others):
                 hub.tell_workers_it_ails()
 

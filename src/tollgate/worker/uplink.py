@@ -170,7 +170,7 @@ class Uplink:
             async with _dialling, patience(silence_seconds(self.lease_seconds) / 2):
                 socket = await self._session.ws_connect(
                     cell + WORKER_PATH,
-                    params={"worker": me.worker, "boot": me.boot, "reads_ailing": "true"},
+                    params={"worker": me.worker, "boot": me.boot},
                     headers=self._tokens.header("worker"),
                     max_msg_size=MAX_BATCH_BYTES,
                 )
