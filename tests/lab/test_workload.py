@@ -69,6 +69,8 @@ def test_the_seed_alone_decides_the_traffic():
         ("real-going", "a65f100c", (49.9, 87.2)),
         ("real-sick", "aefb3547", (53.5, 76.7)),
         ("mixed", "1b4ad9ce", (56.6, 80.9)),
+        ("spot", "c6a449a7", (54.3, 97.9)),
+        ("outages", "1f1461ff", (51.7, 68.8)),
     ],
 )
 def test_an_untidy_day_is_the_one_that_the_recorded_figures_are_of(name, digest, floor):
@@ -79,6 +81,19 @@ def test_an_untidy_day_is_the_one_that_the_recorded_figures_are_of(name, digest,
 
 def test_field_faults_differs_from_field_only_by_its_faults():
     assert generate("field-faults", 2).approvals == generate("field", 2).approvals
+
+
+@pytest.mark.parametrize(
+    ("name", "hours", "share"), [("spot", 7, 0.06), ("agents", 5, 0.06), ("target", 3, 0.05)]
+)
+def test_machines_are_preempted_at_the_stated_rate_and_once_by_the_fifth(name, hours, share):
+    lost = (each.share for each in generate(name, 2).outages if each.target == "machine")
+    assert sum(lost) == pytest.approx(hours * share + 0.2)
+
+
+def test_outages_strike_every_machine_for_at_most_ten_minutes():
+    outages = [each for each in generate("outages", 2).events if isinstance(each, Fault)]
+    assert [(each.kind, each.share, 60 <= each.seconds <= 600) for each in outages] == [("sour", 1, True)] * 7
 
 
 def test_peak_has_the_stated_rates():

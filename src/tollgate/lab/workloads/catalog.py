@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from tollgate.base.errors import TollgateError
+from tollgate.lab.workloads.everyday import EverydayRecipe, short_outages, spot_machines, trouble_at_the_peak
 from tollgate.lab.workloads.hard import HardRecipe, bad_push_and_revert, flake_storm
 from tollgate.lab.workloads.tidy import Recipe
 from tollgate.lab.workloads.untidy import FieldRecipe, MixedRecipe
@@ -23,7 +24,7 @@ from tollgate.lab.workloads.workload import (
     read_workload,
 )
 
-AnyRecipe = Recipe | FieldRecipe | MixedRecipe | HardRecipe
+AnyRecipe = Recipe | FieldRecipe | MixedRecipe | HardRecipe | EverydayRecipe
 
 
 def generate(name: str, seed: int = 1) -> Workload:
@@ -80,6 +81,23 @@ _REAL = replace(
     about="field, with compile errors, stragglers, and failures that move in time",
     build_errors=0.25,
     header={"jitter": 0.2, "stragglers": 0.01},
+)
+_EVERYDAY = replace(_FIELD, build_errors=0.25, hangs=0.001)
+_AGENTS = replace(
+    _EVERYDAY,
+    traffic=((2, 1000), (0.2, 3000), (2.8, 1000)),
+    broken=0.03,
+    conflicts=0.025,
+    stacked=0.2,
+    hangs=0.0005,
+    wander=0.2,
+    header={"workers": 6000, "components": 8000, "files": 100},
+)
+_TARGET = replace(
+    _AGENTS,
+    traffic=((1, 4000), (1 / 6, 10_000), (11 / 6, 4000)),
+    hangs=0.0002,
+    header={"workers": 20_000, "components": 20_000, "files": 100},
 )
 
 RECIPES: dict[str, AnyRecipe] = {
@@ -223,6 +241,33 @@ RECIPES: dict[str, AnyRecipe] = {
     ),
     "mixed": MixedRecipe("another company's day for each seed: every rate and trait is drawn"),
     "hard": HardRecipe("peak with three misfortunes, which each seed draws"),
+    "spot": EverydayRecipe(
+        "field with a parallel job, hangs, 6% of machines preempted an hour, and a push",
+        _EVERYDAY,
+        spot_machines,
+    ),
+    "outages": EverydayRecipe(
+        "spot's job and hangs, with seven short outages and 90 minutes of 15% flakes",
+        _EVERYDAY,
+        short_outages,
+    ),
+    "agents": EverydayRecipe(
+        "spot's trouble at 1,000 an hour on 6,000 workers, with more conflicts and stacks",
+        _AGENTS,
+        spot_machines,
+    ),
+    "agents-fixed": replace(
+        _AGENTS,
+        about="agents' changes without trouble, and a job that stops at its first failed test",
+        traffic=((5, 1000),),
+        hangs=0,
+        header=_REAL.header | _AGENTS.header,
+    ),
+    "target": EverydayRecipe(
+        "4,000 an hour on 20,000 workers, with a burst, preemption, an outage and a leader's death",
+        _TARGET,
+        trouble_at_the_peak,
+    ),
 }
 
 
