@@ -19,11 +19,12 @@ import psutil
 from tests.cluster.harness import Api, Project, run, until
 
 METHODS = {"sqlite": "merge", "etcd": "squash"}
+JOB = 'while [ -e "$HOME/hold-old-gate" ]; do sleep 0.1; done; echo testing; ! [ -e broken ]'
 SETTINGS = """[repo]
 merge_method = "{method}"
 
 [[jobs]]
-command = 'while [ -e "$HOME/hold-old-gate" ]; do sleep 0.1; done; echo testing; ! [ -e broken ]'
+command = '''{job}'''
 timeout_seconds = 600
 failure_pattern = 'FAILED (?P<test>\\S+)'
 """
@@ -33,23 +34,45 @@ def fixture(stored_format: int, store: str) -> Path:
     return Path(__file__).with_name(f"format-{stored_format}") / f"{store}.tar.xz"
 
 
+def events(api: Api) -> list[dict]:
+    found: list[dict] = []
+    while page := api.get(f"/v1/events?limit=10000&after={found[-1]['index'] if found else 0}")["events"]:
+        found += page
+    return found
+
+
 class OldGate:
-    def __init__(self, stored_format: int, program: str, folder: Path, store: str) -> None:
+    def __init__(
+        self, stored_format: int, program: str, folder: Path, store: str, job: str = JOB, workers: int = 6
+    ) -> None:
         self.program, self.folder, self.kept = program, folder, folder / "kept"
         self.kept.mkdir()
         self.project = Project(folder)
-        (settings := self.kept / "settings.toml").write_text(SETTINGS.format(method=METHODS[store]))
-        options = ("--repo", self.project.origin, "--config", settings, "--store", store, "--workers", 6)
+        (settings := self.kept / "settings.toml").write_text(SETTINGS.format(method=METHODS[store], job=job))
+        options = (
+            "--repo",
+            self.project.origin,
+            "--config",
+            settings,
+            "--store",
+            store,
+            "--workers",
+            workers,
+        )
         # An isolated job would not see the file that holds it.
         self.cli("up", "--dir", folder / "gate", *options, *["--no-isolation"] * (stored_format > 1))
-        self.manifest = json.loads((folder / "gate/cluster.json").read_text())
         self.api = Api(self.manifest["api"], self.manifest["token"])
+        self.config = folder / "gate/tollgate.toml"
+
+    @property
+    def manifest(self) -> dict:
+        return json.loads((self.folder / "gate/cluster.json").read_text())
 
     def cli(self, *arguments: object) -> None:
         run([self.program, *arguments], self.folder, HOME=str(self.folder))
 
-    def back_up(self, name: str) -> None:
-        self.cli("store", "backup", self.kept / name, "--config", self.folder / "gate/tollgate.toml")
+    def back_up(self, name: str | Path) -> None:
+        self.cli("store", "backup", self.kept / name, "--config", self.config)
 
     def approve(self, name: str, files: dict[str, str] | None = None, on: str | None = None) -> int:
         return self.api.approve(self.project.branch(name, files, on), key=name)
@@ -68,10 +91,8 @@ class OldGate:
 
     def pause_until_snapshot(self, reason: str) -> None:
         """So many records bring on the archive, and with it a snapshot."""
-        seen = 0
-        while events := self.api.get(f"/v1/events?after={seen}")["events"]:
-            seen = events[-1]["index"]
-        while not any(each["type"] == "archived" for each in events):
+        seen, latest = events(self.api)[-1]["index"], []
+        while not any(each["type"] == "archived" for each in latest):
             # Many at once, since each may wait for a push.
             with ThreadPoolExecutor(50) as threads:
                 list(
@@ -79,8 +100,8 @@ class OldGate:
                         lambda body: self.api.ask("POST", "/v1/pause", body), [{"reason": reason}] * 200
                     )
                 )
-            events = self.api.get(f"/v1/events?after={seen}")["events"]
-            seen = events[-1]["index"]
+            latest = self.api.get(f"/v1/events?after={seen}")["events"]
+            seen = latest[-1]["index"]
 
     def add_key_and_snapshot(self) -> None:
         """What later formats store in another way: a second key, and a pause that only a snapshot has."""
@@ -116,6 +137,9 @@ class OldGate:
         hook.chmod(0o755)
         self.api.ask("POST", f"/v1/changes/{change}/promote", {"urgent": True})
         until(pushed.exists)
+        self.kill_coordinators()
+
+    def kill_coordinators(self) -> None:
         for node in self.manifest["nodes"]:
             if node["role"] == "coordinator":
                 psutil.Process(node["pid"]).kill()
@@ -132,6 +156,11 @@ class OldGate:
             "bundle", "create", self.kept / "origin.bundle", "main", "--glob=refs/tollgate"
         )
 
+    def pack(self, path: Path) -> None:
+        path.parent.mkdir(exist_ok=True)
+        with tarfile.open(path, "w:xz") as archive:
+            archive.add(self.kept, ".")
+
 
 def make(stored_format: int, program: str, store: str) -> None:
     with tempfile.TemporaryDirectory(prefix="old-gate-") as scratch:
@@ -146,9 +175,7 @@ def make(stored_format: int, program: str, store: str) -> None:
             gate.keep_data(store)
         finally:
             gate.cli("down", "--dir", gate.folder / "gate")
-        (path := fixture(stored_format, store)).parent.mkdir(exist_ok=True)
-        with tarfile.open(path, "w:xz") as archive:
-            archive.add(gate.kept, ".")
+        gate.pack(fixture(stored_format, store))
 
 
 if __name__ == "__main__":

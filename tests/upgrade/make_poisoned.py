@@ -5,7 +5,6 @@ python -m tests.upgrade.make_poisoned PATH/TO/ITS/VENV/bin/tollgate
 
 import json
 import sys
-import tarfile
 import tempfile
 from pathlib import Path
 
@@ -58,8 +57,7 @@ def make(poison, program: str) -> None:
         gate.cli("down", "--dir", gate.folder / "gate")
     (gate.kept / "answers.json").write_text(json.dumps({"changes": []}))
     gate.keep_data("sqlite")
-    with tarfile.open(fixture(3, f"poisoned-{poison.__name__}"), "w:xz") as archive:
-        archive.add(gate.kept, ".")
+    gate.pack(fixture(3, f"poisoned-{poison.__name__}"))
     remove_folder(gate.folder)
 
 

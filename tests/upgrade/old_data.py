@@ -6,7 +6,7 @@ import shutil
 import tarfile
 
 from tests.cluster.harness import Gate, Project, tollgate, until
-from tests.upgrade.make_fixture import fixture
+from tests.upgrade.make_fixture import events, fixture
 from tollgate.base.config import load_config
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
@@ -123,10 +123,3 @@ async def copy_rows(path, config):
 
 def _part(answer, names):
     return {name: answer[name] for name in names}
-
-
-def events(api):
-    found = []
-    while page := api.get(f"/v1/events?limit=10000&after={found[-1]['index'] if found else 0}")["events"]:
-        found += page
-    return found

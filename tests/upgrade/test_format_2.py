@@ -3,12 +3,11 @@
 import msgspec
 import pytest
 
-from tests.upgrade.make_fixture import METHODS
-from tests.upgrade.old_data import events
+from tests.upgrade.make_fixture import METHODS, events
 from tollgate.coordinator.storage.upgrade import upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.model import Pause
-from tollgate.core.records import record_decoder
+from tollgate.core.records import FORMAT, record_decoder
 from tollgate.core.state import State
 
 STORED_FORMAT = 2
@@ -20,7 +19,7 @@ def test_a_live_queue_opens_whole(old):
     old.gate.cli("up")
     old.check_answers()
     # This is the record at which 0.2.0 stops reading, and so refuses to lead.
-    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [2, 4]
+    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [2, FORMAT]
     old.check_that_the_queue_lands()
 
 

@@ -5,8 +5,8 @@ import json
 import pytest
 
 from tests.cluster.harness import until
-from tests.upgrade.make_fixture import METHODS
-from tests.upgrade.old_data import events
+from tests.upgrade.make_fixture import METHODS, events
+from tollgate.core.records import FORMAT
 
 STORED_FORMAT = 3
 FENCE = "refs/tollgate/branches/main/@fence"
@@ -22,7 +22,7 @@ def test_a_live_queue_opens_whole(old):
     old.gate.cli("up")
     old.check_answers()
     # This is the record at which 0.3.0 stops reading, and so refuses to lead.
-    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [3, 4]
+    assert [event["format"] for event in events(old.gate.api) if event["type"] == "elected"] == [3, FORMAT]
     orders = until(lambda: fence(old).get("orders"))
     assert orders["freeze"]["reason"] == "for the upgrade"
     old.check_that_the_queue_lands()

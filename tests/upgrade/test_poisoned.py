@@ -2,8 +2,10 @@
 
 import pytest
 
+from tests.upgrade.make_fixture import events
 from tests.upgrade.make_poisoned import DEEP, commit
-from tests.upgrade.old_data import OldData, events
+from tests.upgrade.old_data import OldData
+from tollgate.core.records import FORMAT
 from tollgate.runtime.folders import remove_folder
 
 
@@ -16,7 +18,7 @@ def upgraded(request, tmp_path):
         yield old
         api = old.gate.api
         assert api.endings(api.approve(commit(old.project, old.project.main, "fresh"))) == ["merged"]
-        assert [each["format"] for each in events(api) if each["type"] == "elected"].count(4) == 1
+        assert [each["format"] for each in events(api) if each["type"] == "elected"].count(FORMAT) == 1
     finally:
         old.gate.down()
         # pytest can't delete so deep a checkout.
