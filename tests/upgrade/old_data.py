@@ -65,6 +65,10 @@ class OldData:
         in_doubt = api.change(self.ids["in-doubt"])
         assert (in_doubt["state"], in_doubt["merged_as"]) == ("merged", self._landed)
         assert api.status()["paused"] == "for the upgrade"
+        self.check_changes_and_builds()
+
+    def check_changes_and_builds(self):
+        api = self.gate.api
         for change in self.answers["changes"]:
             if change["key"] != "in-doubt":
                 assert _part(api.change(change["id"]), OF_A_CHANGE) == _part(change, OF_A_CHANGE)
