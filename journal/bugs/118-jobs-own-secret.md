@@ -16,6 +16,6 @@ Writing this showed an older hole. If one secret began another, and a chunk of o
 
 **Tests.** `test_a_failure_shows_none_of_the_jobs_own_secrets`, on real Gitea, and `tests/worker/test_masking.py`.
 
-**Cost.** On one busy core, ten secrets slow the mask from 113 MB/s to 76. Output that is all traces goes at 5 MB/s. With `DB_PASSWORD=postgres`, that word is masked everywhere, in test names too.
+**Cost.** On one busy core, ten secrets slow the mask from 113 MB/s to 76. Output that is all traces goes at 5 MB/s. With `DB_PASSWORD=postgres`, that word is masked everywhere in logs.
 
-**What is left.** A secret that the job reads from a file, and prints with no trace before it, stays as printed. Dash does not quote its traces, so only the first word of such a value is learnt.
+**What is left.** A secret that the job reads from a file, and prints with no trace before it, stays as printed. [Other forms of output](new-secret-from-a-file.md) were covered later.

@@ -10,7 +10,7 @@ import pytest
 
 from tollgate.base.config import Job
 from tollgate.worker.job_log import JobLog
-from tollgate.worker.masking import Mask
+from tollgate.worker.masking import MOST_SECRETS, Mask
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 SECRETS = ["made-up-token", "two words", "two words more", "test-secret"]
@@ -86,11 +86,104 @@ def test_each_line_of_a_key_is_masked():
     assert shown_by_job(b"{ first-line second-line }", variables) == b"{ *** *** }"
 
 
+KEY_LINES = [base64.b64encode(b"%d" % number * 48).decode() for number in range(3)] + ["c2hvcnQ="]
+PEM = "\n".join(["-----BEGIN RSA PRIVATE KEY-----", *KEY_LINES, "-----END RSA PRIVATE KEY-----"])
+IN_FILES = {
+    "symbols": "ab$hidden&x(y",
+    "spaces": "correct hidden horse",
+    "a quote": "it's-hidden",
+    "JSON": '{"type": "account", "key": "hidden"}',
+    "PEM": PEM,
+    "base64": "\n".join(KEY_LINES),
+    "PEM in JSON": json.dumps({"type": "account", "private_key": PEM}, indent=2),
+}
+PRINTERS = {
+    "sh": """sh -xc 'DEPLOY_KEY=$(cat file); echo "$DEPLOY_KEY"; echo the end'""",
+    "bash": """bash -xc 'DEPLOY_KEY=$(cat file); echo "$DEPLOY_KEY"; echo the end'""",
+    "own prompt": """PS4='> ' sh -xc 'DEPLOY_KEY=$(cat file); echo the end'""",
+    "env": """env -i "DEPLOY_KEY=$(cat file)" env; echo the end""",
+}
+
+
+def assert_hidden_wherever_the_chunks_end(folder, command, secret):
+    (folder / "file").write_text(secret)
+    printed = subprocess.check_output(f"({command}) 2>&1", shell=True, cwd=folder)
+    parts = [part.encode() for part in ("hidden", *KEY_LINES) if part in secret]
+    assert all(part in printed for part in parts)
+    for chunks in (
+        [bytes([byte]) for byte in printed],
+        *([printed[:n], printed[n:]] for n in range(len(printed))),
+    ):
+        shown = masked(chunks)
+        assert shown.endswith(b"\nthe end\n") and not any(part[:8] in shown for part in parts), chunks
+
+
+@pytest.mark.parametrize("secret", IN_FILES.values(), ids=IN_FILES)
+@pytest.mark.parametrize("command", PRINTERS.values(), ids=PRINTERS)
+def test_a_secret_from_a_file_is_masked(tmp_path, command, secret):
+    assert_hidden_wherever_the_chunks_end(tmp_path, command, secret)
+
+
+@pytest.mark.parametrize(
+    "shell",
+    ["bash", pytest.param("dash", marks=pytest.mark.xfail(strict=True, reason="it quotes nothing"))],
+)
+def test_so_is_one_with_lines_of_any_form(tmp_path, shell):
+    command = f"{shell} -xc 'DB_CREDENTIALS=$(cat file); echo the end'"
+    assert_hidden_wherever_the_chunks_end(tmp_path, command, "user: ann\nword: hidden\n")
+
+
+@pytest.mark.parametrize(
+    ("command", "secret"),
+    [
+        ("""bash -xc ': -H "Authorization: Bearer $(cat file)"'""", "hidden"),
+        ("printf 'all:\\n\\tNPM_TOKEN=$(shell cat file) true' | make -f -", "hidden"),
+        ("cat file; echo", PEM),
+        ("echo $(cat file)", PEM),
+    ],
+    ids=["header", "make", "key", "key on one line"],
+)
+def test_and_one_that_other_output_marks(tmp_path, command, secret):
+    assert_hidden_wherever_the_chunks_end(tmp_path, f"{command}; echo the end", secret)
+
+
+def test_and_one_after_more_than_can_be_remembered():
+    traces = b"".join(b"+ A_TOKEN=number-%d\n" % number for number in range(MOST_SECRETS))
+    assert b"hidden" not in masked([traces, b"+ A_TOKEN=hidden\n"])
+
+
+@pytest.mark.parametrize(
+    "printed",
+    [
+        b"sorted(rows, key=lambda row: row.id)\n",
+        b"+ GH_TOKEN= pytest\npytest failed\n",
+        b"+ USE_TOKEN=1\n+ make test\nFAILED\n",
+        b"expected -----BEGIN PRIVATE KEY----- but got nothing\nFAILED\n",
+    ],
+)
+def test_other_output_stays(printed):
+    assert masked([printed]) == printed
+
+
+def test_a_word_that_a_test_prints_is_not_hidden_from_then_on():
+    assert (
+        masked([b"CSRF_TOKEN=missing\nFAILED\nit is missing\n"]) == b"CSRF_TOKEN=***\nFAILED\nit is missing\n"
+    )
+
+
+def test_an_ordinary_word_as_a_password_spoils_no_name():
+    mask = Mask(["postgres", "s3cr3t-value"])
+    assert mask.name("test_postgres.py::test_login[postgres]") == "test_postgres.py::test_login[***]"
+    assert mask.name("test_login_0_s3cr3t-value") == "test_login_0_***"
+
+
 def test_an_unfinished_line_shows_at_once():
     assert Mask(SECRETS).feed(b"tests/test_a.py: ....") == b"tests/test_a.py: ...."
 
 
-@pytest.mark.parametrize("word", [b"+", b"+ ", b"://a:", b"://", b"?a", b"m", b"@", b"a:"])
+@pytest.mark.parametrize(
+    "word", [b"+", b"+ ", b"://a:", b"://", b"?a", b"m", b"@", b"a:", b"A_KEY='x' ", b"A_KEY=x\n"]
+)
 def test_an_endless_word_is_neither_held_back_nor_slow(word):
     mask, began = Mask(SECRETS), time.thread_time()
     assert len(mask.feed(word * 2**18)) > len(word) * 2**17

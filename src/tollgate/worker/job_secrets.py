@@ -33,7 +33,7 @@ def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iter
 
 
 def secrets_set_by(command: str, listed: Collection[str]) -> Iterator[str]:
-    """The values that a shell command, or the shell's trace of one, spells out."""
+    """The values that a shell command spells out."""
     for name, *value in _ASSIGNMENT.findall(command):
         yield from secrets_among({name: "".join(value)}, listed)
 

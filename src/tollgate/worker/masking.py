@@ -2,15 +2,15 @@
 
 import os
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from tollgate.base.config import Job
 from tollgate.base.redaction import SIGNED_LINK
 from tollgate.runtime.logins import SHORTEST_TOKEN
 from tollgate.worker.job_secrets import SHORTEST_SECRET, secrets_among, secrets_set_by
+from tollgate.worker.printed_secrets import MASK, PrintedSecrets
 
-MASK = b"***"
-LONGEST_URL_BYTES = LONGEST_TRACE_BYTES = 8192
+LONGEST_URL_BYTES = 8192
 # Each costs a search of all output, and a job may trace ever new ones.
 MOST_SECRETS = 500
 # Narrower than `redact`, which would take all of a line of JSON from a port to an e-mail address.
@@ -24,8 +24,8 @@ _LOGIN = re.compile(
     re.VERBOSE,
 )
 _SIGNED_LINK = re.compile(SIGNED_LINK.pattern.encode())
-# A command as `set -x` shows it.
-_TRACE = re.compile(rb"(?m)^\++(?: .{0,%d}|\Z)" % LONGEST_TRACE_BYTES)
+# Such as `postgres`, the password of many a test database.
+_ORDINARY_WORD = re.compile(rb"[A-Za-z_]{,15}|.{,%d}" % (SHORTEST_SECRET - 1))
 _URL_PART = re.compile(rb"[:?&]")
 
 
@@ -34,19 +34,19 @@ class Mask:
 
     def __init__(self, secrets: Iterable[str] = ()) -> None:
         self._secrets: list[bytes] = []
-        self._listed: Collection[str] = ()
+        self._printed = PrintedSecrets(self._learn_traced)
         self._held = b""
         self._learn(secret for secret in secrets if len(secret) >= SHORTEST_SECRET)
 
     def cover(self, job: Job, variables: Mapping[str, str]) -> None:
         """Masks the job's own secrets too."""
-        self._listed = job.secrets
+        self._printed.listed = job.secrets
         self._learn([*secrets_among(variables, job.secrets), *secrets_set_by(job.command, job.secrets)])
 
     def feed(self, chunk: bytes) -> bytes:
         """Returns as much as is safe to show."""
-        data = self._held + chunk
-        cut = self._start_of_last_secret(data, self._learn_from_traces(data))
+        data = self._held + self._printed.feed(chunk)
+        cut = self._start_of_last_secret(data)
         data, unfinished = self._without_secrets(data[:cut]), data[cut:]
         if len(data) - _start_of_last_word(data) >= LONGEST_URL_BYTES:
             # This word is too long to hold back whole, and the cut may fall inside a URL.
@@ -56,32 +56,28 @@ class Mask:
         return _without_logins(data[:cut])
 
     def end(self) -> bytes:
-        held, self._held = self._held, b""
-        self._learn_from_traces(held + b"\n")
+        held, self._held = self._held + self._printed.end(), b""
         return _without_logins(self._without_secrets(held))
 
     def name(self, test: str | None) -> str | None:
-        """A test's name may quote its parameters."""
-        data = self._without_secrets((test or "").encode(errors="replace"))
+        """A test's name may quote its parameters. But `test_postgres` must stay a name that can be found."""
+        data = (test or "").encode(errors="replace")
+        for secret in filter(data.__contains__, self._secrets):
+            form = rb"(?<!\w)%s(?!\w)" if _ORDINARY_WORD.fullmatch(secret) else b"%s"
+            data = re.sub(form % re.escape(secret), MASK, data)
         return test and _without_logins(data).decode(errors="replace")
 
     def _learn(self, secrets: Iterable[str]) -> None:
         if new := set(map(os.fsencode, secrets)).difference(self._secrets):
             self._secrets = sorted([*self._secrets, *new], key=len, reverse=True)
 
-    def _learn_from_traces(self, data: bytes) -> int:
-        """A job may read a secret from a file. Returns where an unfinished trace starts, or else the end."""
-        if data.startswith(b"+") or b"\n+" in data:
-            for trace in _TRACE.finditer(data):
-                if trace.end() == len(data) and len(trace[0]) < LONGEST_TRACE_BYTES:
-                    return trace.start()
-                if len(self._secrets) < MOST_SECRETS:
-                    self._learn(secrets_set_by(os.fsdecode(trace[0]), self._listed))
-        return len(data)
+    def _learn_traced(self, name: str, value: str) -> None:
+        if len(self._secrets) < MOST_SECRETS:
+            self._learn(secrets_among({name: value}, self._printed.listed))
 
-    def _start_of_last_secret(self, data: bytes, cut: int) -> int:
-        """Moves `cut` back before what may be the start of a secret, and out of any whole one."""
-        cut = min([cut, *(_start_of_part(secret, data) for secret in self._secrets)])
+    def _start_of_last_secret(self, data: bytes) -> int:
+        """Where a secret may start at the end of `data`, or else the end. It is never inside a whole one."""
+        cut = min([len(data), *(_start_of_part(secret, data) for secret in self._secrets)])
         for secret in self._secrets:
             start = data.find(secret, max(cut - len(secret) + 1, 0), cut + len(secret) - 1)
             cut = start if start >= 0 else cut
