@@ -38,8 +38,21 @@ Bazel 9.0.0 was only seen to read its switch, since it runs no test offline. Pan
 ## What it costs, and what is left
 
 An expiry empties the machine's cache of Go results, so the next builds there run their tests once more. Compiled packages stay.
-A Makefile that passes the output of `go env GOFLAGS` to `go build` still gets `-count=1`, and so fails its controls. That pauses the gate and fails no change.
-A job that sets `GRADLE_USER_HOME` itself is no longer covered. Nor is one that sets `GOCACHE`, if it also has a `GOFLAGS` variable or no isolation.
+A cache that only a script outside the tree names is covered for Go alone, and only with a home of the job's own and no `GOFLAGS` variable.
+
+## A job that moves its cache
+
+The first version lost what 0.4.0 gave a job that sets `GOCACHE` or `GRADLE_USER_HOME` itself. An independent, model-run tester had an outage [fail a good change](bugs/new-job-moves-its-cache.md) in four such set-ups.
+
+| option | result |
+| --- | --- |
+| A copy of Go's settings, named by `GOENV` | On paper. Makefiles use `GOENV` for their own ends, and a `GOFLAGS` variable still hides it. |
+| Work out the path from the job's scripts | On paper. It needs a shell's and Make's expansions, and misses Gradle's remote cache in a new home. |
+| `GRADLE_OPTS` in every build of main, as in 0.4.0 | On paper. A Makefile's `GRADLE_OPTS ?= -Pintegration` would vanish in controls alone. |
+| A variable, only if the job's text moves the cache and gives that variable no value of its own | Chosen: `GODEBUG` for Go, and `GRADLE_OPTS`. It needs no path, and other jobs get neither. |
+
+The text is the command and the scripts among the first 5,000 entries of the tree's top three levels. It is a guess, but a false match only adds a harmless word.
+The same look leaves `-count=1` out for a job that reads `go env GOFLAGS`, whose controls used to fail in `go build`.
 
 ## Why no fix covers every tool
 

@@ -88,8 +88,54 @@ async def test_also_with_a_cache_that_the_worker_names(tmp_path, home, module, i
 
 async def test_or_that_an_isolated_job_names(tmp_path, home, module):
     (home / ".cache/go-build").rename(tmp_path / "elsewhere")
-    command = "cd a; GOCACHE=$OUTSIDE/elsewhere go test ./..."
-    await assert_only_main_sees_an_outage(tmp_path, command, Isolation())
+    (tmp_path / "outside.sh").write_text("cd a; GOCACHE=$OUTSIDE/elsewhere go test ./...")
+    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation())
+
+
+@pytest.mark.parametrize(
+    "command", ["cd a; GOCACHE=$OUTSIDE/go-build go test ./...", "make -C a"], ids=["command", "Makefile"]
+)
+async def test_or_that_any_job_names_in_its_own_words(
+    tmp_path, home, module, isolation, monkeypatch, command
+):
+    (home / ".cache/go-build").rename(tmp_path / "go-build")
+    if "make" in command:
+        (module / "Makefile").write_text("export XDG_CACHE_HOME := $(OUTSIDE)\nall:\n\tgo test ./...\n")
+    monkeypatch.setenv("GOFLAGS", "-tags=own")
+    await assert_only_main_sees_an_outage(tmp_path, command, isolation)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the worker of this cache")
+async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(tmp_path, home, module):
+    (home / ".cache/go-build").rename(tmp_path / "elsewhere")
+    (tmp_path / "outside.sh").write_text("cd a; GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere go test ./...")
+    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation())
+
+
+MOVES = "export GOCACHE=/x GRADLE_USER_HOME=/y"
+
+
+@pytest.mark.parametrize(
+    ("script", "changed"),
+    [
+        (MOVES, {"GODEBUG", "GRADLE_OPTS"}),
+        ("gradle --gradle-user-home /y", {"GRADLE_OPTS"}),
+        ('GRADLE_USER_HOME ?= /y\nGRADLE_OPTS="$GRADLE_OPTS -Xmx2g"', {"GRADLE_OPTS"}),
+        ("distributionBase=GRADLE_USER_HOME\nrm -r $(go env GOCACHE)", set()),
+        (f"{MOVES}\nGODEBUG ?= mine=1\nGRADLE_OPTS = --offline", set()),
+        (f"{MOVES}\nGODEBUG=${{GODEBUG:-mine=1}} gradle ${{GRADLE_OPTS:---offline}}", set()),
+    ],
+)
+async def test_a_job_that_moves_a_cache_gets_a_variable_unless_it_has_a_default(
+    tmp_path, home, script, changed
+):
+    (file := tmp_path / "worker/checkout/.github/scripts/test.sh").parent.mkdir(parents=True)
+    file.write_text(script)
+    _, output = await build(tmp_path, "env", Isolation(), "main")
+    assert {
+        line.partition("=")[0] for line in output.splitlines() if line.startswith(("GO", "GRADLE"))
+    } == changed
+    assert ("GRADLE_OPTS=-Dorg.gradle.caching=false\n" in output) == ("GRADLE_OPTS" in changed)
 
 
 async def test_turborepo_runs_its_task_anew_and_go_inside_it(tmp_path, module, isolation):
@@ -100,8 +146,9 @@ async def test_turborepo_runs_its_task_anew_and_go_inside_it(tmp_path, module, i
     await assert_only_main_sees_an_outage(tmp_path, command, isolation)
 
 
-async def test_a_makefile_may_pass_its_flags_to_go_build(tmp_path, module, isolation):
-    (module / "Makefile").write_text("GOFLAGS ?=\nall:\n\tgo build $(GOFLAGS) ./...\n")
+@pytest.mark.parametrize("default", ["", "$(shell go env GOFLAGS)"])
+async def test_a_makefile_may_pass_its_flags_to_go_build(tmp_path, module, isolation, default):
+    (module / "Makefile").write_text(f"GOFLAGS ?= {default}\nall:\n\tgo build $(GOFLAGS) ./...\n")
     assert (result := await build(tmp_path, "make -C a", isolation, "main"))[0], result
 
 

@@ -3,9 +3,10 @@
 Such a build tests a tree that has often passed before. A replay would hide an outage, and a good change could
 then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
 tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
-See journal/same-job.md.
+Only a job that moves those files itself gets a variable. See journal/same-job.md.
 """
 
+import re
 import shlex
 import time
 from collections.abc import Iterator, Mapping
@@ -13,6 +14,7 @@ from pathlib import Path
 
 from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.sandbox.ssh_settings import account_homes
+from tollgate.worker.shell.job_scripts import lines_with
 
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
@@ -25,16 +27,35 @@ _GRADLE_SCRIPT = f"""// Written by Tollgate. It acts only in the gate's builds o
 for (def folder = gradle.startParameter.currentDir; folder; folder = folder.parentFile) {{
     if (new File(folder, '{MARKER}').exists()) gradle.startParameter.buildCacheEnabled = false
 }}"""
+_WORDS = (
+    "GOCACHE",
+    "XDG_CACHE_HOME",
+    "GODEBUG",
+    "GOFLAGS",
+    "GRADLE_",
+    "gradle.user.home",
+    "gradle-user-home",
+)
+_MOVES_GO = re.compile(r"(GOCACHE|XDG_CACHE_HOME) *\W?[:=]")
+_MOVES_GRADLE = re.compile(r"GRADLE_USER_HOME *\W?[:=]|gradle.user.home")
+# It may pass them to `go build`, which has no -count.
+_READS_GO_FLAGS = re.compile(r"\benv +GOFLAGS\b(?!=)")
 
 
-def switches(launch: Launch, environment: Mapping[str, str], user: str | None) -> str:
+def switches(launch: Launch, command: str, environment: Mapping[str, str], user: str | None) -> str:
     """For the job's own shell, before its command. A file that can't be written fails nothing."""
     home = Path(environment.get("HOME") or Path.home())
+    said = lines_with(_WORDS, command, launch.checkout)
     edits = [
-        *_go(launch, environment, home),
+        *_go(launch, environment, home, said),
         *_gradle(launch, environment, {home} if user else account_homes()),
     ]
     variables = [_FORCE]
+    if _MOVES_GO.search(said):
+        # Go ignores a word that it does not know, but makes it part of each result's key.
+        variables += _extend("GODEBUG", ",", f"tollgate={time.time_ns()}", said)
+    if _MOVES_GRADLE.search(said):
+        variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
     if launch.is_own(settings := home / ".bazelrc"):
         edits.append(f"printf '\\n{_BAZEL_LINE}\\n' >>{_quote(settings)}")
     else:
@@ -44,7 +65,13 @@ def switches(launch: Launch, environment: Mapping[str, str], user: str | None) -
     return "\n".join(["(", _PUT, f"touch {MARKER}", *edits, ") 2>/dev/null", *variables, ""])
 
 
-def _go(launch: Launch, environment: Mapping[str, str], home: Path) -> Iterator[str]:
+def _extend(name: str, separator: str, word: str, said: str) -> Iterator[str]:
+    """Unless the job may have a default for it, which would then be lost in builds of main alone."""
+    if not re.search(rf"\b{name} *[:?+]?=(?!.*\$\W?{name}\b)|{{{name}:?[-=][^}}]", said):
+        yield f'export {name}="${{{name}:+${name}{separator}}}{word}"'
+
+
+def _go(launch: Launch, environment: Mapping[str, str], home: Path, said: str) -> Iterator[str]:
     configs, caches = home / ".config", home / ".cache"
     settings = Path(environment.get("GOENV") or Path(environment.get("XDG_CONFIG_HOME") or configs, "go/env"))
     yield f'setting() {{ sed -n "s/^$1=//p" {_quote(settings)} | tail -n 1; }}'
@@ -53,7 +80,7 @@ def _go(launch: Launch, environment: Mapping[str, str], home: Path) -> Iterator[
     yield f"""for cache in "$GOCACHE" "$(setting GOCACHE)" {_quote(chosen)} {_quote(caches / "go-build")}; do
         test -d "$cache" && put "$cache/testexpire.txt" {time.time_ns()}
     done"""
-    if settings.is_absolute() and launch.is_own(settings):
+    if settings.is_absolute() and not _READS_GO_FLAGS.search(said) and launch.is_own(settings):
         # For a cache that the job chooses itself. The team's flags come last, so that their -count wins.
         yield f"""flags=$(setting GOFLAGS); mkdir -p {_quote(settings.parent)}
         printf '\\nGOFLAGS=-count=1 %s\\n' "$flags" >>{_quote(settings)}"""

@@ -166,7 +166,8 @@ class ShellRunner(Runner):
             environment = watch.preset.adapt(environment, launch.checkout)
         first = self._check
         if self.assignment.supply.ticket.kind == "main":
-            first = switches(launch, environment, self.sandbox.user) + first
+            command, user = self.assignment.job.command, self.sandbox.user
+            first = await asyncio.to_thread(switches, launch, command, environment, user) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
