@@ -24,4 +24,7 @@ The same tester cleared `~/.cache` under a running worker, and the next job made
 (`test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is_cleared`). A job that is running at the moment of the clearing can still make that folder.
 
 **Closed in 0.5.0.** A worker, and `up`, now refuse to start if `HOME` or an XDG folder lies in the home of the jobs' account, and say what to do. Refusing only while a folder is missing would have kept both special cases above, and root's git would still
-read that account's settings. Both are deleted. `test_a_gate_refuses_to_start_in_the_home_of_the_jobs_account` replaces the tests that were expected to fail.
+read that account's settings. `test_a_gate_refuses_to_start_in_the_home_of_the_jobs_account` replaces the tests that were expected to fail.
+
+That fix also deleted the guard on the folder of git's credential cache, with its test. But a shared home that belongs to root is not refused. An independent, model-run tester put the test back for that case,
+and the job replaced the folder. The guard is back (`test_a_job_cannot_replace_that_folder_in_a_shared_home_that_is_not_refused`).

@@ -177,7 +177,7 @@ def shared_home(monkeypatch):
 
 
 @pytest.mark.parametrize("enabled", [False, True])
-@pytest.mark.parametrize("name", ["HOME", "XDG_CONFIG_HOME"])
+@pytest.mark.parametrize("name", ["HOME", "XDG_CACHE_HOME", "XDG_CONFIG_HOME", "XDG_STATE_HOME"])
 def test_a_gate_refuses_to_start_in_the_home_of_the_jobs_account(shared_home, monkeypatch, name, enabled):
     monkeypatch.setenv("HOME", str(shared_home.parent / "ours"))
     monkeypatch.setenv(name, str(shared_home))
@@ -194,3 +194,13 @@ def test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is
     shutil.rmtree(shared_home / ".cache")
     credentials.refresh()
     assert (shared_home / ".cache/git/credential").is_dir()
+
+
+async def test_a_job_cannot_replace_that_folder_in_a_shared_home_that_is_not_refused(shared_home):
+    os.chown(shared_home, 0, 0)
+    (cache := shared_home / ".cache").mkdir()
+    shutil.chown(cache, "nobody")
+    command = "mv ~/.cache/git ~/.cache/moved; mkdir -p ~/.cache/git/credential; touch ~/.cache/new"
+    await output_of(shared_home.parent, command, isolation=Isolation(user="nobody"))
+    assert (cache / "new").exists()
+    assert (cache / "git/credential").stat().st_uid == 0

@@ -103,7 +103,9 @@ class Credentials:
         settings = self.git.files | self._ssh.files
         shared = {file for file in settings if not _lies_in(file, account_homes())}
         paths = self.paths() - shared - set(map(Path, _SERVICES))
-        return {path for path in paths if home == Path("/") or not _lies_in(path, [home])}
+        kept = {path for path in paths if home == Path("/") or not _lies_in(path, [home])}
+        # In that account's cache, a job could replace this for good, and listen for the worker's passwords.
+        return kept | {self._socket_folder}
 
     def _read_settings(self) -> None:
         self.git = GitSettings()
