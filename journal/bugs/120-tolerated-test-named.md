@@ -14,4 +14,4 @@ a build has only that one, and builds that run in parallel would otherwise disag
 
 **Tests.** `test_the_verdict_names_the_failure_that_ended_the_job`, with real pytest, and three in `tests/worker/test_failures.py`.
 
-**What is left.** A job that runs a tolerated step after a failed one has that step's test named. Names are only hints, and the build's page lists them all.
+**What is left.** A job that runs a tolerated step after a failed one has that step's test named. Names are only hints, and the build's page lists them all. That case is a strict xfail.

@@ -16,16 +16,21 @@ LISTED = {
         ("the start of a credential is held back", "self._held = data[cut:] + unfinished", "cut = len(data)"),
         ("no secret is cut in two", "cut = start if start >= 0 else cut", "pass"),
         ("a secret variable is masked", "*secrets_among(variables, job.secrets), ", ""),
-        (
-            "a traced secret is masked",
-            "self._learn(secrets_set_by(os.fsdecode(trace[0]), self._listed))",
-            "pass",
-        ),
+        ("a traced secret is masked", "if len(self._secrets) < MOST_SECRETS:", "if False:"),
+        ("so is one in a test's name", "re.sub(form % re.escape(secret), MASK, data)", "data"),
+    ),
+    "worker/printed_secrets.py": (
+        (MASKING,),
+        ("a marked value is hidden", "if len(text) >= SHORTEST_SECRET:", "if False:"),
+        ("an unfinished value is held back", "cut = min(cut, value.label)", "pass"),
+        ("and an unfinished label", "cut = label.start() if label else len(data)", "cut = len(data)"),
     ),
     "worker/shell/result_caches.py": (
         ("tests/worker/test_result_caches.py",),
         ("Go's results expire", 'test -d "$cache" &&', "false &&"),
         ("also in a cache that the job chooses", "GOFLAGS=-count=1 %s", "GOFLAGS=%s"),
+        ("or that its scripts choose", "if _MOVES_GO.search(said):", "if False:"),
+        ("and so do Gradle's", "if _MOVES_GRADLE.search(said):", "if False:"),
         ("only a job's own settings are edited", " and launch.is_own(settings):", ":"),
     ),
     "worker/shard.py": (
@@ -37,6 +42,7 @@ LISTED = {
     ),
     "worker/sandbox/sandbox.py": (
         (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
+        ("an idle checkout is closed", "0o700 if self._isolation.enabled", "0o755 if True"),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
         ("nor one that git signs in with", "if name not in given_to_git", ""),
         ("no variable holds a token", "if not holds_any(value, secrets)", ""),
@@ -63,6 +69,7 @@ LISTED = {
     ),
     "worker/sandbox/credentials.py": (
         (SANDBOX, CREDENTIALS),
+        ("a job can't replace git's socket folder", "kept | {self._socket_folder}", "kept"),
         (
             "a job can't plant git settings",
             '        for folder in (self._home / ".ssh",',
@@ -127,6 +134,7 @@ LISTED = {
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),
+        ("a job with a useless lock gets no further", "earlier[0] == MACHINE", "False"),
         ("a lock in the home needs the machine", "if not self._is_alone:", "if False:"),
         (
             "the home is looked at for locks",
@@ -142,6 +150,10 @@ LISTED = {
         ("restarts end with every address", "<= MOST_RESERVED_ADDRESSES", "<= 100"),
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
         ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),
+    ),
+    "worker/sandbox/home.py": (
+        ("tests/worker/test_credentials.py",),
+        ("the job account's home is refused", "Path(value).resolve().is_relative_to(home)", "False"),
     ),
     "worker/checkout/slots.py": (
         (LIKE_A_SHELL,),

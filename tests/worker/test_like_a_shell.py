@@ -5,6 +5,7 @@ import contextlib
 import os
 import pwd
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -15,7 +16,8 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import small_disk
-from tollgate.worker.runner import Verdict
+from tollgate.worker.checkout.slots import Slot
+from tollgate.worker.runner import Disturbed, Verdict
 from tollgate.worker.sandbox.claims import MACHINE
 from tollgate.worker.sandbox.sandbox import Isolation
 
@@ -228,6 +230,52 @@ async def test_other_accounts_reach_a_checkout_only_from_inside_its_job(
     (tmp_path / "done").touch()
     verdict, output = await job
     assert (verdict, output.rpartition("starts again]")[2]) == (Verdict(True), "source\n")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
+@pytest.mark.parametrize("has_slot", [False, True])
+async def test_nor_in_the_workers_own_folder(monkeypatch, has_slot):
+    if not has_slot:
+        monkeypatch.setattr(Slot, "enter", lambda _: None)
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        runner = shell_runner(Path(name), f'umask 22; echo source > file; {AS_NOBODY} cat "$PWD/file"')
+        for folder in (Path(name), runner.workspace.folder, checkout := runner.workspace.checkout):
+            folder.chmod(0o755)
+        assert (await run_to_the_end(runner))[0] == Verdict(True)
+        outsider = await asyncio.create_subprocess_shell(f"{AS_NOBODY} test -r {checkout}/file")
+        assert (await outsider.wait(), (checkout / "file").exists()) == (1, True)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
+async def test_their_git_runs_though_the_systems_settings_are_hidden(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
+    with tempfile.NamedTemporaryFile("w", dir="/var/tmp") as settings:
+        print("[credential]\nhelper = hidden", file=settings, flush=True)
+        Path(settings.name).chmod(0o644)
+        monkeypatch.setenv("GIT_CONFIG_SYSTEM", settings.name)
+        command = f"cd /; GIT_CONFIG_SYSTEM={settings.name} {AS_NOBODY} git config --system --list"
+        verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
+    assert verdict == Verdict(True) and "hidden" not in output, output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
+@pytest.mark.parametrize("is_cancelled", [False, True], ids=["started again", "cancelled"])
+async def test_a_stopped_job_may_clear_up_as_another_account_and_over_the_network(
+    tmp_path, monkeypatch, is_cancelled
+):
+    monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
+    with socket.socket(type=socket.SOCK_DGRAM) as service:
+        service.bind(("127.0.0.1", 0))
+        service.setblocking(False)
+        unlock = f"{AS_NOBODY} bash -c 'echo unlock >/dev/udp/127.0.0.1/{service.getsockname()[1]}'"
+        then = "touch $OUTSIDE/started; sleep 600" if is_cancelled else f"{AS_NOBODY} true"
+        job, _ = start(tmp_path, f'trap "{unlock}; exit" TERM; {then}')
+        if is_cancelled:
+            await until((tmp_path / "started").exists)
+            job.cancel()
+        with pytest.raises(asyncio.CancelledError if is_cancelled else Disturbed):
+            await job
+        assert service.recv(100) == b"unlock\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cache in the home is a mount of its own")

@@ -276,6 +276,17 @@ async def test_a_job_that_locks_its_own_copy_of_the_home_needs_the_machine(
             assert not another.take_turn([])
 
 
+async def test_nor_can_it_reach_the_service_while_it_is_stopped(tmp_path, home):
+    with socket.socket(type=socket.SOCK_DGRAM) as service:
+        service.bind(("127.0.0.1", 0))
+        reset = f"touch $OUTSIDE/tried; bash -c 'echo reset >/dev/udp/127.0.0.1/{service.getsockname()[1]}'"
+        runner = shell_runner(tmp_path / "job", f'trap "{reset}" TERM; flock ~/db true')
+        async with neighbour(tmp_path, "", 0):
+            with pytest.raises(Disturbed, match="keeps no other job out"):
+                await run(runner, bytearray().extend)
+        assert (tmp_path / "job/tried").exists() and not select.select([service], [], [], 0)[0]
+
+
 def test_a_lock_is_noticed_however_soon_it_is_taken(tmp_path):
     for number in range(50):
         (home := tmp_path / str(number)).mkdir()

@@ -136,8 +136,12 @@ async def test_a_file_that_pytest_cannot_import_is_named(tmp_path):
     [
         f"{PYTEST} -k set_up || true; {PYTEST} -k adds",
         f"{PYTEST} -k 'set_up or adds' || {PYTEST} -k adds",
+        pytest.param(
+            f"{PYTEST} -k adds; status=$?; {PYTEST} -k set_up; exit $status",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last name wins"),
+        ),
     ],
-    ids=["tolerated", "retried"],
+    ids=["tolerated", "retried", "tolerated afterwards"],
 )
 async def test_the_verdict_names_the_failure_that_ended_the_job(tmp_path, command):
     job, _, reported, _ = run_pytest(tmp_path, command)

@@ -233,7 +233,8 @@ class _Mounter:
         return []
 
     def blank(self, file: str) -> None:
-        self._cover(file, b"").chmod(0o600)
+        """Whoever could read it still can. Git refuses to run if it can't read /etc/gitconfig."""
+        self._cover(file, b"").chmod(0o600 | self._original(file).stat().st_mode & 0o044)
 
     def create(self, file: str, text: str = "") -> None:
         """In a new folder of the job's own."""

@@ -90,6 +90,8 @@ class AddressWatch:
         self.listeners: list[int] = []
         # The name that this job needs to itself, and why. It must then be stopped, and has no result.
         self.taken: tuple[int, str] | None = None
+        # The job is being stopped, and may use any account to clear up.
+        self.is_ending = False
         self._claims = claims
         self._locks: OwnLocks | None = None
         # When to look again at each that the job has called, soonest first.
@@ -172,6 +174,7 @@ class AddressWatch:
             fcntl.ioctl(listener, _RECEIVE, call := bytearray(80))
             id, thread_id, number, descriptor, *arguments = struct.unpack_from("QI4xi12x6Q", call)
             thread = Path("/proc", str(thread_id))
+            earlier, self.taken = self.taken, None
             with contextlib.suppress(OSError, ValueError, OverflowError):
                 try:
                     self._judge(thread, number, descriptor, arguments)
@@ -179,8 +182,11 @@ class AddressWatch:
                     # A program such as ssh-agent hides itself from an ordinary account, and serves no test.
                     if os.geteuid() in (0, (thread / "mem").stat().st_uid):
                         self._need_machine("this worker may not read which addresses the job uses")
+            # A stopped job needs its other calls to clear up, unless it has a lock that keeps nobody out.
+            is_held = self.taken or (earlier and earlier[0] == MACHINE)
+            self.taken = earlier or self.taken
             # The reaper's own call must return in any case.
-            if not self.taken or Path(f"/proc/self/task/{thread_id}").exists():
+            if not is_held or Path(f"/proc/self/task/{thread_id}").exists():
                 fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
             self._missed_a_call |= self._last_id not in (None, id - 1)
             self._last_id = id
@@ -189,7 +195,7 @@ class AddressWatch:
         assert _CALLS
         if number in _CALLS.switches:
             why = "the job switches to another account, which needs a way into the checkout"
-            self.taken = self.taken or (OTHER_ACCOUNTS, why)
+            self.taken = None if self.is_ending else (OTHER_ACCOUNTS, why)
         elif number == _CALLS.flock:
             if self._locks:
                 self._need_machine_for(self._locks.locked(thread / f"fd/{descriptor}"))

@@ -177,6 +177,8 @@ class Sandbox:
         With `other_accounts`, any account in the sandbox can reach the checkout. That makes it a mount of its
         own, so it is only for a job that needs it. See journal/other-accounts.md.
         """
+        # The checkout lies there between jobs, and during one if no slot is on its disk.
+        checkout.parent.chmod(0o700 if self._isolation.enabled else 0o755)
         if not self._isolation.enabled:
             yield Launch(self._launcher(checkout), checkout, [])
             return

@@ -169,6 +169,7 @@ def signal_groups(groups: Iterable[int], number: int) -> set[int]:
 def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: bool) -> None:
     """Signals whole groups, which misses no fork, and spares the commands that a trap starts afterwards."""
     groups, deadline = set(groups_below(os.getpid())), time.monotonic() + GRACE_SECONDS
+    addresses.is_ending = True
     if is_isolated:
         # This group is the sandbox, whose end kills everything in it.
         groups -= signal_groups([job], LINGER)
