@@ -36,6 +36,8 @@ class Case(NamedTuple):
     thin: bool = False
     squash: bool = False
     rough: bool = False
+    # The job does not declare that it runs every test.
+    undeclared: bool = False
     # A directory of SEED/NAME.jsonl.gz, to play in place of the generated workloads.
     files: Path | None = None
     # Seconds of processor time after which the run is stopped.
@@ -82,7 +84,7 @@ def simulation_of(case: Case, make_policy: MakePolicy | None = None) -> Simulati
     workload = with_new_leaders(workload_of(case), *(range(60, 360, 60) if case.rough else ()))
     queue = Queue(policy=case.policy, thin_chain=case.thin)
     usual = partial(Scouted, tuning=case.tuning) if case.policy == "scouted" else POLICIES[case.policy]
-    config = sim_config(workload, queue, squash=case.squash)
+    config = sim_config(workload, queue, squash=case.squash, runs_all_tests=not case.undeclared)
     return Simulation(workload, config, make_policy or usual, ROUGH if case.rough else None)
 
 

@@ -16,6 +16,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [what-a-diff-shows](what-a-diff-shows.md): Keeping every touched path, and every failed test, in a diff
 - [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
+- [ladder](ladder.md): A proof that overlaps its runs, in large pools
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines

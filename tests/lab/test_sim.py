@@ -164,3 +164,7 @@ def test_no_one_outage_fails_a_good_change_whenever_it_comes(policy, length):
             for result in run.results.values()
         )
     assert struck >= 10
+
+
+def test_a_long_outage_holds_no_change_for_seven_runs_under_wide():
+    assert longest_wait_in_runs([(2, 4)], selective=False) < 7

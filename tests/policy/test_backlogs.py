@@ -32,7 +32,7 @@ def test_pairs_far_back_in_a_backlog_get_a_second_look_and_are_not_met_one_by_on
 
 def test_the_window_holds_in_a_backlog_while_the_rest_of_the_pool_scouts_ahead():
     play = Play(changes(600, 6000, BROKEN), Queue(window_start=50, window_increase=0), workers=1600)
-    for runs in (0.5, 1.5, 2.5):
+    for runs in (0.5, 1.5, 2, 3):
         state = play.until(runs).state
         places = {
             kind: max(

@@ -124,7 +124,7 @@ def test_what_happens_during_the_recall_is_heard_once():
     recorder = play.policy.recorder
     assert [id for id in recorder.columns.ids if id in play.state.queue] == play.state.queue
     list(recorder.read(bool, RUN))
-    live = {build.id for build in play.state.live() if build.purpose != "partner"}
+    live = {build.id for build in play.state.live() if build.purpose not in ("partner", "sentry")}
     open_shards = {id for id, each in recorder.observations.items() if any(map(math.isnan, each.reach))}
     assert open_shards == live
     failures = [(f.build, f.signature) for each in recorder.observations.values() for f in each.failures]
@@ -139,3 +139,7 @@ def test_what_landed_and_was_archived_is_still_in_main_after_a_push_from_outside
     columns = play.until(1.65).policy.recorder.columns
     known = columns.bits(landed)
     assert known and columns.holds(play.state.root) & known == known
+
+
+def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
+    assert not given_up(long_queue(FAILOVER).until(3), "land")

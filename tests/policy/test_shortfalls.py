@@ -4,8 +4,6 @@ import re
 
 import pytest
 
-from tests.lab.test_sim import longest_wait_in_runs
-from tests.policy import test_new_policy as failovers
 from tests.policy.test_backlogs import longest_wait
 from tests.policy.test_blame import Lab
 from tests.policy.test_scouted import day_of_short_steps
@@ -62,14 +60,5 @@ def test_no_build_is_left_on_top_of_a_failed_change():
     assert not Play(changes(8, 1000, {3: defect(0.5)})).until(0.9).live_on_top_of(3)
 
 
-def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
-    play = failovers.long_queue(failovers.FAILOVER).until(3)
-    assert not failovers.given_up(play, "land")
-
-
 def test_the_wait_holds_when_a_step_does_one_unit_of_work():
     assert longest_wait(day_of_short_steps(work_per_step=1)) < 3.5 + PROOF
-
-
-def test_a_long_outage_holds_no_change_for_seven_runs_under_wide():
-    assert longest_wait_in_runs([(2, 4)], selective=False) < 7

@@ -47,7 +47,8 @@ def test_the_slowest_wait_about_three_runs_however_tests_move(job):
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
     assert runs(report.wait_p99) < 2.5 + PROOF
-    assert report.runs_per_change < 2.5
+    # If tests move between shards, a sentry must run them all.
+    assert report.runs_per_change < (2.75 if JOBS[job].get("sharding") == "moving" else 2.5)
 
 
 @pytest.mark.parametrize("keep_going", [True, False])
@@ -325,4 +326,4 @@ def test_a_break_of_a_test_that_is_known_to_flake_takes_no_more_runs_than_any_ot
     play = Play(changes(1, 100, {1: defect(0.9)})).until(0.5)
     play.state.flaky_tests["t"] = 5
     assert play.to_the_end().wait_max * 60 / RUN < 2 + PROOF
-    assert play.failed == [1] and len(play.chain_builds()) >= 12
+    assert play.failed == [1] and sum(build.change == 1 and build.binds for build in play.builds) >= 12

@@ -273,8 +273,8 @@ class History:
         candidate = self.candidates.get(event["candidate"])
         build = Build(event, candidate, self.root, self.era, len(self.era.landed))
         self.builds[event["build"]] = build
-        is_aside = event.get("purpose") in ("proof", "sentry")
-        if is_aside and (proof := self.proofs.get(event["subject"] or build.change or 0)):
+        is_of_ladder = event.get("purpose") in ("proof", "sentry")
+        if is_of_ladder and (proof := self.proofs.get(event["subject"] or build.change or 0)):
             proof.builds.append(build)
 
     def _on_proof_opened(self, event: Event) -> None:

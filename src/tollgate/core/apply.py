@@ -10,8 +10,9 @@ from tollgate.core import apply_bases, apply_debts, apply_doubt, apply_orders
 from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
+from tollgate.core.ladder_model import Ladder
 from tollgate.core.limits import MOST_OFF_MAIN
-from tollgate.core.model import Approval, Build, Candidate, Change, ChangeState, ShardResult, Span
+from tollgate.core.model import HUNG, Approval, Build, Candidate, Change, ChangeState, ShardResult, Span
 from tollgate.core.state import BUILD_ID_GAP, State
 
 REMEMBERED_TIMEOUTS = 100
@@ -28,6 +29,7 @@ def apply(state: State, record: r.Record) -> None:
             state.builds[record.build].began[record.shard] = None if record.preparing else record.at
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
+            _note_sign(state, state.builds[record.build], record.symptom.test or HUNG)
             if record.symptom.test:
                 _note_failure(state, state.builds[record.build], record.symptom.test)
         case r.Extended():
@@ -80,6 +82,15 @@ def apply(state: State, record: r.Record) -> None:
             change.control, change.note, change.failed_on = record.control, record.note, record.main
             if change.reason == "timeout":
                 _lengthen_timeout(state, change.commit)
+        case r.LadderOpened():
+            _open_ladder(state, record)
+        case r.Witnessed():
+            state.ladders[record.candidate].witnesses.append(record.witness)
+        case r.Proved():
+            state.ladders[record.candidate].cited = record.cited
+        case r.LadderClosed():
+            ladder = state.ladders[record.candidate]
+            ladder.cited, ladder.setback = None, record.setback
         case r.Arrived():
             # The move of main that would void them may be lost in a crash, and then be undone.
             tops = state.changes[record.change].candidates
@@ -264,6 +275,7 @@ def _void(state: State, tops: Iterable[int], why: str) -> None:
         if top in state.candidates:
             for candidate in state.subtree(state.candidates[top]):
                 candidate.void = why
+                state.ladders.pop(candidate.id, None)
 
 
 def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_landed: bool = False) -> Change:
@@ -286,6 +298,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     apply_debts.change_left(state, change, has_landed=has_landed)
     apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
+    for candidate in change.candidates:
+        state.ladders.pop(candidate, None)
     return change
 
 
@@ -417,9 +431,18 @@ def _plan(state: State, record: r.Planned) -> None:
     apply_bases.planned(state, build)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
+    if build.is_of_ladder:
+        state.ladders[state.suspect_of(build)].builds.append(build.id)
     state.live_builds.add(build.id)
     state.next_build = build.id + 1
     _count_attempt(state, build)
+
+
+def _open_ladder(state: State, record: r.LadderOpened) -> None:
+    ladder = Ladder(setup=record.setup, opened_at=record.at, opened_index=state.index)
+    if before := state.ladders.get(record.candidate):
+        ladder.tries, ladder.setbacks = before.tries + 1, before.setbacks + (before.setback != "dropped")
+    state.ladders[record.candidate] = ladder
 
 
 def _count_attempt(state: State, build: Build) -> None:
@@ -430,6 +453,7 @@ def _count_attempt(state: State, build: Build) -> None:
 def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     build.results.append(result)
     if result.outcome != "passed":
+        _note_sign(state, build, result.cause)
         _note_failure(state, build, result.test)
     else:
         # A job that tests only what changed has nothing to do on main.
@@ -437,6 +461,13 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
             state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
         if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
             state.proven_at[machine] = max(state.proven_at[machine], build.started_index)
+
+
+def _note_sign(state: State, build: Build, cause: str) -> None:
+    if cause == HUNG:
+        build.silent_index = build.silent_index or state.index
+    else:
+        build.failed_index = build.failed_index or state.index
 
 
 def _note_failure(state: State, build: Build, test: str | None) -> None:
@@ -458,10 +489,10 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     apply_bases.note_base(state, build)
     if build.state == "passed":
         state.last_pass_index = state.index
-        if not build.only:
+        if not build.only and (build.kind == "chain" or not build.is_of_ladder):
             apply_doubt.note_good_run(state, None)
             apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
-    if build.kind == "main" and build.candidate == state.root_id:
+    if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:
         apply_doubt.main_tested(state, build)
 
 

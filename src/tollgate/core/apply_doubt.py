@@ -96,8 +96,9 @@ def _excuse(state: State, started_before: int) -> None:
 def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
     """`passed` is a build of the candidate, or one that has landed it."""
     for build in state.builds_of(candidate):
-        same_tests = build.subject == passed.subject and bases.selects_all_of(passed, build)
-        if same_tests and build.failure and not build.excused and build.kind == passed.kind:
+        same_tests = build.subject == passed.subject and bases.selects_all_of(state, passed, build)
+        is_counted = not build.excused and not build.is_of_ladder
+        if same_tests and is_counted and build.failure and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
                 _mark(state, struck)
             is_alike = controls.width(build) == controls.width(passed)

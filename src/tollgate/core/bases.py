@@ -91,9 +91,9 @@ def required(state: State, candidate: Candidate, max_carry: int) -> Base:
     return min([of_main(state), *filter(None, failed), *state.bases_on_top(candidate)])
 
 
-def selects_all_of(build: Build, other: Build) -> bool:
+def selects_all_of(state: State, build: Build, other: Build) -> bool:
     """Whether its diff shows all that the other's does, apart from their changes."""
-    return build.base_depth <= other.base_depth and shows(build.also, other.also)
+    return state.runs_all_tests or (build.base_depth <= other.base_depth and shows(build.also, other.also))
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:

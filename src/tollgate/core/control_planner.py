@@ -5,11 +5,12 @@ from bisect import bisect_left
 
 from msgspec.structs import replace
 
-from tollgate.core import bases, controls, debts
+from tollgate.core import bases, controls, debts, rules
 from tollgate.core.controls import Width
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Change, Purpose, Span
 from tollgate.core.pauses import Pauses
+from tollgate.core.records import Planned
 from tollgate.core.state import State
 
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
@@ -17,6 +18,8 @@ from tollgate.core.state import State
 COPY_AT = (16, 128)
 # Controls may fail because of a change ahead, so until a suspect is the head only so many rounds may fail.
 EARLY_ROUNDS = 2
+# A large pool goes on after that, but each failed round puts the next off by this share of a run.
+REST_PER_ROUND = 0.04
 # After a control has failed on main, a short outage gets this long to end, or a run if that is less.
 RETRY_SECONDS = 5.0
 
@@ -34,7 +37,12 @@ class ControlPlanner:
             # A pass shows that the prefix is sound, so what failed until then had only flaked.
             passed_at = max((each.planned_at for each in own if each.state == "passed"), default=-math.inf)
             rounds = {each.planned_at for each in failed if each.planned_at > passed_at}
-            return now if len(rounds) < EARLY_ROUNDS else None
+            if len(rounds) < EARLY_ROUNDS:
+                return now
+            # After an outage every suspect would otherwise wait a run of its own once it is the head.
+            rest = min(REST_PER_ROUND * len(rounds), 1) * state.trend.median_run_seconds
+            is_affordable = rest and self._pauses.workers // self._shards >= rules.LADDERS_FROM
+            return min(max(each.ended_at or 0 for each in failed), now) + rest if is_affordable else None
         if not (failures := state.doubt.failing.get(state.queue[0])):
             return now
         awaited = (each for each in controls.of_main(state) if not controls.is_long_shot(state, each))
@@ -105,14 +113,15 @@ class ControlPlanner:
         width: Width = Width.NOTHING,
         purpose: Purpose = "control",
     ) -> None:
-        planned = replace(
-            self._ledger.planned(tested, "main", self._shards, priority, why, base),
-            purpose=purpose,
-            subject=change.id if change else None,
-            also=(*also, EVERYTHING) if width == Width.EVERYTHING else also,
-            with_landed=width == Width.LAST_LANDINGS,
+        planned = self._ledger.planned(tested, "main", self._shards, priority, why, base)
+        self._ledger.begin(
+            replace(as_control(planned, change.id if change else None, also, width), purpose=purpose)
         )
-        self._ledger.begin(planned)
+
+
+def as_control(planned: Planned, subject: int | None, also: tuple[Span, ...], width: Width) -> Planned:
+    also = (*also, EVERYTHING) if width == Width.EVERYTHING else also
+    return replace(planned, subject=subject, also=also, with_landed=width == Width.LAST_LANDINGS)
 
 
 def _widths(state: State, tested: Candidate, change: Change) -> list[Width]:

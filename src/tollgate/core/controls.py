@@ -46,7 +46,7 @@ def of(state: State, suspect: Candidate) -> list[Build]:
         build
         for build in state.builds_of(state.candidates[suspect.parent or 0])
         if build.subject == suspect.change
-        and build.purpose != "fix_search"
+        and build.purpose == "control"
         and (build.state == "waiting" or build.started_index > state.blame_from)
     ]
 
@@ -59,7 +59,7 @@ def on_any_prefix(state: State, suspect: Candidate) -> list[Build]:
 
 def of_main(state: State) -> list[Build]:
     """Every build of today's main alone, whoever's tests it runs."""
-    return [build for build in state.builds_of(state.root) if build.kind == "main"]
+    return [build for build in state.builds_of(state.root) if build.kind == "main" and not build.is_of_ladder]
 
 
 def checks(state: State, change: int | None) -> list[Build]:
@@ -118,6 +118,8 @@ def is_needed(state: State, control: Build) -> bool:
     suspect = state.child(ahead, change.id)
     if suspect is None or suspect.broken or state.passed(suspect):
         return False
+    if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
+        return True
     # After a scout's failure, a pass on this prefix also serves any other that the change ends up on.
     scouts = (each for each in state.builds_of(change) if each.kind == "scout" and each.binds)
     return any(each.live or each.binds for each in (*state.chain_builds(suspect), *scouts))
@@ -132,4 +134,4 @@ def may_decide(state: State, control: Build) -> bool:
     is_open = (
         control.state == "failed" and not control.excused and not state.candidates[control.candidate].void
     )
-    return control.state == "passed" or is_open
+    return control.state == "passed" or is_open or state.suspect_of(control) in state.ladders

@@ -50,10 +50,16 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             # What made it a suspect only repeats the verdict, unless it is about a partner.
             said = said if because_of else ()
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
-            if change.control:
+            if change.control and state.runs_all_tests:
+                facts.append(f"Build {change.control} passed without it.")
+            elif change.control:
                 facts.append(
                     f"Build {change.control} passed without it. Its diff showed the change's files, and"
                     " existing neighbours in place of any that the change adds."
+                )
+            if rungs := sum(each.is_of_ladder and each.binds for each in state.builds_of(candidate)):
+                facts.append(
+                    f"It also failed in {rungs} further runs of that tree, begun at different times."
                 )
     others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
     sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))

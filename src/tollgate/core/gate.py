@@ -111,11 +111,12 @@ class Gate:
             elif build.state == "running":
                 # The last leader may have stored a result, and not what follows from it.
                 self._settle(build)
-            elif build.kind == "scout":
+            elif build.kind == "scout" and not build.is_of_ladder:
                 ledger.cancel(build, "the leader changed before it started")
             elif broken := state.candidates[build.candidate].broken:
                 ledger.fail(build, broken)
         ledger.cancel_void()
+        self.planner.ladders.cancel_strays()
         for build in state.live():
             if build.state == "waiting" and build.attempt:
                 ledger.dispatch(build)
@@ -308,7 +309,7 @@ class Gate:
         failure = build.failure
         if rules.has_passed(build):
             self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
-        elif failure and (build.fail_fast or not build.unfinished):
+        elif failure and (not build.unfinished or (build.fail_fast and not self.planner.goes_on(build))):
             self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
 
     def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:
@@ -382,6 +383,7 @@ class Gate:
     def _note_records(self) -> None:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
         self._unobserved += (each for each in fresh if not is_about_a_probe(self.state, each))
+        self.planner.ladders.observe(fresh)
         self._dropped.update(each.change for each in fresh if isinstance(each, r.Rejected | r.Withdrawn))
         self._explained.update(record.change for record in fresh if isinstance(record, r.Explained))
         self._policy_is_stale |= any(isinstance(record, _UPHEAVALS) for record in fresh)
@@ -400,6 +402,7 @@ class Gate:
         if self._archived:
             self._ledger.write(self._unrevised(self._archived))
             self._archived = None
+        planner.ladders.step()
         if not self.pauses.may_build:
             return []
         leave_slow_bases(self._ledger, planner)
@@ -411,7 +414,7 @@ class Gate:
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         if state.index > watched:
             main_due = main_health.watch_main(state, planner, self.pauses)
-        return [wake_at, main_due, planner.resume_suspects()]
+        return [wake_at, main_due, planner.resume_suspects(), planner.ladders.step()]
 
     def _retry_stranded(self, records: Sequence[r.Record]) -> None:
         """A policy may count on a carrier without knowing that its base is too new."""
@@ -526,4 +529,6 @@ class Gate:
 
 
 def _needs_another_pass(record: r.Record) -> bool:
-    return isinstance(record, r.Rejected) or (isinstance(record, r.BuildEnded) and record.state == "failed")
+    return isinstance(record, r.Rejected | r.Proved | r.LadderClosed) or (
+        isinstance(record, r.BuildEnded) and record.state == "failed"
+    )

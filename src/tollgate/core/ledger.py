@@ -37,7 +37,9 @@ class Ledger:
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
         self._delayed: list[tuple[float, int]] = []
         # The subject of each live control, and the subjects whose controls may no longer be needed.
-        self._subjects = {build.id: build.subject for build in state.live() if build.subject}
+        self._subjects = {
+            build.id: build.subject for build in state.live() if build.subject and not build.is_of_ladder
+        }
         self._unsettled: set[int | None] = set(self._subjects.values())
         self._broken_by: Exception | None = None
 
@@ -60,7 +62,7 @@ class Ledger:
         match record:
             case r.Planned():
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])
-                if record.subject:
+                if record.subject and not self.state.builds[record.build].is_of_ladder:
                     self._subjects[record.build] = record.subject
             case r.ShardEnded():
                 self.workers_wanted -= self.state.builds[record.build].purpose != "partner"
@@ -191,7 +193,7 @@ class Ledger:
                 build.only,
                 self._timeout_factor(build),
                 prefer,
-                is_hint=build.kind == "scout",
+                is_hint=build.kind == "scout" and not build.is_of_ladder,
                 failed_shard=failures[-1].shard if failures else None,
             )
         )

@@ -92,7 +92,8 @@ def recovers_at(state: State) -> float | None:
 def _passes_alone(state: State) -> Iterator[tuple[Change, Build]]:
     """The queued changes that pass on main with only their parents, each with that pass."""
     for change in map(state.changes.__getitem__, state.queue):
-        for candidate in filter(None, map(state.candidates.get, change.candidates if change.builds else ())):
+        tried = change.candidates if change.needs else [state.root.children.get(change.id, 0)]
+        for candidate in filter(None, map(state.candidates.get, tried if change.builds else ())):
             passed = None if candidate.void else state.passed(candidate)
             if passed and _holds_only_parents(state, candidate):
                 yield change, passed

@@ -18,8 +18,8 @@ from msgspec import Struct, field
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
-# Why a build was planned. The core plans the controls and the probes for a partner, and a policy the others.
-Purpose = Literal["queue", "control", "fix_search", "partner"]
+# Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
+Purpose = Literal["queue", "control", "fix_search", "partner", "ladder", "sentry"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable"]
 PauseKind = Literal[
@@ -350,6 +350,9 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     symptoms: list[Symptom] = field(default_factory=list)
     # For each test that it has named as failed: the index of the record that first did.
     named_at: dict[str, int] = field(default_factory=dict)
+    # The same for a failure of any kind but a timeout, and for an unusual silence or a timeout.
+    failed_index: int = 0
+    silent_index: int = 0
     ended_at: float | None = None
     ended_index: int = 0
     reason: Reason | None = None
@@ -367,9 +370,42 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         return self.state in ("waiting", "running")
 
     @property
+    def may_pass(self) -> bool:
+        return self.live and not self.failure
+
+    @property
     def binds(self) -> bool:
         """Whether a test has failed in it, though it may not have ended."""
         return self.failure is not None or any(symptom.test for symptom in self.symptoms)
+
+    @property
+    def is_of_ladder(self) -> bool:
+        return self.purpose in ("ladder", "sentry")
+
+    def told_of(self, cause: str) -> int:
+        """The record that first told of this test's failure, of `HUNG`, or with "" of any other. Else 0."""
+        return (
+            self.silent_index
+            if cause == HUNG
+            else self.named_at.get(cause, 0)
+            if cause
+            else self.failed_index
+        )
+
+    def sign_of(self, cause: str) -> tuple[float, int]:
+        """After how many seconds that showed, and in which shard. Infinite if it has not."""
+        symptoms = ((each.seconds, each.shard, each.test or HUNG) for each in self.symptoms)
+        failed = (each for each in self.results if each.outcome != "passed")
+        # A job may fail a test, and then hang.
+        results = (
+            (each.seconds, each.shard, sign)
+            for each in failed
+            for sign in (each.cause, each.test or each.cause)
+        )
+        alike = (
+            each[:2] for each in (*symptoms, *results) if each[2] == cause or (not cause and each[2] != HUNG)
+        )
+        return min(alike, default=(math.inf, 0))
 
     @property
     def seconds(self) -> float:

@@ -28,6 +28,8 @@ def _failed_alike(state: State, flake: Build, ids: Iterable[int]) -> list[Build]
     assert flake.failure
     found, seconds = [], flake.failure.seconds
     for build in filter(None, map(state.builds.get, ids)):
+        if build.is_of_ladder:
+            continue
         if build.failure and build.failure.test == flake.failure.test:
             found.append(build)
             continue

@@ -10,11 +10,13 @@ from tollgate.core import records as r
 from tollgate.core.control_planner import ControlPlanner
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.explanation import explanation
+from tollgate.core.ladder_planner import LadderPlanner, Lead
+from tollgate.core.ladder_trial import LadderTrial
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Landing, Purpose
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
-from tollgate.core.trial import Needs, Trial
+from tollgate.core.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
@@ -35,6 +37,7 @@ class Planner:
         self._ledger, self._pauses = ledger, pauses
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses, config.shards)
+        self.ladders = LadderPlanner(ledger, pauses, config.shards)
         self._pass_began = 0
         self._main_is_fresh = False
         self._reading_main = False
@@ -83,7 +86,15 @@ class Planner:
     @fatal_errors
     def is_proven(self, candidate: Candidate) -> bool:
         """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
-        return rules.verdict(self._state, candidate, self._pauses.machines) is not None
+        return rules.verdict(self._state, candidate, self._pauses.machines, None, self.capacity) is not None
+
+    @property
+    def affords_ladders(self) -> bool:
+        return self.capacity >= rules.LADDERS_FROM
+
+    def needs_ladder(self, candidate: Candidate) -> bool:
+        """Whether its verdict rests on a ladder, which makes any further failures needless."""
+        return rules.needs_ladder(self._state, candidate, self.capacity)
 
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
@@ -146,11 +157,14 @@ class Planner:
                 self.assemble(self._state.candidates[build.candidate])
 
     @fatal_errors
-    def suspect(self, candidate: Candidate, priority: int, copies: int | None = None) -> float | None:
+    def suspect(
+        self, candidate: Candidate, priority: int, copies: int | None = None, leads: Sequence[Lead] = ()
+    ) -> float | None:
         """Starts what a verdict on this candidate's change needs and lacks: its own builds, and controls.
 
         Call it for as long as the change is expected to fail, and before any `start` on the candidate.
         With `copies`, it keeps that many controls running whenever one is needed.
+        Without `leads`, a ladder opens only at the second failure of this very tree.
         Returns when to call it again, if it has put something off.
         """
         state = self._state
@@ -163,14 +177,41 @@ class Planner:
             if build.state == "waiting" and build.priority > priority:
                 self.prioritize(build, priority)
         base = bases.of_trial(state, candidate, self.max_carry)
-        in_a_hurry = self.controls.holds_up(candidate) > HURRY_FROM
-        needs = Trial(state, candidate, failed, base, self.now).needs(in_a_hurry=in_a_hurry)
+        if self.needs_ladder(candidate):
+            needs = self._climb(candidate, failed, base, priority, leads)
+        else:
+            in_a_hurry = self.controls.holds_up(candidate) > HURRY_FROM
+            needs = Trial(state, candidate, failed, base, self.now).needs(in_a_hurry=in_a_hurry)
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
+        if needs.controls_first and self.ladders.serves(candidate):
+            # Its deciding builds must begin after the controls, which may have been put off.
+            needs = LadderTrial(state, candidate, failed).needs(base, self.now)._replace(controls_first=True)
         for _ in range(needs.builds):
             self._start_deciding(candidate, priority, base)
         if debts.may_have_flaked(state, candidate):
             self.start(candidate, "chain", priority, "a second try")
         return due if needs.controls_first else self._start_controls(candidate, needs, priority, copies)
+
+    def _climb(
+        self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, leads: Sequence[Lead]
+    ) -> Needs:
+        """Opens a ladder if it has none that serves, and says what else its verdict needs."""
+        state, ladders = self._state, self.ladders
+        if ladders.serves(suspect) and LadderTrial(state, suspect, failed).is_mistaken:
+            ladders.close(suspect.id, "mistaken")
+        tries = [each for each in state.chain_builds(suspect) if not each.excused]
+        failures = sum(each.failure is not None for each in tries)
+        # A second try at a hang would cost a whole limit.
+        is_due = leads or failures >= PROMPT_TRIES or any(each.reason == "timeout" for each in tries)
+        if is_due and not ladders.serves(suspect) and ladders.may_open(suspect):
+            ladders.open(suspect, leads, priority, base)
+        if ladders.serves(suspect):
+            return LadderTrial(state, suspect, failed).needs(base, self.now)
+        builds = int(failures < PROMPT_TRIES and not any(each.live for each in tries))
+        # A control tells early whether main is red.
+        own = controls.of(state, suspect) if failures and suspect.parent == state.root_id else None
+        wanted = own is not None and not any(each.state == "passed" for each in own)
+        return Needs(builds, sum(each.live for each in own or ()), int(wanted), self.now, base)
 
     def _start_deciding(self, candidate: Candidate, priority: int, base: Base) -> None:
         why = "It is expected to fail, and this build decides it"
@@ -206,6 +247,12 @@ class Planner:
                 ):
                     self.suspect(candidate, priority, copies)
         return min((due for due, _, _ in self._put_off.values()), default=None)
+
+    def goes_on(self, build: Build) -> bool:
+        """Whether a chain build that has failed should run on, to fail as its ladder's builds do."""
+        suspect = self._state.candidates[build.candidate]
+        is_awaited = build.kind == "chain" and self.ladders.serves(suspect)
+        return is_awaited and LadderTrial(self._state, suspect, ()).may_yet_fail_alike(build)
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:
@@ -254,7 +301,9 @@ class Planner:
         rules.check_rejection(state, build, pauses.machines)
         change = state.changes[state.queue[0]]
         test = build.failure.test if build.failure else None
-        verdict = rules.verdict(state, state.candidates[build.candidate], pauses.machines, test)
+        verdict = rules.verdict(
+            state, state.candidates[build.candidate], pauses.machines, test, self.capacity
+        )
         if not verdict or pauses.find("push_refused") or not pauses.may_decide(urgent=change.urgent):
             return False
         if not self._main_is_fresh:
@@ -284,7 +333,6 @@ class Planner:
 def _rejection(now: float, change: Change, verdict: rules.Verdict, main: str) -> r.Rejected:
     build, proof = verdict
     if proof:
-        return r.Rejected(
-            now, change.id, build.id, main, proof.control.id, "", proof.first.id, proof.last_control.id
-        )
+        first, control, _, last, second = proof
+        return r.Rejected(now, change.id, build.id, main, control, "", first, last, second)
     return r.Rejected(now, change.id, build.id, main, note=build.note if build.reason == "conflict" else "")

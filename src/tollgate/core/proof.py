@@ -1,4 +1,4 @@
-"""What fails a change by its tests: runs with it and without it, in an order that no one outage explains.
+"""The proof of a small pool: runs with the suspect and without it, in an order that no one outage explains.
 
     first failure    ──x
     control              ├──────── passes
@@ -45,10 +45,12 @@ class Sign(NamedTuple):
 
 
 class Proof(NamedTuple):
-    first: Build
-    control: Build
+    first: int
+    control: int
     deciding: Build
-    last_control: Build
+    last_control: int
+    # In a ladder, this failure follows the control in place of the deciding build.
+    second: int | None = None
 
 
 def failed_tests(build: Build) -> set[str]:
@@ -107,7 +109,7 @@ def followed(state: State, suspect: Candidate, found: Sequence[Sign]) -> Iterato
         prefix = _Prefix(state, control.candidate)
         for sign in found if control.live or control.state == "passed" else ():
             is_later = control.state == "waiting" or control.started_index > sign.told_at
-            same_tests = is_later and bases.selects_all_of(control, sign.build)
+            same_tests = is_later and bases.selects_all_of(state, control, sign.build)
             is_exact = control.candidate == suspect.parent
             if same_tests and (is_exact or prefix.holds_all_ahead_in(sign.build)):
                 yield sign, control
@@ -168,7 +170,7 @@ def _may_be_alike(build: Build, cause: str) -> bool:
     return not cause or cause in (failed_tests(build) or {cause})
 
 
-def witnesses(state: State, suspect: Candidate, builds: Sequence[Build]) -> list[Build]:
+def fit_to_blame(state: State, suspect: Candidate, builds: Sequence[Build]) -> list[Build]:
     """Those whose diffs are fit for a verdict."""
     return [each for each in builds if debts.may_blame(state, suspect, each.also)]
 
@@ -176,16 +178,16 @@ def witnesses(state: State, suspect: Candidate, builds: Sequence[Build]) -> list
 def find(state: State, suspect: Candidate, failed: Sequence[Build]) -> Proof | None:
     """`failed` are its failures that count, with the best to cite first."""
     passed = [each for each in controls.of(state, suspect) if each.state == "passed"]
-    failed, pairs = witnesses(state, suspect, failed), None
+    failed, pairs = fit_to_blame(state, suspect, failed), None
     for build in failed:
         later = (each for each in passed if each.ended_index > build.ended_index)
-        last = next((each for each in later if bases.selects_all_of(each, build)), None)
+        last = next((each for each in later if bases.selects_all_of(state, each, build)), None)
         if last is None:
             continue
         pairs = _clearest_first(state, suspect) if pairs is None else pairs
         pair = next((pair for pair in pairs if repeats(*pair, build)), None)
         if pair and not any(lacking(state, suspect, failed, build)):
-            return Proof(pair[0].build, pair[1], build, last)
+            return Proof(pair[0].build.id, pair[1].id, build, last.id)
     return None
 
 

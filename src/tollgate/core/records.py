@@ -7,6 +7,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
+from tollgate.core.ladder_model import Cited, Setback, Setup, Witness
 from tollgate.core.model import (
     Approval,
     BuildKind,
@@ -164,6 +165,34 @@ class Rejected(Fact, frozen=True):
     first_failure: int | None = None
     # Another pass without the change, which ended after `build`.
     last_control: int | None = None
+    # If a ladder proved it, `control` came before this failure of that ladder, and not before `build`.
+    second_failure: int | None = None
+
+
+class LadderOpened(Fact, frozen=True):
+    """The builds that are then planned for it with the purpose `ladder` or `sentry` belong to it."""
+
+    candidate: int
+    setup: Setup
+
+
+class Witnessed(Fact, frozen=True):
+    """The candidate's ladder may cite this pass."""
+
+    candidate: int
+    witness: Witness
+
+
+class Proved(Fact, frozen=True):
+    """The candidate's ladder is complete."""
+
+    candidate: int
+    cited: Cited
+
+
+class LadderClosed(Fact, frozen=True):
+    candidate: int
+    setback: Setback
 
 
 class Explained(Fact, frozen=True):
@@ -396,6 +425,10 @@ Record = (
     | Withdrawn
     | Arrived
     | Rejected
+    | LadderOpened
+    | Witnessed
+    | Proved
+    | LadderClosed
     | Explained
     | Searched
     | Extended

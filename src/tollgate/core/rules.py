@@ -6,11 +6,15 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core import controls, proof
+from tollgate.core import controls, debts, proof
 from tollgate.core import lost_builds as losses
+from tollgate.core.ladder_trial import LadderTrial
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
 from tollgate.core.proof import Proof
 from tollgate.core.state import State
+
+# A pool that can run so many builds at once fails a change only by a ladder.
+LADDERS_FROM = 100
 
 
 class RuleViolation(Exception):
@@ -135,8 +139,18 @@ class Verdict(NamedTuple):
     proof: Proof | None = None
 
 
-def verdict(state: State, head: Candidate, machines: int, test: str | None = None) -> Verdict | None:
-    """What the head of the queue can be failed by, if anything. A build that failed `test` comes first."""
+def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
+    """One that fails only with the files of other changes in its diff is tried in turn."""
+    return capacity >= LADDERS_FROM and not debts.passes_by_itself(state, suspect)
+
+
+def verdict(
+    state: State, head: Candidate, machines: int, test: str | None = None, capacity: int = 0
+) -> Verdict | None:
+    """What the head of the queue can be failed by, if anything. A build that failed `test` comes first.
+
+    This alone says when a change may fail. `capacity` is how many builds the pool can run at once.
+    """
     failed = failures(state, head, machines)
     if failed and head.broken:
         return Verdict(failed[0])
@@ -145,7 +159,9 @@ def verdict(state: State, head: Candidate, machines: int, test: str | None = Non
     if aborted := [build for build in failed if build.reason == "unbuildable"]:
         is_confirmed = all(losses.is_confirmed(state, build, machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
-    found = proof.find(
-        state, head, sorted(failed, key=lambda each: (each.failure and each.failure.test) != test)
-    )
+    failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
+    ladder = state.ladders.get(head.id)
+    found = LadderTrial(state, head, failed).proof() if ladder and ladder.cited else None
+    if not (found or needs_ladder(state, head, capacity)):
+        found = proof.find(state, head, failed)
     return Verdict(found.deciding, found) if found else None

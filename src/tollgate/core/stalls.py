@@ -1,7 +1,7 @@
 """Says when the front of the queue has not moved for a few run times, and why."""
 
 from tollgate.base.wording import duration
-from tollgate.core import rules
+from tollgate.core import controls, rules
 from tollgate.core.model import Build
 from tollgate.core.pauses import Pauses
 from tollgate.core.state import State
@@ -48,7 +48,7 @@ def _awaited_builds(state: State) -> list[Build]:
     builds = state.chain_builds(head) if head else []
     if any(build.state == "failed" for build in builds) and not any(build.live for build in builds):
         # Its verdict waits for these.
-        return [build for build in state.builds_of(state.root) if build.kind == "main"]
+        return controls.of_main(state)
     return builds
 
 

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 
 from tollgate.core.doubt import Doubt
 from tollgate.core.hangs import Passes
+from tollgate.core.ladder_model import Ladder
 from tollgate.core.loss_rate import LossRate
 from tollgate.core.model import (
     Base,
@@ -101,6 +102,9 @@ class State(Struct, kw_only=True):
     # How long the pass took that landed last, and the last such pass that was slow.
     landed_seconds: float = 0.0
     slow_landing: SlowLanding | None = None
+
+    # By candidate, for as long as it is not void.
+    ladders: dict[int, Ladder] = field(default_factory=dict)
 
     # Whether main's tree has passed.
     main_passed: bool = False
@@ -210,6 +214,18 @@ class State(Struct, kw_only=True):
             found.append(candidate.change or 0)
             candidate = candidates[candidate.parent or 0]
         return found[::-1]
+
+    def holds(self, build: Build, candidate: Candidate) -> bool:
+        """Whether the build's tree holds the candidate's own change."""
+        return build.change == candidate.change or candidate.change in self.members(build)
+
+    def suspect_of(self, build: Build) -> int:
+        """The candidate that it builds, or for a control its suspect's. 0 if that is gone."""
+        return (
+            self.candidates[build.candidate].children.get(build.subject, 0)
+            if build.subject
+            else build.candidate
+        )
 
     def subtree(self, candidate: Candidate) -> Iterator[Candidate]:
         """`candidate` and all on top of it, parents first, but for branches that are already void."""

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence, Set
 from typing import Protocol
 
+from tollgate.core.ladder_model import Ladder
 from tollgate.core.model import Build, Candidate, Change, Health, Landing
 from tollgate.core.trend import Trend
 
@@ -30,6 +31,8 @@ class StateView(Protocol):
     def builds(self) -> Mapping[int, Build]: ...
     @property
     def live_builds(self) -> Set[int]: ...
+    @property
+    def ladders(self) -> Mapping[int, Ladder]: ...
     @property
     def next_build(self) -> int: ...
     @property

@@ -37,10 +37,10 @@ class Trial:
         self, state: State, suspect: Candidate, failed: Sequence[Build], base: Base, now: float
     ) -> None:
         self._state, self._suspect, self._base, self._now = state, suspect, base, now
-        self._failed = proof.witnesses(state, suspect, failed)
+        self._failed = proof.fit_to_blame(state, suspect, failed)
         self._also = debts.to_blame(state, suspect, base.depth)
         live = (each for each in state.chain_builds(suspect) if each.live and self._is_quick(each))
-        self._live = proof.witnesses(state, suspect, list(live))
+        self._live = proof.fit_to_blame(state, suspect, list(live))
         self._controls = [
             each
             for each in controls.of(state, suspect)
@@ -70,7 +70,7 @@ class Trial:
         if passed := [pair for pair in pairs if pair[1].state == "passed"]:
             return self._deciding(*min(passed, key=lambda pair: pair[1].ended_index))
         # A second try is a flake's chance to pass, without waiting for the control.
-        own = proof.witnesses(state, suspect, state.chain_builds(suspect))
+        own = proof.fit_to_blame(state, suspect, state.chain_builds(suspect))
         tries = sum(each.failure is not None and not each.excused for each in own)
         builds = int(not self._live and (tries < PROMPT_TRIES or not signs))
         if not signs:
@@ -136,7 +136,7 @@ class Trial:
         has_last = any(
             each.state == "passed"
             and each.ended_index > deciding.ended_index
-            and bases.selects_all_of(each, deciding)
+            and bases.selects_all_of(self._state, each, deciding)
             for each in self._controls
         )
         wanted = max(min(passes, MOST_AT_ONCE), not has_last or self._is_in_doubt())

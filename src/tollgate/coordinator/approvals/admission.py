@@ -69,7 +69,7 @@ class _Applicant:
     obstacle: TollgateError | None = None
     # Of a large change, once it has been checked.
     paths: tuple[str, ...] | None = None
-    is_aside: bool = False
+    is_of_ladder: bool = False
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -216,7 +216,7 @@ class Admission:
                 applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
         except TollgateError as error:
             applicant.obstacle = error
-        applicant.is_aside = False
+        applicant.is_of_ladder = False
         self._to_admit.join([applicant])
 
     async def _keep_admitting(self) -> None:
@@ -263,7 +263,7 @@ class Admission:
             elif objection := _objection(applicant, result):
                 applicant.refuse(objection)
             elif result.paths is None and applicant.paths is None:
-                applicant.is_aside = True
+                applicant.is_of_ladder = True
                 self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
                 if covered >= BATCH_COMMITS or len(accepted) >= room:
@@ -397,7 +397,7 @@ def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
 
 def _pending(batch: list[_Applicant]) -> list[_Applicant]:
     """Each once: one that was set aside may have joined the same batch again."""
-    return [each for each in dict.fromkeys(batch) if not (each.answer.done() or each.is_aside)]
+    return [each for each in dict.fromkeys(batch) if not (each.answer.done() or each.is_of_ladder)]
 
 
 def _work_of(applicant: _Applicant) -> str:

@@ -54,7 +54,7 @@ class JobBases:
                 subject.commit,
                 fork,
                 at,
-                widely=build.purpose == "control" and not widest_on,
+                widely=build.purpose != "fix_search" and not widest_on,
             )
         if widest_on:
             made = await self._widened(build, widest_on, made, tree)

@@ -9,6 +9,7 @@ from tollgate.base.wording import failure_cause
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
+from tollgate.core import controls
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import EVERYTHING, Build, Change
 from tollgate.core.records import MAIN
@@ -114,7 +115,7 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
     """While main is red, the first failure since its last pass that is still at hand."""
     if state.health != "red":
         return None
-    failed = [each for each in state.builds_of(state.root) if each.kind == "main" and each.state == "failed"]
+    failed = [each for each in controls.of_main(state) if each.state == "failed"]
     # A wider diff may fail tests that nobody waits for.
     failed = [
         each

@@ -5,25 +5,15 @@ change that it adds to main as that last moved from outside.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Any
 
 from msgspec import json
 
+from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
+from tollgate.lab.sim.ladder_referee import LadderReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
-
-Json = dict[str, Any]
-
-
-class Breach(AssertionError):
-    pass
-
-
-def promise(number: int, holds: object, otherwise: str) -> None:
-    if not holds:
-        raise Breach(f"promise {number}: {otherwise}")
 
 
 @dataclass
@@ -39,58 +29,6 @@ class Terms:
     machines: int = 0
 
 
-class Path:
-    """A list of changes. Equal lists from one start are one object, so that long ones cost little."""
-
-    __slots__ = ("_longer", "before", "last", "length")
-
-    def __init__(self, before: "Path | None" = None, last: int = 0) -> None:
-        self.before, self.last = before, last
-        self.length: int = before.length + 1 if before else 0
-        self._longer: dict[int, Path] = {}
-
-    def __iter__(self) -> Iterator[int]:
-        path, changes = self, []
-        while path.before:
-            changes.append(path.last)
-            path = path.before
-        return reversed(changes)
-
-    def plus(self, changes: Iterable[int]) -> "Path":
-        path = self
-        for change in changes:
-            path = path._longer.get(change) or path._longer.setdefault(change, Path(path, change))
-        return path
-
-
-@dataclass(slots=True)
-class Attempt:
-    id: int
-    kind: str
-    job: str
-    # The numbers of the shards that it runs.
-    shards: list[int]
-    path: Path
-    candidate: int
-    base: str
-    also: list[Json]
-    # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
-    subject: int | None
-    with_landed: bool
-    # How many records came before its start.
-    started: int = 0
-    ended: int = 0
-    # The same for the first word of each failed test. None stands for a failure of any.
-    failed: dict[str | None, int] = field(default_factory=dict)
-    state: str = "live"
-    reason: str | None = None
-    workers: list[str] = field(default_factory=list)
-    # The shards' stored outcomes, each checked as it came. A deposed leader may have a shard run again.
-    outcomes: set[tuple[int, str]] = field(default_factory=set)
-    # It stays void, though its path could land: a promotion was undone, or its merge was disowned.
-    displaced: bool = False
-
-
 class Referee:
     terms: Terms
 
@@ -100,6 +38,7 @@ class Referee:
         self.endings: dict[int, str] = {}
         self.builds: dict[int, Attempt] = {}
         self.seen = Counter[str]()
+        self._ladders = LadderReferee(self.builds)
         self._approvals: dict[int, Json] = {}
         self._keys: set[str] = set()
         # By commit: the changes that are that commit, and those that have ever covered it.
@@ -309,8 +248,14 @@ class Referee:
             *(id, record["kind"], record["job"], shards, path, record["candidate"]),
             *(record["base"], record["also"], record["subject"], record["with_landed"]),
         )
-        build.displaced = bool(probe)
+        build.displaced, build.purpose, build.is_whole = (
+            bool(probe),
+            record["purpose"],
+            not record.get("only"),
+        )
+        build.planned_at = record["at"]
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
+        self._ladders.planned(build)
 
     def _is_void(self, build: Attempt) -> bool:
         if build.displaced:
@@ -334,6 +279,7 @@ class Referee:
         build = self.builds[record["build"]]
         promise(4, build.state == "live" and not build.workers, f"build {build.id} started twice or late")
         build.workers, build.started = [seat["worker"] for seat in record["seats"]], self._records
+        build.started_at = record["at"]
         promise(
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
@@ -365,6 +311,9 @@ class Referee:
         promise(4, build.state == "live" and build.workers, f"a late symptom changed build {build.id}")
         if test := record["symptom"]["test"]:
             build.failed.setdefault(test, self._records)
+            build.failed_outright = build.failed_outright or self._records
+        else:
+            build.silent = build.silent or self._records
 
     def _on_shard_ended(self, record: Json) -> None:
         build, result = self.builds[record["build"]], record["result"]
@@ -372,6 +321,11 @@ class Referee:
         real = (result["shard"], result["outcome"]) in self._outcomes(build)
         promise(4, real, f"build {build.id} took a result that is not its own")
         build.outcomes.add((result["shard"], result["outcome"]))
+        build.seconds = max(build.seconds, result["seconds"])
+        if result["outcome"] == "timeout":
+            build.silent = build.silent or self._records
+        elif result["outcome"] == "failed":
+            build.failed_outright = build.failed_outright or self._records
         if result["outcome"] != "passed":
             build.failed = {None: self._records, result.get("test"): self._records} | build.failed
         if build.kind == "chain" and result["outcome"] != "passed":
@@ -380,7 +334,11 @@ class Referee:
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live", f"build {build.id} ended twice")
-        self._main_has_failed |= build.kind == "main" and record["state"] == "failed"
+        self._main_has_failed |= (
+            build.purpose in ("control", "fix_search")
+            and build.kind == "main"
+            and record["state"] == "failed"
+        )
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
@@ -458,6 +416,17 @@ class Referee:
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
         self._intent = None
 
+    def _on_ladder_opened(self, record: Json) -> None:
+        self._ladders.opened(self._paths[record["candidate"]], record["setup"], self._records)
+
+    def _on_proved(self, record: Json) -> None:
+        path, cited = self._paths[record["candidate"]], record["cited"]
+        self._ladders.proved(path, cited, runs_all_tests=self._runs_all_tests)
+        self._check_pass_without(path.last, self.builds[cited["control"]], self.builds[cited["second"]])
+
+    def _on_ladder_closed(self, record: Json) -> None:
+        self._ladders.closed(self._paths[record["candidate"]])
+
     def _on_rejected(self, record: Json) -> None:
         id, build = record["change"], self.builds[record["build"]]
         promise(3, self.queue[0] == id and not self._intent, f"change {id} failed before those ahead ended")
@@ -466,7 +435,13 @@ class Referee:
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
         self._check_reason(id, build)
-        if build.reason in ("tests", "timeout"):
+        if build.reason in ("tests", "timeout") and record["second_failure"]:
+            last = self.builds[record["last_control"]]
+            self._ladders.check_verdict(record, build, last)
+            self._check_pass_without(id, last, build)
+            promise(3, last.path is self._landed, f"build {last.id} is not main without change {id}")
+            self.seen["proved by a ladder"] += 1
+        elif build.reason in ("tests", "timeout"):
             self._check_control(id, build, record)
         self._check_not_paused([id])
         self.seen[f"rejected for {build.reason}"] += 1
@@ -492,15 +467,16 @@ class Referee:
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
         promise(3, last.ended > build.ended, f"an outage may be going on since build {last.id}")
         promise(3, last.path is self._landed, f"build {last.id} is not main without change {change}")
-        for passed, failed in ((control, first), (last, build)):
-            is_own = all(span.get("reached") or (span.get("of_main") and span["old"]) for span in failed.also)
-            is_widest = any(not span["new"] for span in failed.also)
-            promise(3, is_own or is_widest, f"the files of other changes may have failed build {failed.id}")
-            same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
-            promise(
-                3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}"
-            )
-            promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
+        self._check_pass_without(change, control, first)
+        self._check_pass_without(change, last, build)
+
+    def _check_pass_without(self, change: int, passed: Attempt, failed: Attempt) -> None:
+        is_own = all(span.get("reached") or (span.get("of_main") and span["old"]) for span in failed.also)
+        is_widest = any(not span["new"] for span in failed.also)
+        promise(3, is_own or is_widest, f"the files of other changes may have failed build {failed.id}")
+        same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
+        promise(3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}")
+        promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
 
     def _check_reason(self, change: int, build: Attempt) -> None:
         origin = self._origin

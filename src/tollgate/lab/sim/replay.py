@@ -19,8 +19,8 @@ from tollgate.core.gate import Gate
 from tollgate.core.main_health import likely_fix
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
+from tollgate.lab.sim.attempts import Breach
 from tollgate.lab.sim.jobs import Suite, WorkloadJobs
-from tollgate.lab.sim.referee import Breach
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
 from tollgate.lab.workloads.report import Ending, Report, make_report
@@ -65,7 +65,9 @@ class Delays(NamedTuple):
     read: float = 0.0
 
 
-def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool = False) -> Config:
+def sim_config(
+    workload: Workload, queue: Queue | None = None, *, squash: bool = False, runs_all_tests: bool = False
+) -> Config:
     return Config(
         repo=Repo(url="simulated", merge_method="squash" if squash else "merge"),
         jobs=(
@@ -73,6 +75,7 @@ def sim_config(workload: Workload, queue: Queue | None = None, *, squash: bool =
                 command="simulated",
                 shards=workload.header.shards,
                 timeout_seconds=workload.header.timeout_seconds,
+                runs_all_tests=runs_all_tests,
             ),
         ),
         queue=queue or Queue(),

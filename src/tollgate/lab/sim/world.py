@@ -17,8 +17,9 @@ from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import same_approval
 from tollgate.core.state import State
+from tollgate.lab.sim.attempts import promise
 from tollgate.lab.sim.origin import Fence, Origin
-from tollgate.lab.sim.referee import Referee, Terms, promise
+from tollgate.lab.sim.referee import Referee, Terms
 from tollgate.lab.sim.workers import Node, Workers
 from tollgate.packs.ticket import Ticket
 from tollgate.policy.fix_search import FixSearch

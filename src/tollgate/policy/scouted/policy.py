@@ -135,6 +135,10 @@ class Scouted:
         for before, now in recorder.read(lambda test: not scatter or test in rates.flaky_names, clock.run):
             self._learner.build_read(before, now)
             yield 4
+        recorder.find_outages(planner.now, clock.run)
+        # Once more, without the failures that an outage explains.
+        for _ in recorder.read(lambda test: not scatter or test in rates.flaky_names, clock.run):
+            yield 4
         moment = clock.read(planner.now)
         self._learner.flakes_proved(recorder.observations, clock.run, clock.straggling)
         recorder.forget(moment)

@@ -62,6 +62,8 @@ class Tuning:
     # before the second. The others are kept for a while after their last change has ended.
     too_short: tuple[float, float] = (0.1, 0.6)
     kept_for: float = 0.5
+    # Builds that fail in a row this early, with no name, may have met an outage.
+    outage_within: float = 0.5
     # Names are ignored if this share of builds fail several rare tests at once, as a broad break does.
     scattered_at: float = 0.2
     rare_until: int = 3
@@ -214,9 +216,15 @@ class Tuning:
     suspect_copies: int = 2
     # A control is copied only if its prefix lands, and its change fails there, with this chance.
     control_copies_at: float = 0.5
+    # The most copies of a ladder's control, apart from those for stragglers.
+    control_copies: int = 3
     # The shares of the pool that scouts leave free, and that builds which can wait do.
     scouts_reserve: float = 0.04
     reserve: float = 0.12
+
+    # A ladder opens once its prefix lands, and its change fails there, with this chance: with workers to
+    # spare, and without.
+    prove_at: tuple[float, float] = (0.15, 0.3)
 
     # Verdicts. One failed build fails its change if blame is this sure, and rests on so many failures.
     sure: float = 0.998

@@ -41,7 +41,9 @@ class Observation(NamedTuple):
     tests: frozenset[str] = frozenset()
 
 
-def observe(build: Build, keeps_name: Callable[[str], bool], run: float, tuning: Tuning) -> Observation:
+def observe(
+    build: Build, keeps_name: Callable[[str], bool], run: float, tuning: Tuning, *, is_struck: bool = False
+) -> Observation:
     # A lost shard may have died long before the gate gave up on it.
     ran = 0.0 if build.state == "lost" else (build.ended_at or 0) - (build.began_at or math.inf)
     unfinished = math.nan if build.live else max(ran, 0.0)
@@ -59,7 +61,7 @@ def observe(build: Build, keeps_name: Callable[[str], bool], run: float, tuning:
             seen.setdefault(shard, []).append((result.seconds, HANG))
         elif shard not in seen:
             seen[shard] = [(result.seconds, Signature("test", result.test) if result.test else UNNAMED)]
-    if build.excused and build.base_depth:
+    if (build.excused or is_struck) and build.base_depth:
         # The test system failed it, and may have hidden anything from then on.
         for shard in list(seen):
             reach[shard] = tuning.surely_reached * seen.pop(shard)[0][0]

@@ -41,7 +41,10 @@ class Likelihood:
     def __init__(self, pattern: Pattern, table: Table, odds: Odds, tuning: Tuning) -> None:
         self.pattern, self._table, self._odds, self._tuning = pattern, table, odds, tuning
         self._moment, self._shards = pattern.seconds / table.run, table.reach.shape[1]
-        self._shuffled = tuning.manner_between[0] if pattern.everywhere else odds.shuffled
+        self._is_hang = pattern.signature.kind == "hang"
+        # Under a parallel runner, a hung test leaves its shard talking until the other tests have ended.
+        is_at_the_end = self._is_hang and self._moment > tuning.surely_reached
+        self._shuffled = tuning.manner_between[0] if pattern.everywhere or is_at_the_end else odds.shuffled
 
     def fit(self, failures: Sequence[Failure]) -> Floats:
         """How much likelier each one's time and shard are from this defect than from a flake."""
@@ -72,7 +75,9 @@ class Likelihood:
         unseen = np.where(np.isinf(reach), tuning.miss, tuning.late + (1 - tuning.late) * unseen)
         if self.pattern.everywhere or not anywhere:
             return np.asarray(unseen.min(axis=1))
-        return np.asarray((1 - moving) * unseen[:, self.pattern.shard] + moving * unseen.mean(axis=1))
+        # The shard that hangs is the one that outlasts the others, so their passes say nothing.
+        moved = unseen.max(axis=1) if self._is_hang else unseen.mean(axis=1)
+        return np.asarray((1 - moving) * unseen[:, self.pattern.shard] + moving * moved)
 
     def silence(self, failed: Indexes) -> Floats:
         """By row: the chance that a build with the defect would not have shown it. It is 1 for `failed`."""

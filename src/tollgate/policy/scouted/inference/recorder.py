@@ -4,9 +4,11 @@ from collections.abc import Callable, Iterable, Iterator
 
 from tollgate.base.config import Queue
 from tollgate.core import records as r
+from tollgate.core.outages import FAILURES_IN_A_ROW
 from tollgate.core.state_view import StateView
+from tollgate.policy.scouted.inference import outages
 from tollgate.policy.scouted.inference.columns import Columns
-from tollgate.policy.scouted.inference.evidence import Observation, observe
+from tollgate.policy.scouted.inference.evidence import UNNAMED, Observation, observe
 from tollgate.policy.scouted.inference.table import Moment, Standing, Table
 from tollgate.policy.scouted.tuning import Tuning
 
@@ -23,6 +25,8 @@ class Recorder:
         # By build: the changes in its tree, and the first change that had not ended when it was read.
         self._holds: dict[int, int] = {}
         self._heads: dict[int, int] = {}
+        # Those that an outage struck. Their failures are left out.
+        self._struck: dict[int, Observation] = {}
         self._first_new_build = state.next_build
         self.unread = dict.fromkeys(state.builds)
         # The queued changes whose last merge had a conflict.
@@ -59,7 +63,7 @@ class Recorder:
             before = self.observations.get(id)
             # It may have ended and been archived since the last round.
             build = before.build if before else state.builds.get(id)
-            if build is None or build.job != state.job or build.purpose == "partner":
+            if build is None or build.job != state.job or build.purpose in ("partner", "sentry"):
                 continue
             candidate = state.candidates.get(build.candidate)
             # A pass on too new a base may have skipped the test that failed.
@@ -73,12 +77,29 @@ class Recorder:
             if before is None:
                 self._holds[id] = self.columns.holds(state.candidates[build.candidate])
                 self._heads[id] = self._head if id >= self._first_new_build else 0
-            self.observations[id] = observe(build, keeps_name, run, self._tuning)
+            self.observations[id] = observe(
+                build, keeps_name, run, self._tuning, is_struck=id in self._struck
+            )
             yield before, self.observations[id]
+
+    def find_outages(self, now: float, run: float) -> None:
+        """Only early failures with no name are looked at: a test that fails everywhere is main's matter."""
+        limit, known = self._tuning.outage_within * run, self.observations | self._struck
+        failures = (each for observation in self.observations.values() for each in observation.failures)
+        early = sorted(
+            (each for each in failures if each.signature == UNNAMED and each.seconds < limit),
+            key=lambda each: each.build,
+        )
+        if early and len(early) + len(self._struck) >= FAILURES_IN_A_ROW:
+            queued = self.columns.bits(self._state.queue)
+            for id in outages.struck(early[-1], known, self._holds, queued, now):
+                if id not in self._struck:
+                    self._struck[id], self.unread[id] = known[id], None
 
     def _drop(self, id: int) -> None:
         if id in self.observations:
             del self.observations[id], self._holds[id], self._heads[id]
+            self._struck.pop(id, None)
 
     @property
     def _head(self) -> int:

@@ -31,7 +31,11 @@ class Allocator:
         places = self._tuning.own_builds_within * self._planner.capacity + self._tuning.spare_places
         self._is_backlog = len(self._state.queue) > places
         positions = {link.change.id: link.position for link in round.chain}
-        overdue = (each for each in self._state.live() if each.change in positions and self._is_overdue(each))
+        overdue = (
+            each
+            for each in self._state.live()
+            if each.change in positions and not each.is_of_ladder and self._is_overdue(each)
+        )
         self._overdue = sorted(((positions[each.change or 0], each) for each in overdue), key=itemgetter(0))
 
     def _waited(self, link: PlannedChange) -> float:
@@ -140,10 +144,14 @@ class Allocator:
         futures = self._round.futures
         tried = {link.candidate.id for links in futures for link in links if link.out and link.candidate}
         for control in state.live():
-            if not control.subject or control.subject == state.queue[0] or control.priority == FIRST:
+            if (
+                control.purpose != "control"
+                or control.subject in (None, state.queue[0])
+                or control.priority == FIRST
+            ):
                 continue
-            own = state.child(state.candidates[control.candidate], control.subject)
-            is_cleared = self._round.beliefs.chance(control.subject) < self._tuning.cancel_below
+            own = state.child(state.candidates[control.candidate], control.subject or 0)
+            is_cleared = self._round.beliefs.chance(control.subject or 0) < self._tuning.cancel_below
             if is_cleared and not (own and (own.id in tried or planner.failures(own))):
                 planner.cancel(control, f"change {control.subject} is no longer expected to fail")
 
@@ -196,11 +204,17 @@ class Allocator:
             controls = (
                 each
                 for each in self._state.builds_of(self._state.candidates[candidate.parent or 0])
-                if each.subject == link.change.id
+                if each.subject == link.change.id and not each.is_of_ladder
             )
             late = min(sum(map(self._is_overdue, controls)), self._most_copies)
             is_decisive = link.likely * link.chance >= tuning.control_copies_at
-            planner.suspect(candidate, link.position, (self._copies(link) if is_decisive else 1) + late)
+            copies = (self._copies(link) if is_decisive else 1) + late
+            if planner.needs_ladder(candidate):
+                copies = min(copies, tuning.control_copies + late)
+            bar = tuning.prove_at[planner.room < tuning.reserve * planner.capacity]
+            is_due = planner.affords_ladders and link.likely * link.chance >= bar
+            leads = verdicts.leads(self._state, round.beliefs, round.odds, link.change.id) if is_due else ()
+            planner.suspect(candidate, link.position, copies, leads)
             wanted = verdicts.failures_wanted(planner, round.beliefs, round.odds, tuning, link)
             if wanted and not planner.is_proven(candidate):
                 wanted = max(wanted - 1, not planner.failures(candidate))

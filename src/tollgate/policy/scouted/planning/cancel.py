@@ -35,10 +35,17 @@ def cut(
     wanted = {link.candidate.id for links in futures for link in links if link.candidate}
     cancelled = []
     for build in state.live():
-        if build.kind != "chain" or build.candidate in wanted:
+        tested = state.candidates[build.candidate]
+        # In turn, a control's pass on one prefix may serve a verdict on another.
+        is_control = build.purpose == "control" and build.subject in queued and planner.affords_ladders
+        if is_control and tested is not state.root:
+            suspect = state.child(tested, build.subject or 0)
+            if suspect and suspect.id in wanted:
+                continue
+        elif build.kind != "chain" or build.candidate in wanted:
             continue
-        own = columns.bits([build.change or 0])
-        ahead = columns.holds(state.candidates[build.candidate]) ^ own
+        own = columns.bits([build.subject or build.change or 0])
+        ahead = columns.holds(tested) & ~own
         if lacking := lands & (own - 1) & ~ahead:
             why = f"change {columns.ids[lacking.bit_length() - 1]} is expected to land, and is not in it"
         elif held := next((bits for bits in failing if ahead & bits == bits), 0):

@@ -9,6 +9,7 @@ import itertools
 from collections import Counter
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 
 from tollgate.core.model import Candidate, Change
 from tollgate.core.planner import Planner
@@ -94,6 +95,11 @@ class FuturePlanner:
     # By position: the least likely prefix that is worth building on.
     bars: list[float]
 
+    @cached_property
+    def _proved(self) -> set[int | None]:
+        """The changes that a ladder has shown to be broken, on some prefix that may still land."""
+        return {self.state.candidates[id].change for id, ladder in self.state.ladders.items() if ladder.cited}
+
     def futures(self) -> list[list[PlannedChange]]:
         """The likeliest first, whole. Each of the others begins where it parts from an earlier one."""
         futures: list[list[PlannedChange]] = []
@@ -119,7 +125,11 @@ class FuturePlanner:
             links.append(link)
             if self._is_unmergeable(change, candidate, walk):
                 link.chance, link.out, link.unmergeable = 1.0, True, True
-            elif change.id in self.beliefs.against or (candidate and candidate.builds):
+            elif (
+                change.id in self.beliefs.against
+                or change.id in self._proved
+                or (candidate and candidate.builds)
+            ):
                 self._decide(link, walk, branches)
             if link.out:
                 walk.out.add(change.id)
@@ -144,6 +154,9 @@ class FuturePlanner:
         for share in shares:
             clean *= 1 - share
         known = self._known_outcome(link.candidate) if link.candidate else None
+        # Blame may have lost the failures that led to a proof, as when an outage excused them.
+        if known is None and id in self._proved:
+            known = 1.0
         link.known = known is not None
         link.chance = chance = 1 - clean if known is None else known
         if walk.first_out is None:

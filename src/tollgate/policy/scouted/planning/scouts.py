@@ -210,6 +210,8 @@ class Scouts:
             id, finding = link.change.id, doubted[link.change.id]
             if link.unmergeable or link.known or self._looks.counts[id] >= tuning.most_looks:
                 continue
+            if link.candidate and link.candidate.id in planner.state.ladders:
+                continue
             if beliefs.chance(id) >= tuning.probe_until and self._failed_in_place(id):
                 continue
             depths = [link.position]
@@ -248,6 +250,9 @@ class Scouts:
         if tip is None or tip.broken:
             return
         earlier = (each for each in planner.state.builds_of(tip) if each.state not in ("cancelled", "lost"))
-        if sum(each.only in ((), shards) for each in earlier) < self._tuning.probes_per_tree:
+        if (
+            sum(each.only in ((), shards) and not each.is_of_ladder for each in earlier)
+            < self._tuning.probes_per_tree
+        ):
             planner.start(tip, "scout", PRIORITY, "It settles a doubt about this change", only=shards)
             self._looks.counts[id] += 1

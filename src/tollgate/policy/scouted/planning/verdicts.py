@@ -3,8 +3,10 @@
 import math
 
 from tollgate.base.wording import named_changes
-from tollgate.core.model import Build
+from tollgate.core.ladder_planner import Lead
+from tollgate.core.model import HUNG, Build
 from tollgate.core.planner import Planner
+from tollgate.core.state_view import StateView
 from tollgate.policy.scouted.inference.blame import Beliefs
 from tollgate.policy.scouted.inference.evidence import HANG, UNBUILDABLE, UNNAMED, Signature
 from tollgate.policy.scouted.inference.findings import Finding
@@ -26,7 +28,9 @@ def failures_wanted(
 ) -> int:
     """How many builds on exactly this prefix should be running. 0: those that have failed are enough."""
     failures = planner.failures(link.candidate) if link.candidate else []
-    if any(build.reason != "tests" for build in failures):
+    if any(build.reason != "tests" for build in failures) or (
+        link.candidate and planner.needs_ladder(link.candidate)
+    ):
         return 0
     findings = _findings(beliefs, link.change.id)
     shown = [_signatures(build, odds) for build in failures]
@@ -67,6 +71,22 @@ def _signatures(failed: Build, odds: Odds) -> set[Signature]:
     found = {Signature("test", test) if test else UNNAMED for test in tests}
     # Blame has then weighed them without their names.
     return found | {UNNAMED} if odds.names_scatter and not all(map(odds.has_flaked, found)) else found
+
+
+def leads(state: StateView, beliefs: Beliefs, odds: Odds, id: int) -> list[Lead]:
+    """The failures that blame lays at this change's door, with the surest first."""
+    findings = [each for each in _findings(beliefs, id) if each.pattern.signature != UNBUILDABLE]
+    return [
+        Lead(
+            state.builds[failure.build],
+            HUNG if failure.signature == HANG else failure.signature.test,
+            None if odds.moves else each.pattern.shard,
+        )
+        for each in findings
+        if each.chances[id] > findings[0].chances[id] / 2
+        for failure in sorted(each.failures)
+        if failure.build in state.builds
+    ]
 
 
 def clearest(failures: list[Build], beliefs: Beliefs, id: int) -> Build:

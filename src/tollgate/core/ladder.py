@@ -1,0 +1,132 @@
+"""Says when a *ladder* proves that a change is broken. It reads builds, and nothing else.
+
+A ladder is the proof of a large pool. Many builds overlap, where `proof` runs three in turn.
+
+    first failure     ──x                             any build that held the suspect
+    controls               ├──────────── pass         its exact prefix
+    with the suspect       ├──x ├──x ├──x ├──x        its exact tree: twelve fail, and none passes
+    sentries                    ├──────────────       controls that need not end: no two in a row fail
+                                     ├─────────
+
+One of those failures, the *second*, must come in an order that no single outage explains. By default it
+begins after a control has passed. If every build runs every test, *witnesses* let it begin sooner. Trees may
+reach the test system at different times, so it takes all of these, each begun before the second:
+
+- an early witness, begun well after the first failure began, which passed before the second began. It got
+  there between the two failures, unless the suspect's tree is the slower.
+- a late witness, begun after the first failure. It got there between them, unless that tree is the quicker.
+- the control, which shows that the prefix is sound.
+
+Sentries show an outage that began after the controls had got through. journal/ladder.md has the reasons.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from itertools import pairwise
+
+from tollgate.core.ladder_model import Cited, Ladder, Setback, Witness
+from tollgate.core.model import HUNG, Build
+
+# Enough for a new test that fails half of all runs, together with what its failed controls add.
+FAILURES = 12
+# Whatever failed a control or a sentry may as well have failed the suspect.
+MORE_PER_FAILED_CONTROL = 4
+# As a share of a run: how long after one start another must be, to be later whatever the noise.
+MARGIN = 0.2
+# So many failures of one test show a defect. So do as many of any kind, if they span this share of a run.
+ALIKE, LASTING = 3, 0.75
+
+
+class Evidence:
+    def __init__(
+        self, ladder: Ladder, builds: Sequence[Build], controls: Sequence[Build], run: float
+    ) -> None:
+        """`builds` are its own, and `controls` those since it opened that run all its tests. Oldest first.
+
+        `run` is the usual length of a pass, or 0 if none is known.
+        """
+        self.ladder, self.controls, self.run = ladder, controls, run
+        self.with_it = [each for each in builds if each.purpose == "ladder"]
+        self.sentries = [each for each in builds if each.purpose == "sentry"]
+        self.failures = list(filter(ladder.told_by, self.with_it))
+        self.passed_controls = [each for each in controls if each.state == "passed"]
+        # Those that have passed, or still may.
+        self.hopeful_controls = [each for each in controls if each.state == "passed" or each.may_pass]
+
+    @property
+    def failures_needed(self) -> int:
+        failed = sum(bool(self.ladder.told_by(each)) for each in (*self.controls, *self.sentries))
+        return FAILURES + MORE_PER_FAILED_CONTROL * failed
+
+    def outcome(self) -> Cited | Setback | None:
+        """None while it is open."""
+        if any(each.state == "passed" for each in self.with_it):
+            return "passed"
+        told = self.ladder.told_by
+        sentries = (each for each in self.sentries if each.state != "lost" or told(each))
+        if any(told(one) and told(other) for one, other in pairwise(sentries)):
+            return "sentries_failed"
+        if len(self.failures) >= self.failures_needed and (cited := self._order()):
+            return cited
+        others = [each for each in self.with_it if each.state == "failed" and not told(each)]
+        return "mistaken" if len(others) > len(self.failures) and is_a_defect(others, self.run) else None
+
+    def _order(self) -> Cited | None:
+        for control in self.passed_controls:
+            if HUNG in self.ladder.causes and not self._has_hung_twice(control):
+                continue
+            for second in self.failures:
+                first = next(each for each in self.ladder.setup.firsts if second.told_of(each.cause))
+                if control.ended_index < second.started_index:
+                    return Cited(first.build, control.id, second.id)
+                if witnesses := self._witnesses(control, second):
+                    return Cited(first.build, control.id, second.id, witnesses)
+        return None
+
+    def _has_hung_twice(self, control: Build) -> bool:
+        """A silence may be a quiet rebuild. So two builds must be stopped, with sentries between them."""
+        stopped = [each.started_at or 0 for each in self.with_it if each.reason == "timeout"]
+        return len(stopped) > 1 and max(stopped) - min(stopped) >= MARGIN * control.seconds
+
+    def _witnesses(self, control: Build, second: Build) -> tuple[int, ...]:
+        early, late = early_witness(self.ladder), late_witness(self.ladder)
+        if not (early and late):
+            return ()
+        is_later = max(early.ended_index, late.started_index, control.started_index) < second.started_index
+        is_apart = (second.started_at or 0) >= (control.started_at or 0) + MARGIN * early.seconds
+        return (early.build, late.build) if is_later and is_apart else ()
+
+
+def is_a_defect(failed: Sequence[Build], run: float) -> bool:
+    """Whether these failures seem to have a cause in their tree: one test, a hang, or an end that lasts.
+
+    Nothing rests on it but time. A short outage tends to fail a few builds in a row, and name no test.
+    """
+    causes = Counter(test for each in failed for test in each.named_at)
+    causes[HUNG] = sum(bool(each.silent_index) for each in failed)
+    starts = [each.started_at or 0 for each in failed]
+    is_lasting = len(failed) >= ALIKE and max(starts) - min(starts) >= LASTING * run
+    return is_lasting or max(causes.values()) >= ALIKE
+
+
+def _is_early(ladder: Ladder, witness: Witness) -> bool:
+    began = max(each.started_at for each in ladder.setup.firsts)
+    return witness.started_at >= began + MARGIN * witness.seconds
+
+
+def _is_late(ladder: Ladder, witness: Witness) -> bool:
+    return witness.started_index > ladder.opened_index
+
+
+def early_witness(ladder: Ladder) -> Witness | None:
+    return next((each for each in ladder.witnesses if _is_early(ladder, each)), None)
+
+
+def late_witness(ladder: Ladder) -> Witness | None:
+    return next((each for each in ladder.witnesses if _is_late(ladder, each)), None)
+
+
+def lacks(ladder: Ladder, witness: Witness) -> bool:
+    """Whether it would be the first early one, or the first late one."""
+    lacks_early = not early_witness(ladder) and _is_early(ladder, witness)
+    return lacks_early or (not late_witness(ladder) and _is_late(ladder, witness))

@@ -1,0 +1,85 @@
+"""What the state keeps of a ladder. `ladder` says what one is."""
+
+from typing import Literal
+
+from msgspec import Struct, field
+
+from tollgate.core.model import Base, Build, Span
+
+# Why one ended without a proof: its tree passed, its sentries failed, its builds failed in another way or
+# were lost, or it was no longer wanted.
+Setback = Literal["passed", "sentries_failed", "mistaken", "dropped"]
+
+
+class FirstFailure(Struct, frozen=True, gc=False):
+    """A failure of any build that held the suspect. That build may be archived before the ladder ends."""
+
+    build: int
+    # A test, `HUNG`, or "" for any failure but a timeout.
+    cause: str
+    started_at: float
+    # How long its job had run by then.
+    seconds: float
+
+
+class Witness(Struct, frozen=True, gc=False):
+    """One of the queue's own passes, under a job that runs every test."""
+
+    build: int
+    started_at: float
+    started_index: int
+    ended_index: int
+    seconds: float
+
+    @staticmethod
+    def of(build: Build) -> "Witness":
+        return Witness(build.id, build.started_at or 0, build.started_index, build.ended_index, build.seconds)
+
+
+class Setup(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
+    """What its builds are given, and which failure they should repeat."""
+
+    base: Base
+    also: tuple[Span, ...] = ()
+    # The shard to which the failure is thought to keep, if any.
+    only: tuple[int, ...] = ()
+    firsts: tuple[FirstFailure, ...]
+    priority: int = 0
+
+
+class Cited(Struct, frozen=True, omit_defaults=True, gc=False):
+    """The builds that show the order: a failure, a pass without the suspect, and a failure again."""
+
+    first: int
+    control: int
+    second: int
+    # If the second began before the control had passed: the early and the late witness that allow that.
+    witnesses: tuple[int, ...] = ()
+
+
+class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
+    """A candidate has one at a time. One that has ended stays until the next, which learns from it."""
+
+    setup: Setup
+    opened_at: float
+    opened_index: int
+    # How many came before it, and how many of those had a setback other than being dropped.
+    tries: int = 0
+    setbacks: int = 0
+    # Its builds with the suspect, and its sentries, oldest first.
+    builds: list[int] = field(default_factory=list)
+    witnesses: list[Witness] = field(default_factory=list)
+    cited: Cited | None = None
+    setback: Setback | None = None
+
+    @property
+    def is_open(self) -> bool:
+        return not (self.cited or self.setback)
+
+    @property
+    def causes(self) -> set[str]:
+        return {first.cause for first in self.setup.firsts}
+
+    def told_by(self, build: Build) -> int:
+        """The record that told that this build failed as a first failure did, or 0."""
+        return min(filter(None, (build.told_of(first.cause) for first in self.setup.firsts)), default=0)

@@ -1,0 +1,235 @@
+"""Opens ladders, starts their builds and ends them. A new leader finds all that it needs in the state."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from itertools import filterfalse
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from tollgate.core import controls, debts, ladder_trial, rungs
+from tollgate.core import records as r
+from tollgate.core.control_planner import as_control
+from tollgate.core.controls import Width
+from tollgate.core.ladder import FAILURES, Evidence, lacks
+from tollgate.core.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate
+from tollgate.core.pauses import Pauses
+
+# A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
+SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
+# In runs: each ladder of a tree puts the next off by so much more, up to a limit.
+REST_PER_TRY, LONGEST_REST = 0.05, 0.5
+# One that has come to nothing after so many builds never will.
+MOST_BUILDS = 120
+MOST_CAUSES = 4
+RECENT_FAILURES = 12
+
+
+class Lead(NamedTuple):
+    """A failure that may be a suspect's."""
+
+    build: Build
+    # As in `FirstFailure`.
+    cause: str
+    # The shard, if it is expected there in the suspect's tree and in the one ahead.
+    shard: int | None = None
+
+
+class LadderPlanner:
+    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int) -> None:
+        self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
+        # By candidate: each ladder that may have live builds, and when to look at it again.
+        self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if ladder.is_open}
+        self._wake_at = dict.fromkeys(self._open, -math.inf)
+        # A clock that goes back must not put a rung off.
+        self._stepped_at = -math.inf
+        # The pass that began last. It may be early enough for a ladder that has yet to open.
+        self._latest: Witness | None = None
+
+    def cancel_strays(self) -> None:
+        """The last leader may have stored a ladder's end, and not that of its builds."""
+        owned = {id for ladder in self._open.values() for id in ladder.builds}
+        for build in self._state.live():
+            if build.is_of_ladder and build.id not in owned and not _may_land(build):
+                self._ledger.cancel(build, "its ladder has ended")
+
+    def serves(self, suspect: Candidate) -> bool:
+        """Whether it has a ladder that is complete, or may yet be."""
+        return (ladder := self._state.ladders.get(suspect.id)) is not None and not ladder.setback
+
+    def may_open(self, suspect: Candidate) -> bool:
+        state, before = self._state, self._state.ladders.get(suspect.id)
+        if state.health == "red":
+            return False
+        if suspect.parent == state.root_id and suspect.change == state.queue[0]:
+            return True
+        rest = (
+            min(REST_PER_TRY * before.tries, LONGEST_REST) * state.trend.median_run_seconds if before else 0
+        )
+        if before and 0 <= self._ledger.now - before.opened_at < rest:
+            return False
+        ahead = total = 0
+        for id in filter(self._stands, self._open):
+            # One that has only just opened holds nothing yet.
+            total += (held := max(FAILURES, sum(each.unfinished for each in self._live(self._open[id]))))
+            ahead += held * (state.candidates[id].depth < suspect.depth)
+        return ahead < SHARE_AHEAD * self._pauses.workers and total < SHARE_IN_ALL * self._pauses.workers
+
+    def open(self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base) -> None:
+        """It does nothing if no lead is a failure of a build that holds the suspect."""
+        state, before = self._state, self._state.ladders.get(suspect.id)
+        # After a setback, what this very tree has shown counts for more than a policy's guess.
+        is_first = not before or (before.setback == "dropped" and not before.setbacks)
+        holding = (each for each in leads if each.build.job == state.job and state.holds(each.build, suspect))
+        firsts = _firsts(holding) if is_first else ()
+        shard = leads[0].shard if firsts and self._shards > 1 else None
+        if not (firsts := firsts or _firsts(self._own_leads(suspect))):
+            return
+        only = (shard,) if shard is not None and 0 <= shard < self._shards else ()
+        also = debts.to_blame(state, suspect, base.depth)
+        setup = Setup(base=base, also=also, only=only, firsts=firsts, priority=priority)
+        self._stop(suspect.id, "its ladder has ended")
+        self._ledger.write(r.LadderOpened(self._ledger.now, suspect.id, setup))
+        self._open[suspect.id], self._wake_at[suspect.id] = state.ladders[suspect.id], -math.inf
+        if self._latest and state.runs_all_tests:
+            self._offer(self._latest, [suspect.id])
+
+    def close(self, candidate: int, setback: Setback) -> None:
+        self._ledger.write(r.LadderClosed(self._ledger.now, candidate, setback))
+        self._stop(candidate, "its ladder has ended")
+
+    def observe(self, records: Sequence[r.Record]) -> None:
+        """Gets every record, before the next `step`."""
+        state = self._state
+        for record in records:
+            if isinstance(record, r.Configured):
+                self._latest = None
+            if not isinstance(record, r.Planned | r.Started | r.SymptomSeen | r.ShardEnded | r.BuildEnded):
+                continue
+            if not (build := state.builds.get(record.build)):
+                continue
+            if (build.is_of_ladder or build.subject) and (id := state.suspect_of(build)) in self._open:
+                self._wake_at[id] = -math.inf
+            elif isinstance(record, r.BuildEnded) and self._is_witness(build):
+                self._offer(witness := Witness.of(build), self._open)
+                if not self._latest or self._latest.started_index < witness.started_index:
+                    self._latest = witness
+
+    def _is_witness(self, build: Build) -> bool:
+        """A control is none, since it may reach the test system at another time than the queue's builds."""
+        is_whole_pass = build.state == "passed" and not build.only and build.purpose == "queue"
+        return self._state.runs_all_tests and is_whole_pass and build.job == self._state.job
+
+    def _offer(self, witness: Witness, candidates: Iterable[int]) -> None:
+        for id in filter(self._stands, candidates):
+            if lacks(self._open[id], witness):
+                self._ledger.write(r.Witnessed(self._ledger.now, id, witness))
+                self._wake_at[id] = -math.inf
+
+    def _stands(self, candidate: int) -> bool:
+        ladder = self._open[candidate]
+        return ladder.is_open and self._state.ladders.get(candidate) is ladder
+
+    def step(self) -> float | None:
+        """Returns when to call it again."""
+        state, now = self._state, self._ledger.now
+        went_back, self._stepped_at = now < self._stepped_at, now
+        for id in list(self._open):
+            if not self._stands(id):
+                self._stop(id, "its ladder has ended")
+            elif state.health == "red":
+                self.close(id, "dropped")
+            elif went_back or self._wake_at[id] <= now:
+                self._advance(state.candidates[id])
+        return min((at for at in self._wake_at.values() if now < at < math.inf), default=None)
+
+    def _advance(self, suspect: Candidate) -> None:
+        state, ledger, evidence = self._state, self._ledger, ladder_trial.evidence(self._state, suspect)
+        outcome = "passed" if state.passed(suspect) else evidence.outcome()
+        if isinstance(outcome, Cited):
+            ledger.write(r.Proved(ledger.now, suspect.id, outcome))
+            self._stop(suspect.id, "the proof is complete")
+        elif outcome or len(evidence.ladder.builds) >= MOST_BUILDS:
+            self.close(suspect.id, outcome or "mistaken")
+        elif (
+            not evidence.hopeful_controls and evidence.controls and evidence.controls[-1].state == "cancelled"
+        ):
+            # That is how a policy gives a suspect up.
+            self.close(suspect.id, "dropped")
+        else:
+            # Only a timeout shows that a silence was a hang, and a chain build may yet pass.
+            for build in () if HUNG in evidence.ladder.causes else evidence.failures:
+                if build.live and build.kind == "scout":
+                    ledger.cancel(build, "it has failed the test")
+            if self._pauses.may_build:
+                self._climb(suspect, evidence)
+
+    def _climb(self, suspect: Candidate, evidence: Evidence) -> None:
+        state, ledger, setup = self._state, self._ledger, evidence.ladder.setup
+        due = rungs.starts(evidence, ledger.now, has_witnesses=state.runs_all_tests)
+        self._wake_at[suspect.id] = due.wake_at
+        for _ in range(due.sentries):
+            why = f"runs the tests of change {suspect.change} without it"
+            ahead = state.candidates[suspect.parent or 0]
+            planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, setup.base)
+            width = min(map(controls.width, evidence.hopeful_controls), default=Width.NOTHING)
+            sentry = as_control(planned, suspect.change, setup.also, width)
+            ledger.begin(replace(sentry, purpose="sentry", only=setup.only))
+        kind, only = self._form(evidence)
+        for _ in range(due.with_it):
+            why = "It shows whether this change is broken"
+            planned = ledger.planned(suspect, kind, self._shards, setup.priority, why, setup.base)
+            ledger.begin(replace(planned, purpose="ladder", also=setup.also, only=only, fail_fast=False))
+
+    def _form(self, evidence: Evidence) -> tuple[BuildKind, tuple[int, ...]]:
+        """After a setback they are chain builds, so that each new try is also a chance to land."""
+        ladder = evidence.ladder
+        if ladder.setbacks or self._shards == 1:
+            return "chain", ()
+        if ladder.setup.only or not evidence.failures:
+            return "scout", ladder.setup.only
+        # Tests that move between shards from tree to tree still keep their place in this one.
+        return "scout", (min(map(evidence.failures[0].sign_of, ladder.causes))[1],)
+
+    def _live(self, ladder: Ladder) -> list[Build]:
+        return [self._state.builds[id] for id in ladder.builds if id in self._state.live_builds]
+
+    def _stop(self, candidate: int, why: str) -> None:
+        if ladder := self._open.pop(candidate, None):
+            del self._wake_at[candidate]
+            for build in filterfalse(_may_land, self._live(ladder)):
+                self._ledger.cancel(build, why)
+
+    def _own_leads(self, suspect: Candidate) -> list[Lead]:
+        """From the failures of this very tree: what most of them agree on, or else any failure."""
+        state = self._state
+        builds = (each for each in state.builds_of(suspect) if each.kind != "main" and not each.excused)
+        troubled = (each for each in builds if each.told_of("") or each.told_of(HUNG))
+        failed = [each for each in troubled if not controls.was_only_slow(state, each)][-RECENT_FAILURES:]
+        hung = [each for each in failed if each.told_of(HUNG)]
+        if 2 * len(hung) > len(failed):
+            return [Lead(each, HUNG) for each in hung]
+        tests = Counter(test for each in failed for test in each.named_at)
+        least = 1 if len(failed) == 1 else max(2, len(failed) / 3)
+        causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
+        return [Lead(each, cause) for cause in causes for each in failed]
+
+
+def _may_land(build: Build) -> bool:
+    """Under a flapping service, sentries would otherwise stop every build that was about to pass."""
+    return build.kind == "chain" and not build.binds and not build.silent_index
+
+
+def _firsts(leads: Iterable[Lead]) -> tuple[FirstFailure, ...]:
+    """For each cause, the failure that began first. A hang is proved only if there is nothing quicker."""
+    by_cause: dict[str, FirstFailure] = {}
+    for build, cause, _ in leads:
+        known, began = by_cause.get(cause), build.started_at or 0
+        if build.told_of(cause) and not build.excused and not (known and known.started_at <= began):
+            by_cause[cause] = FirstFailure(build.id, cause, began, build.sign_of(cause)[0])
+    if HUNG in by_cause and len(by_cause) > 1:
+        del by_cause[HUNG]
+    return tuple(by_cause.values())[:MOST_CAUSES]

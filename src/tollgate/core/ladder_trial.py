@@ -1,0 +1,145 @@
+"""What a verdict needs besides a ladder's own builds: controls, and whole builds that really fail.
+
+A ladder's builds may be single shards, stopped at the first word of a failed test, which the job might have
+tolerated. So the *deciding build* is a chain build that began after the ladder's control, and failed in the
+same way. A *last control*, which may be that same one, must then pass.
+"""
+
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+
+from tollgate.core import bases, controls, debts, proof
+from tollgate.core.ladder import Evidence, is_a_defect
+from tollgate.core.ladder_model import Ladder
+from tollgate.core.model import HUNG, Base, Build, Candidate, shows
+from tollgate.core.proof import LEAST_FAILURES, Proof
+from tollgate.core.state import State
+from tollgate.core.trial import MARGIN, Needs
+
+# A control may flake or straggle.
+CONTROLS = 3
+# One build that has run this share of a run is no longer waited for.
+STRAGGLES = 1.1
+
+
+def evidence(state: State, suspect: Candidate) -> Evidence:
+    ladder = state.ladders[suspect.id]
+    own = [state.builds[id] for id in ladder.builds if id in state.builds]
+    later = (each for each in controls.of(state, suspect) if not 0 < each.started_index < ladder.opened_index)
+    fit = [
+        each
+        for each in later
+        if _runs_its_tests(state, each, ladder) and not controls.is_long_shot(state, each)
+    ]
+    return Evidence(ladder, own, fit, state.trend.median_run_seconds)
+
+
+def _runs_its_tests(state: State, control: Build, ladder: Ladder) -> bool:
+    setup = ladder.setup
+    return state.runs_all_tests or (
+        control.base_depth <= setup.base.depth and shows(control.also, setup.also)
+    )
+
+
+class LadderTrial:
+    """`failed` are the suspect's failures that count, with the best to cite first."""
+
+    def __init__(self, state: State, suspect: Candidate, failed: Sequence[Build]) -> None:
+        self._state, self._suspect, self._ladder = state, suspect, state.ladders[suspect.id]
+        self._evidence = evidence(state, suspect)
+        self._is_hang = HUNG in self._ladder.causes
+        # A change with two defects may stop at either.
+        named = Counter(test for each in self._evidence.with_it for test in each.named_at)
+        repeated = {test for test, count in named.items() if count > 1 and not self._is_hang}
+        self._causes = self._ladder.causes | repeated
+        self._failed = proof.fit_to_blame(state, suspect, failed)
+        reason = "timeout" if self._is_hang else "tests"
+        self._alike = [each for each in self._failed if each.reason == reason and self._told(each)]
+
+    def _told(self, build: Build) -> int:
+        """The record that told of a failure like the ladder's, or 0."""
+        return min(filter(None, map(build.told_of, self._causes)), default=0)
+
+    @property
+    def is_mistaken(self) -> bool:
+        """Whether the chain builds keep failing in another way, so that the ladder is beside the point."""
+        later = (each for each in self._failed if each.started_index > self._ladder.opened_index)
+        alike = {each.id for each in self._alike}
+        return (
+            is_a_defect([each for each in later if each.id not in alike], self._evidence.run)
+            and not self._deciding()
+        )
+
+    def may_yet_fail_alike(self, build: Build) -> bool:
+        """Of a running chain build in which some shard has failed."""
+        has_ended = any(each.shard in self._ladder.setup.only for each in build.results)
+        return bool(self._evidence.failures) and not has_ended and not self._told(build)
+
+    def _control_began(self) -> int | None:
+        """The start of the control that is cited, or is likeliest to be. None until one has started."""
+        cited, hopeful = self._ladder.cited, self._evidence.hopeful_controls
+        starts = (each.started_index for each in hopeful if not cited or each.id == cited.control)
+        return min(filter(None, starts), default=None)
+
+    def _is_in_time(self, build: Build) -> bool:
+        began = self._control_began()
+        return build.state == "waiting" or (
+            began is not None and self._round_began(began) < build.started_index
+        )
+
+    def _round_began(self, began: int) -> int:
+        """The copies of a control start together, in any order."""
+        own = self._evidence.controls
+        planned_at = next(each.planned_at for each in own if each.started_index == began)
+        return min(each.started_index for each in own if each.planned_at == planned_at and each.started_index)
+
+    def _deciding(self) -> list[Build]:
+        return list(filter(self._is_in_time, self._alike))
+
+    def _last_control(self, deciding: Build) -> Build | None:
+        passed = (each for each in controls.of(self._state, self._suspect) if each.state == "passed")
+        later = (each for each in passed if each.ended_index > self._told(deciding))
+        return next((each for each in later if bases.selects_all_of(self._state, each, deciding)), None)
+
+    def proof(self) -> Proof | None:
+        cited = self._ladder.cited
+        for build in self._deciding() if len(self._failed) >= LEAST_FAILURES else ():
+            if cited and (last := self._last_control(build)):
+                return Proof(cited.first, cited.control, build, last.id, cited.second)
+        return None
+
+    def needs(self, base: Base, now: float) -> Needs:
+        """`base` is what the suspect's next build would get."""
+        state, evidence, run = self._state, self._evidence, self._evidence.run
+        base, deciding = min(base, self._ladder.setup.base), self._deciding()
+        if not evidence.hopeful_controls:
+            return Needs(0, 0, CONTROLS, now, base, controls_first=True)
+        if self._control_began() is None:
+            # A build that began first could not decide.
+            return Needs()
+        builds = (each for each in state.chain_builds(self._suspect) if each.live and self._is_in_time(each))
+        live = [each for each in builds if debts.may_blame(state, self._suspect, each.also)]
+        on_time = [each for each in live if not 0 < STRAGGLES * run < now - (each.began_at or now)]
+        counted = on_time if len(live) - len(on_time) == 1 and not self._is_hang else live
+        # A hung build that is lost would cost another hour.
+        wanted = max(0, LEAST_FAILURES - len(self._failed)) if deciding else LEAST_FAILURES + self._is_hang
+        more = max(0, wanted - len(counted))
+        told = [*deciding, *filter(self._told, live)]
+        if any(map(self._last_control, told)):
+            return Needs(more)
+        oldest = min([base, *map(Base.of, told or live)])
+        starts_at = min((each.started_at or now for each in live), default=now)
+        just_in_time = now if told else starts_at + self._fails_after() - run
+        serving = sum(
+            each.live
+            and (state.runs_all_tests or each.base_depth <= oldest.depth)
+            and (bool(told) or (each.started_at or now) >= min(just_in_time, now))
+            for each in evidence.controls
+        )
+        return Needs(more, serving, 1, now if told else just_in_time + MARGIN * run, oldest)
+
+    def _fails_after(self) -> float:
+        """How long a build of the suspect runs before it shows."""
+        seen = [min(map(each.sign_of, self._causes))[0] for each in self._evidence.failures]
+        return statistics.median(seen or [each.seconds for each in self._ladder.setup.firsts])

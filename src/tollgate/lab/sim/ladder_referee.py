@@ -1,0 +1,105 @@
+"""The referee's check of ladders. It uses none of the core's code, and states each number again."""
+
+from dataclasses import dataclass, field
+from itertools import pairwise
+
+from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
+
+HUNG = "(a timeout)"
+FAILURES, MORE_PER_FAILED_SENTRY, MARGIN = 12, 4, 0.2
+
+
+def told(build: Attempt, cause: str) -> int:
+    """How many records came before the first word of that failure, or 0."""
+    if cause == HUNG:
+        return build.silent
+    return build.failed.get(cause, 0) if cause else build.failed_outright
+
+
+@dataclass
+class _Ladder:
+    setup: Json
+    opened: int
+    with_it: list[Attempt] = field(default_factory=list)
+    sentries: list[Attempt] = field(default_factory=list)
+    cited: Json | None = None
+
+    def told(self, build: Attempt) -> int:
+        return min(filter(None, (told(build, each["cause"]) for each in self.setup["firsts"])), default=0)
+
+
+class LadderReferee:
+    """It knows a ladder by the path of its suspect."""
+
+    def __init__(self, builds: dict[int, Attempt]) -> None:
+        self._builds = builds
+        self._ladders: dict[Path, _Ladder] = {}
+
+    def opened(self, path: Path, setup: Json, records: int) -> None:
+        for first in setup["firsts"]:
+            build = self._builds[first["build"]]
+            is_real = told(build, first["cause"]) and build.started_at == first["started_at"]
+            promise(
+                3, is_real and path.last in build.path, f"build {build.id} is no failure with {path.last}"
+            )
+        self._ladders[path] = _Ladder(setup, records)
+
+    def closed(self, path: Path) -> None:
+        del self._ladders[path]
+
+    def planned(self, build: Attempt) -> None:
+        if build.purpose not in ("ladder", "sentry"):
+            return
+        ladder = self._ladders[build.path.plus([build.subject]) if build.subject else build.path]
+        is_alike = build.base == ladder.setup["base"]["commit"] and not ladder.cited
+        promise(3, is_alike, f"build {build.id} is not of its ladder's base and time")
+        (ladder.sentries if build.subject else ladder.with_it).append(build)
+
+    def proved(self, path: Path, cited: Json, *, runs_all_tests: bool) -> None:
+        ladder, what = self._ladders[path], f"the ladder of change {path.last}"
+        promise(3, all(each.state != "passed" for each in ladder.with_it), f"{what} has a pass")
+        failures, flakes = (
+            list(filter(ladder.told, ladder.with_it)),
+            list(filter(ladder.told, ladder.sentries)),
+        )
+        enough = len(failures) >= FAILURES + MORE_PER_FAILED_SENTRY * len(flakes)
+        promise(3, enough, f"chance may explain {what}")
+        sentries = (each for each in ladder.sentries if each.state != "lost" or ladder.told(each))
+        in_a_row = any(ladder.told(one) and ladder.told(other) for one, other in pairwise(sentries))
+        promise(3, not in_a_row, f"an outage began during {what}")
+        first, control, second = (self._builds[cited[name]] for name in ("first", "control", "second"))
+        causes = [each["cause"] for each in ladder.setup["firsts"] if each["build"] == first.id]
+        promise(3, second in failures and any(told(second, each) for each in causes), f"{what} has no repeat")
+        is_control = control.path is path.before and control.is_whole and control.started > ladder.opened
+        promise(3, is_control, f"{what} has no control")
+        if HUNG in causes:
+            stopped = [each.started_at for each in ladder.with_it if each.reason == "timeout"]
+            is_hang = len(stopped) > 1 and max(stopped) - min(stopped) >= MARGIN * control.seconds
+            promise(3, is_hang, f"{what} has only silence")
+        if control.ended > second.started:
+            promise(3, runs_all_tests and "witnesses" in cited, f"{what} is out of turn")
+            early, late = witnesses = [self._builds[id] for id in cited["witnesses"]]
+            passed = all(each.state == "passed" and each.is_whole and not each.subject for each in witnesses)
+            margin = MARGIN * early.seconds
+            is_early = early.started_at >= first.started_at + margin and early.ended < second.started
+            is_late = ladder.opened < late.started < second.started
+            is_apart = second.started_at >= control.started_at + margin
+            promise(3, passed and is_early and is_late and is_apart, f"one outage may explain {what}")
+        ladder.cited = cited
+
+    def check_verdict(self, record: Json, deciding: Attempt, last: Attempt) -> None:
+        change, ladder = record["change"], self._ladders.pop(deciding.path, None)
+        promise(3, ladder and ladder.cited, f"change {change} has no complete ladder")
+        assert ladder and ladder.cited
+        named = [record[name] for name in ("first_failure", "control", "second_failure")]
+        same = named == [ladder.cited[name] for name in ("first", "control", "second")]
+        promise(3, same, f"the verdict on change {change} cites other builds than its ladder")
+        is_later = deciding.started_at >= self._builds[record["control"]].planned_at
+        promise(3, is_later and deciding.started > ladder.opened, f"build {deciding.id} began too early")
+        counts = {
+            test: sum(test in each.failed for each in ladder.with_it) for test in deciding.failed if test
+        }
+        repeated = (deciding.failed[test] for test, count in counts.items() if count > 1)
+        alike = min(filter(None, (ladder.told(deciding), *repeated)), default=0)
+        promise(3, alike, f"build {deciding.id} did not fail as its ladder did")
+        promise(3, last.is_whole and last.ended > alike, f"an outage may be going on since build {last.id}")
