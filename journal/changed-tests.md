@@ -183,3 +183,32 @@ An independent, model-run reader who wrote none of these changes found that none
 | The mutation "an answered refusal holds up nothing" quotes changed source. | It removes the same check. It was run, and is noticed. |
 | The mutation "a second push keeps them too" names the simulation. | It is stricter. It was applied, and both a storm and the new story notice it. |
 | The fake forge of the claims has a time of opening. | It is 0 in the earlier tests, so they judge what they did. |
+
+## Squashes, bases and the job's shell, since 0.4.0
+
+An independent, model-run tester who wrote none of these changes read them against f361fab. It also ran the old `test_undone_work.py` and `test_dropped_work.py` on the new code, to see which deleted cases still hold.
+
+### Restored
+
+| Change | Judgment |
+| --- | --- |
+| The seeded stories of undone work no longer asked that anything lands. | Weaker: a gate that refused every child passed them. A child must now land whenever plain git merges its parent into main without a change. |
+| The audit's seeded test of false alarms moved to other stories, which have no repeated lines or modes. | Weaker. The audit must now agree with the gate on the old stories too. |
+| The oracle of authors' habits allows a refusal for an edit of the next line, or for a moved file. | Wider than the rule, since it never asked git. For a branch with one merge base, plain git must now also fail to find the parent's work. Ten seeds of each play pass. Its checks of landings had not changed. |
+| The cases of a large file, of a file that came back, moved and went again, and of the audit accepting a refusal for a file that came back and moved, were deleted. | They still held, and are back. |
+| The case of a submodule was deleted, and a file that came back, moved and was rewritten now lands. | Both follow the rule, but nothing pinned the new outcome. One test now undoes a parent's move of a submodule, and another lands that child. |
+
+### As strict, or changed by the new rule
+
+| Change | Judgment |
+| --- | --- |
+| Cases in which someone edits at or beside the parent's lines, or moves its new file, are refused or deleted. Five tests moved such an edit away. | They follow the rule. Four of the kind are pinned as refusals. |
+| A deleted line that comes back in another place now lands, in the gate and the audit. | Looser, and by the rule: git merges the parent again without a change. It is pinned. |
+| The tests of advice run the advised command, and no longer merge main. | Stricter. One test still merges main after a blind merge. |
+| Three expected failures pass, since their jobs judge by the true base. Two others now pin a wait and a conflict. | Their assertions are the same, or pin a stated limit. A job that judges by `origin/main` pauses as before. |
+| The test of a job's diff compares the recorded base with the true base. | Slightly looser, and right: a build behind a failed change may get a made base. |
+| The referee and the audit skip two checks of diffs under `runs_all_tests`. | They follow the declaration. The audit also skips them before the first edit of the jobs in a trimmed record, where it can't know. |
+| The test of cached results was replaced, and a verdict names the last failed test. | Stricter, with real Go and Turborepo. The variables for Nx and Pants are checked by name, and no longer by value. |
+| Chunk sizes, a pretended old release, a moved plugin, and reworded mutations. | No assertion was weakened. The mutations were read and not run. |
+
+One outside script, for the audit of a trimmed record, never ended. It filled the record by repeating one pause, which now writes nothing. A copy that pauses and resumes in turn shows that the audit still holds.

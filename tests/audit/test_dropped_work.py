@@ -141,6 +141,21 @@ def test_only_work_that_git_cannot_find_is_cause_for_a_refusal(tmp_path, name):
     assert [breach.check for breach in story.audit().breaches] == ["conflict"] * (name in KEPT)
 
 
+@pytest.mark.parametrize("way", ["pushed", "in one landing"])
+def test_a_deleted_file_that_came_back_and_was_moved_is_cause_for_a_refusal(tmp_path, way):
+    story, parent = told(tmp_path, {"a": None}, *[at(name, OLD) for name in "ab" if way == "pushed"])
+    child = story.approve(on=parent)
+    story.last("approved")["approval"]["covers"] = [story.commits[child]]
+    if way == "in one landing":
+        story.first = story.main
+        back = story.approve(at("a", OLD))
+        moved = story.approve(at("b", OLD), on=back)
+        story.record("promoted", changes=[back, moved], urgent=False)
+        story.land(story.build(back, moved), back, moved)
+    story.reject(child, story.conflict(child), note="its parent has been undone")
+    assert story.audit().breaches == []
+
+
 @pytest.mark.parametrize("upgrade", ["never", "before", "after"])
 def test_an_earlier_releases_landing_is_not_judged_by_this_rule(tmp_path, upgrade):
     story, parent = told(tmp_path, *DROPPED["written over"])

@@ -168,6 +168,11 @@ class Authors:
     def has_lost_squashed_work(self, main: str, commit: str) -> bool:
         """Or git can't find it, since the next line has changed. Only then may it be refused."""
         now, real = self.parts(main), self.forks(main, commit)
+        parents = self.git(
+            "merge-base", "--all", main, commit, GIT_GRAFT_FILE=str(self.grafts)
+        ).stdout.split()
+        if len(parents) == 1 and self.merge(main, parents[0]) == (self.host.tree(main), []):
+            return False
         # Git may take a new file for one that is gone.
         moves = self.git("diff", "--name-status", "--find-renames", "--diff-filter=R", f"{commit}...{main}")
         now |= dict.fromkeys(moves.stdout.split()[1::3], "moved")

@@ -2,11 +2,13 @@
 
 import os
 import random
+import subprocess
 
 import pytest
 
 from tests.git.afterlife import Teller
 from tests.git.rig import LINES, Host, Leader
+from tests.git.test_merges_of_main import Stack
 from tollgate.git.merge.merger import MOST_HEADS
 from tollgate.git.merge.undone import UndoneWork
 
@@ -17,14 +19,24 @@ MANY = 201
 Files = dict[str, str | None]
 
 
+def git_finds(host: Host, commit: str) -> bool:
+    """Whether its plain merge into main is clean, and changes nothing."""
+    command = ["git", "-C", host.path, "merge-tree", "main", commit]
+    merged = subprocess.run(command, capture_output=True, text=True)
+    return (merged.returncode, merged.stdout.strip()) == (0, host.tree("main"))
+
+
 @pytest.mark.parametrize("first", range(0, SEEDS, AT_ONCE))
-async def test_undone_work_is_always_found(host, leaders, first):
+async def test_undone_work_is_always_found_and_work_that_git_finds_is_never_refused(host, leaders, first):
     leader = await leaders.next(merge_method="squash")
     undone = UndoneWork(leader.mirror, leader.merger)
     for seed in range(first, first + AT_ONCE):
         story = await Teller(host, leader, random.Random(seed)).tell()
         objection = await undone.objection(story.child, {story.parent}, story.main, story.onto)
         assert objection or story.fate != "undone", (seed, story.told)
+        if not story.onto:
+            assert not (objection and git_finds(host, story.parent)), (seed, story.told)
+            assert Stack(host, leader).audit_accepts(story.child) == (not objection), (seed, story.told)
 
 
 class Parent:
@@ -191,6 +203,41 @@ async def test_the_repositorys_attributes_count(parent):
     parent.push({"NEWS": "old\nmine\ntheirs\n"})
     assert not await parent.is_undone()
     parent.push({"NEWS": "old\ntheirs\n"})
+    assert await parent.is_undone()
+
+
+async def test_a_large_file_is_merged_like_any_other(parent):
+    filler = ("x" * 99 + "\n") * 2**14
+    await parent.land({"f": f"a\n{filler}z\n"}, {"f": f"mine\n{filler}z\n"})
+    parent.push({"f": f"mine\n{filler}theirs\n"})
+    assert not await parent.is_undone()
+    parent.push({"f": f"a\n{filler}theirs\n"})
+    assert await parent.is_undone()
+
+
+async def test_the_move_of_a_submodule_is_work_too(parent, host):
+    def at(digit: str) -> str:
+        return host.commit(host.main, {}, extra=f"M 160000 {digit * 40} lib\n")
+
+    host.set_main(at("1"))
+    parent.commit = at("2")
+    await parent.leader.land(parent.commit)
+    assert not await parent.is_undone(host.change("other"))
+    host.set_main(at("1"))
+    assert await parent.is_undone()
+
+
+@pytest.mark.parametrize("last", [None, "written anew\n"], ids=["deleted", "rewritten"])
+async def test_a_deleted_file_that_came_back_and_was_moved_may_go_again(parent, last):
+    await parent.land({"a": LINES}, {"a": None})
+    parent.push({"a": LINES}, {"a": None, "b": LINES}, {"b": last})
+    assert not await parent.is_undone()
+
+
+async def test_entries_on_both_sides_of_its_own_hide_it_in_a_file_that_is_merged_by_union(parent):
+    """Git would add the parent's entry a second time."""
+    await parent.land({".gitattributes": "NEWS merge=union\n", "NEWS": "old\n"}, {"NEWS": "old\nmine\n"})
+    parent.push({"NEWS": "old\nearlier\nmine\nlater\n"})
     assert await parent.is_undone()
 
 
