@@ -68,13 +68,16 @@ class Evidence:
             return "sentries_failed"
         if len(self.failures) >= self.failures_needed and (cited := self._order()):
             return cited
-        others = [each for each in self.with_it if each.state == "failed" and not told(each)]
+        others = [
+            each for each in self.with_it if (each.state == "failed" or each.silent_index) and not told(each)
+        ]
         return "mistaken" if len(others) > len(self.failures) and is_a_defect(others, self.run) else None
 
     def _order(self) -> Cited | None:
         for control in self.passed_controls:
             if HUNG in self.ladder.causes and not self._has_hung_twice(control):
-                continue
+                # A later one would call for later deciding builds, and so for another hour.
+                return None
             for second in self.failures:
                 first = next(each for each in self.ladder.setup.firsts if second.told_of(each.cause))
                 if control.ended_index < second.started_index:

@@ -210,10 +210,12 @@ class LadderPlanner:
         troubled = (each for each in builds if each.told_of("") or each.told_of(HUNG))
         failed = [each for each in troubled if not controls.was_only_slow(state, each)][-RECENT_FAILURES:]
         hung = [each for each in failed if each.told_of(HUNG)]
-        if 2 * len(hung) > len(failed):
+        # Those that name nothing may have met an outage.
+        if len(hung) > sum(bool(each.named_at) for each in failed if not each.silent_index):
             return [Lead(each, HUNG) for each in hung]
         tests = Counter(test for each in failed for test in each.named_at)
-        least = 1 if len(failed) == 1 else max(2, len(failed) / 3)
+        named = sum(bool(each.named_at) for each in failed)
+        least = 1 if len(failed) == 1 else max(2, named / 3)
         causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
         return [Lead(each, cause) for cause in causes for each in failed]
 
@@ -224,12 +226,11 @@ def _may_land(build: Build) -> bool:
 
 
 def _firsts(leads: Iterable[Lead]) -> tuple[FirstFailure, ...]:
-    """For each cause, the failure that began first. A hang is proved only if there is nothing quicker."""
+    """For each cause, the failure that began first. Tests come before a hang, and that before any failure."""
     by_cause: dict[str, FirstFailure] = {}
     for build, cause, _ in leads:
         known, began = by_cause.get(cause), build.started_at or 0
         if build.told_of(cause) and not build.excused and not (known and known.started_at <= began):
             by_cause[cause] = FirstFailure(build.id, cause, began, build.sign_of(cause)[0])
-    if HUNG in by_cause and len(by_cause) > 1:
-        del by_cause[HUNG]
-    return tuple(by_cause.values())[:MOST_CAUSES]
+    named = [first for cause, first in by_cause.items() if cause not in (HUNG, "")]
+    return tuple(named or filter(None, [by_cause.get(HUNG) or by_cause.get("")]))[:MOST_CAUSES]
