@@ -65,6 +65,14 @@ def test_the_snapshot_and_the_records_give_the_state_that_they_gave_then(old):
         assert [(each.kind, each.id, each.detail) for each in state.pauses] == pauses
 
 
+def test_the_failures_in_the_snapshot_are_dated_as_their_records_date_them(old):
+    loaded, replayed = (
+        {id: build.failed_index for id, build in state.builds.items() if build.failed_index}
+        for state in read_states(old)
+    )
+    assert loaded == replayed and len(loaded) >= 4
+
+
 def test_half_a_proof_ends_in_the_right_verdict(old):
     old.install()
     old.gate.cli("up")

@@ -9,7 +9,7 @@ from tollgate.core.apply import note_needs
 from tollgate.core.apply_bases import bind, note_base
 from tollgate.core.apply_debts import REMEMBERED_FAILURES, keep_failed_with
 from tollgate.core.bases import oldest_in_use
-from tollgate.core.model import Change, Debt, Pause, Span
+from tollgate.core.model import HUNG, Build, Change, Debt, Pause, Span
 from tollgate.core.state import State
 
 # So many of the latest ids are searched for ended changes, and so many at a time.
@@ -90,6 +90,19 @@ def _adopt_landings(state: State, old: _OldBases) -> None:
         apply_debts.bases_lost(state, [*spans, *old.landed_before_push], state.queue)
 
 
+def _date_signs(build: Build, last_index: int) -> None:
+    """Only a named test's record is known. Any other gets the latest that it can have, which proves least."""
+    latest = build.ended_index or last_index
+    causes = {each.test or HUNG for each in build.symptoms}
+    causes |= {each.cause for each in build.results if each.outcome != "passed"}
+    if HUNG in causes:
+        build.silent_index = latest
+    # A timeout names its test too, but is no such failure.
+    timed_out = {each.test for each in build.results if each.outcome == "timeout"}
+    dates = (latest if each in timed_out else build.named_at.get(each, latest) for each in causes - {HUNG})
+    build.failed_index = min(dates, default=0)
+
+
 def upgrade_snapshot(state: State, first_line: bytes) -> None:
     """Fills in what `state`, decoded from that line, could not take from an older format."""
     _adopt_debts(state, msgspec.json.decode(first_line, type=_OldDebts).companions)
@@ -105,6 +118,9 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
                 bind(state, build)
         for id in state.queue:
             note_needs(state, state.changes[id])
+    if state.format < 5:
+        for build in state.builds.values():
+            _date_signs(build, state.index)
     _adopt_landings(state, msgspec.json.decode(first_line, type=_OldBases))
 
 
