@@ -17,6 +17,7 @@ from tollgate.audit.shell import Git
 from tollgate.base.config import Queue
 from tollgate.cli.bench import run_to_end, watching
 from tollgate.cli.output import print_json
+from tollgate.cli.sim import undeclared_option
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, default_shape, work_folder
 from tollgate.lab.sim import Simulation, sim_config
@@ -56,8 +57,9 @@ def cut_to_size(whole: Workload, minutes: float, files: int | None, kill_leader_
 @click.option("--branches", default=0, help="Add so many to the origin.")
 @click.option("--kill-leader-at", type=float, help="A minute of the workload.")
 @click.option("--speed", default=60.0, show_default=True)
+@undeclared_option
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
-def main(name, seed, minutes, files, branches, kill_leader_at, speed, out) -> None:
+def main(name, seed, minutes, files, branches, kill_leader_at, speed, undeclared, out) -> None:
     workload = cut_to_size(load_workload(name, seed), minutes, files, kill_leader_at)
     per_machine = -(-workload.header.workers // MACHINES)
     shape = replace(
@@ -67,14 +69,14 @@ def main(name, seed, minutes, files, branches, kill_leader_at, speed, out) -> No
     )
 
     async def play(folder: Path, watcher: Watcher) -> Result:
-        local = LocalBench(workload, speed, shape, Queue(), folder, watcher)
+        local = LocalBench(workload, speed, shape, Queue(), folder, watcher, runs_all_tests=not undeclared)
         add_branches(Git(local.origin), branches)
         async with local:
             return await local.play(waits_for_probes=False)
 
     with work_folder(out) as folder, watching() as watcher:
         result = run_to_end(play(folder, watcher))
-    simulated = Simulation(workload, sim_config(workload, Queue())).run()
+    simulated = Simulation(workload, sim_config(workload, runs_all_tests=not undeclared)).run()
     figures = result.figures() | {"sim_p50": simulated.wait_p50, "sim_p99": simulated.wait_p99}
     del figures["workers_leaked"]
     print_json(figures)

@@ -20,6 +20,7 @@ from tollgate.cli.audit import print_findings
 from tollgate.cli.connection import find_gate
 from tollgate.cli.options import FOLDER
 from tollgate.cli.output import print_json, progress, say
+from tollgate.cli.sim import undeclared_option
 from tollgate.lab.bench.faults import cuttable, plan_faults
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.network import enter_private_network
@@ -41,6 +42,7 @@ COUNT = click.IntRange(min=1)
 @click.option("--policy", type=click.Choice(["classic", "wide", "scouted"]), help="[default: the gate's]")
 @click.option("--store", type=click.Choice(["sqlite", "etcd"]), help="[default: etcd if a fault strikes it]")
 @click.option("--merge-method", type=click.Choice(["merge", "squash"]), help="[default: merge]")
+@undeclared_option
 @click.option("--workers-per-machine", type=COUNT, help="[default: 12, or what gives 250 machines]")
 @click.option("--nodes-per-process", type=COUNT, help="[default: a machine's, in a large pool]")
 @click.option("--out", type=FOLDER, help="Keep the evidence and logs here, for `tollgate audit --run`.")
@@ -136,7 +138,8 @@ def _prepare(workload: Workload, origin: Path) -> None:
         Repository(Path(scratch), workload).make_origin(origin)
     header = workload.header
     say(f'Start a gate on {origin} with {header.workers} workers, and a job with runner = "fake",')
-    say(f"shards = {header.shards}, and as its command the file or URL that you will give to --script.")
+    say(f"shards = {header.shards} and runs_all_tests = true.")
+    say("Its command is the file or URL that you will give to --script.")
     say(
         f"Set its hang_after_seconds to {HANG_AFTER_SECONDS:g} divided by the --speed at which you will play."
     )
@@ -149,6 +152,7 @@ def _on_new(
     out: Path | None,
     store: Literal["sqlite", "etcd"] | None = None,
     merge_method: Literal["merge", "squash"] = "merge",
+    undeclared: bool = False,
     **sizes: int,
 ) -> Result:
     shape = replace(default_shape(workload, store), **sizes)
@@ -156,7 +160,10 @@ def _on_new(
         enter_private_network()
 
     async def play(folder: Path, watcher: Watcher) -> Result:
-        async with LocalBench(workload, speed, shape, queue, folder, watcher, merge_method) as local:
+        local = LocalBench(
+            workload, speed, shape, queue, folder, watcher, merge_method, runs_all_tests=not undeclared
+        )
+        async with local:
             return await local.play()
 
     with work_folder(out) as folder, watching() as watcher:

@@ -8,6 +8,7 @@ import click
 from tollgate.base.config import Queue
 from tollgate.cli.bench import print_result, run_to_end, watching
 from tollgate.cli.output import say
+from tollgate.cli.sim import undeclared_option
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, work_folder
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Fault, Header, Withdraw, Workload
@@ -48,7 +49,8 @@ def demo_workload() -> Workload:
 @click.command()
 @click.option("--speed", type=click.FloatRange(1, 2000), default=240, help="Lower it to watch for longer.")
 @click.option("--stay", is_flag=True, help="Keep the cluster and its dashboard up until Ctrl-C.")
-def demo(speed: float, stay: bool) -> None:
+@undeclared_option
+def demo(speed: float, stay: bool, undeclared: bool) -> None:
     """Start a cluster of real processes, play a short workload, print the report and audit, and stop."""
 
     async def play(folder: Path, watcher: Watcher) -> Result:
@@ -56,7 +58,10 @@ def demo(speed: float, stay: bool) -> None:
         with work_folder(None) as trial:
             await merge_one_change(trial)
         say("A real shell job ran, and its change merged. The workload's job is a fake one, to save time.")
-        async with LocalBench(demo_workload(), speed, SHAPE, Queue(), folder, watcher) as local:
+        local = LocalBench(
+            demo_workload(), speed, SHAPE, Queue(), folder, watcher, runs_all_tests=not undeclared
+        )
+        async with local:
             gate, leader = local.cluster.manifest, await local.cluster.leader()
             # A standby's address, since the leader is about to be killed.
             url = next(url for url in gate.api if url != leader.url)

@@ -13,6 +13,9 @@ from tollgate.lab.workloads.workload import save_workload
 from tollgate.policy.registry import POLICIES
 
 seed_option = click.option("--seed", default=1, help="The seed of a named workload. A file has its own.")
+undeclared_option = click.option(
+    "--undeclared", is_flag=True, help="Don't declare `runs_all_tests`, though the fake job runs them all."
+)
 
 
 @click.command()
@@ -20,14 +23,17 @@ seed_option = click.option("--seed", default=1, help="The seed of a named worklo
 @click.option("--policy", type=click.Choice(list(POLICIES)), default=Queue().policy, help="What to build.")
 @seed_option
 @click.option("--squash", is_flag=True, help="Land squashed commits, so that no pass carries another change.")
+@undeclared_option
 @click.option("--json", "as_json", is_flag=True, help="Print the figures as one JSON object.")
-def sim(source: str, policy: str, seed: int, squash: bool, as_json: bool) -> None:
+def sim(source: str, policy: str, seed: int, squash: bool, undeclared: bool, as_json: bool) -> None:
     """Play WORKLOAD, a file or a name from `tollgate workload`, on the real core in virtual time.
 
     Exits 1 if a promise was broken, a worker leaked or an approval never ended.
     """
     workload = load_workload(source, seed)
-    simulation = Simulation(workload, sim_config(workload, Queue(policy=policy), squash=squash))  # type: ignore[arg-type]
+    queue = Queue(policy=policy)  # type: ignore[arg-type]
+    config = sim_config(workload, queue, squash=squash, runs_all_tests=not undeclared)
+    simulation = Simulation(workload, config)
     report = simulation.run()
     for violation in simulation.violations:
         say(violation, err=True)

@@ -170,6 +170,8 @@ class LocalBench:
         merge_method: Literal["merge", "squash"] = "merge",
         job: Job | None = None,
         security: Security | None = None,
+        *,
+        runs_all_tests: bool = True,
     ) -> None:
         plan = plan_faults(workload, shape)
         network = Network(names) if (names := cuttable(plan)) else None
@@ -181,7 +183,7 @@ class LocalBench:
         self.origin = folder / "origin.git"
         self._repository.make_origin(self.origin)
         self._script = str(folder / "script.json")
-        job = job or fake_job(workload.header, self._script, speed)
+        job = job or fake_job(workload.header, self._script, speed, runs_all_tests=runs_all_tests)
         repo = Repo(url=str(self.origin), merge_method=merge_method)
         config = Config(repo=repo, jobs=(job,), queue=queue, security=security or Security())
         wiring = Wiring(hub=HUB, hosts=network.hosts, launchers=network.launchers) if network else Wiring()
@@ -230,13 +232,14 @@ class LocalBench:
         self._ran += evidence.read_ran([folder])
 
 
-def fake_job(header: Header, script: str, speed: float) -> Job:
+def fake_job(header: Header, script: str, speed: float, *, runs_all_tests: bool = True) -> Job:
     return Job(
         runner="fake",
         command=script,
         shards=header.shards,
         timeout_seconds=header.timeout_seconds,
         hang_after_seconds=HANG_AFTER_SECONDS / speed,
+        runs_all_tests=runs_all_tests,
     )
 
 
