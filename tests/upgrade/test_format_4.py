@@ -1,6 +1,5 @@
 """What the first code with this format wrote opens whole, though fields have been added since."""
 
-import msgspec
 import pytest
 
 from tests.upgrade.make_fixture import METHODS
