@@ -105,7 +105,10 @@ def _date_signs(build: Build, last_index: int) -> None:
 
 def upgrade_snapshot(state: State, first_line: bytes) -> None:
     """Fills in what `state`, decoded from that line, could not take from an older format."""
-    _adopt_debts(state, msgspec.json.decode(first_line, type=_OldDebts).companions)
+    if state.format < 5:
+        _adopt_debts(state, msgspec.json.decode(first_line, type=_OldDebts).companions)
+        for build in state.builds.values():
+            _date_signs(build, state.index)
     state.pauses += msgspec.json.decode(first_line, type=_PausesByKind).pauses.values()
     if state.format < 3:
         old = msgspec.json.decode(first_line, type=_OldPauses)
@@ -118,9 +121,6 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
                 bind(state, build)
         for id in state.queue:
             note_needs(state, state.changes[id])
-    if state.format < 5:
-        for build in state.builds.values():
-            _date_signs(build, state.index)
     _adopt_landings(state, msgspec.json.decode(first_line, type=_OldBases))
 
 
