@@ -5,7 +5,7 @@ Entries describe the code as it was when they were written, so some paths and na
 0.2.0 is 332c2bb, and 0.3.0 is cfcd056. The [manual](../README.md#documentation) describes the present, and [experiments](../experiments/README.md) keeps the designs that lost.
 
 A "target" is a figure that the project set out to reach. Figures marked as from an outside study or review were not measured here.
-To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-in-context.md) and [fence](fence.md). [Each bug](bugs/README.md) that 0.4.0 fixed or left open has an entry of its own.
+To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-in-context.md) and [fence](fence.md). [Each bug](bugs/README.md) that 0.4.0 or 0.5.0 fixed or left open has an entry of its own.
 
 ## The core
 

@@ -1,7 +1,7 @@
 # Bugs
 
-Each entry says who found a bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. The [README](../../README.md#known-issues) lists those that are still open.
-The numbers come from a list of the bugs of 0.3.0 that outside, model-run testers made. Those that begin with K were known from the project's own records.
+Each entry says who found a bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [Known issues](../../docs/known-issues.md) lists those that are still open.
+The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-run testers made. Those that begin with K were known from the project's own records.
 
 ## Numbered bugs of 0.3.0
 
@@ -113,6 +113,32 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [106-clearing-time](106-clearing-time.md): The backlog's clearing time contradicted its own rates
 - [107-a-changes-page](107-a-changes-page.md): A change's page said things that were not true
 - [108-report-and-plot](108-report-and-plot.md): The report, the plot and a pause's text misled
+
+## Numbered bugs of 0.4.0
+
+- [109-file-times](109-file-times.md): A stale generated file landed
+- [110-origin-is-the-change](110-origin-is-the-change.md): A job that asked its remote for the default branch checked nothing
+- [111-base-content-missing](111-base-content-missing.md): A job could compare with its base only where the cache happened to have it
+- [112-not-told-that-it-is-ci](112-not-told-that-it-is-ci.md): A job was not told that it is CI
+- [113-job-switches-account](113-job-switches-account.md): A test that dropped root could not reach its checkout
+- [114-control-is-another-job](114-control-is-another-job.md): A control was another job than the build it was compared with
+- [117-root-in-a-user-namespace](117-root-in-a-user-namespace.md): In a rootless container, a job could not delete a folder of its home
+- [118-jobs-own-secret](118-jobs-own-secret.md): A job's own secret was posted on the pull request
+- [119-no-sigterm](119-no-sigterm.md): A cancelled job kept its lock
+- [120-tolerated-test-named](120-tolerated-test-named.md): The verdict named a tolerated or retried test
+- [121-host-loses-merges](121-host-loses-merges.md): A failover of the git host lost merges in silence
+- [122-shutdown-fails-good-change](122-shutdown-fails-good-change.md): A machine's shutdown counted against the change that it ran
+- [123-preemption-pauses-the-gate](123-preemption-pauses-the-gate.md): Steady preemption paused the gate
+- [124-lagging-fetches](124-lagging-fetches.md): Nothing merged while the host's fetches lagged
+- [125-no-leader-on-a-slow-link](125-no-leader-on-a-slow-link.md): On a slow or lossy link, one restart left no leader
+- [126-erased-login](126-erased-login.md): One 401 erased the account's stored password
+- [127-slow-store-untold](127-slow-store-untold.md): A slow store held merging up, and `status` did not say so
+- [128-skip-ci-silences-neighbours](128-skip-ci-silences-neighbours.md): One change's `[skip ci]` silenced the run for its neighbours
+- [129-partial-list](129-partial-list.md): A partial list of pull requests was taken as whole
+- [130-late-delivery](130-late-delivery.md): A `/cancel` was missed if its failed delivery was listed late
+- [131-github-limits](131-github-limits.md): The gate broke three of GitHub's limits, or let others spend them
+- [134-untrue-answers](134-untrue-answers.md): A `/merge` got a wrong answer, or none
+- [135-second-pause-replaces-first](135-second-pause-replaces-first.md): A second pause replaced the first
 
 ## Known from the project's records
 
@@ -303,3 +329,12 @@ The numbers come from a list of the bugs of 0.3.0 that outside, model-run tester
 - [new-widest-control-by-status](new-widest-control-by-status.md): One outage failed a good change if the job selects only modified files
 - [new-withdrawal-in-outage](new-withdrawal-in-outage.md): A withdrawal during an outage forgot a failure
 - [new-worker-loses-large-packets](new-worker-loses-large-packets.md): Workers stayed on a cell whose way to them lost large packets
+
+## Found while making 0.5.0
+
+- [new-job-moves-its-cache](new-job-moves-its-cache.md): A job that chose its own cache had its controls replayed
+- [new-other-accounts-in-and-out](new-other-accounts-in-and-out.md): A job's other account could not run git, and outsiders could read an idle checkout
+- [new-restore-trusts-old-declaration](new-restore-trusts-old-declaration.md): A restore went by the backup's `runs_all_tests`, and a broken change landed
+- [new-secret-from-a-file](new-secret-from-a-file.md): A secret that a job read from a file was posted
+- [new-squash-advice-fails](new-squash-advice-fails.md): The advice for a refused child was cut off, or failed
+- [new-stopped-job-cannot-call](new-stopped-job-cannot-call.md): A job that was started again could not give back its lock

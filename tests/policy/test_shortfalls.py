@@ -9,7 +9,7 @@ from tests.policy.test_blame import Lab
 from tests.policy.test_scouted import day_of_short_steps
 from tests.policy.traffic import PROOF, Play, changes, defect
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
 def test_blame_is_sure_of_the_change_common_to_three_failed_pools():

@@ -76,7 +76,7 @@ def test_nor_does_it_when_it_was_withdrawn_during_an_outage(begin, rounds):
     assert gate.change("B").state == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue: see the README")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_good_change_lands_though_a_withdrawn_one_ahead_touched_a_red_package(begin):
     gate = begin("classic", selective=True)
     gate.pushes_to_main("X", effect="breaks")
