@@ -40,7 +40,9 @@ PARTS = {
     "git": ". mirror merge origin",
     "packs": ". publish",
     "worker": "cache checkout sandbox . shell",
-    "coordinator": "faults storage merging landing status history approvals service leadership http .",
+    "coordinator": (
+        "faults storage merging restore landing status history approvals service leadership http ."
+    ),
     "policy.scouted": "tuning inference planning .",
     "lab": "workloads sim bench",
 }

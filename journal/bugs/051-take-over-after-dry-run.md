@@ -7,7 +7,7 @@ commit landed, and a build of the same id could stop the queue.
 
 **Cause.** Two records were merged by bare id. Only pins were renumbered in a clash.
 
-**Fix.** A store with changes of its own does not take over, and the refusal says to start on an empty one (`coordinator/landing/lineage.py`). The renumbering is deleted.
+**Fix.** A store with changes of its own does not take over, and the refusal says to start on an empty one (`coordinator/restore/lineage.py`). The renumbering is deleted.
 A copy of the same gate is refused too if it and the origin differ on the last change that both know, or on an ending. The tester's script was adapted to that, and its
 copy still fails on 0.3.0.
 

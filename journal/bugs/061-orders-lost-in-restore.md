@@ -6,7 +6,7 @@
 
 **Cause.** Only the store had them.
 
-**Fix.** The fence carries them (`coordinator/landing/orders.py`), and a restore takes whichever is newer, the fence's or the backup's. A promotion or a drain is
+**Fix.** The fence carries them (`coordinator/restore/orders.py`), and a restore takes whichever is newer, the fence's or the backup's. A promotion or a drain is
 confirmed only once the origin has it. A pause or a resume waits for that too, but is confirmed anyway if the origin is down. `tollgate resume` ends a restore's pause alone, so a
 freeze stays.
 

@@ -9,7 +9,7 @@
 | The gate was taken over, with a promoted change first, or by a gate that had been tried in a dry run. | The new store guessed an old main, from the first change's fork or from its own first read. | It goes by the last landing before the oldest queued approval, and by the bases in the endings since. |
 | B failed under 0.3.0, and was retried after the upgrade. | An old snapshot has no note of what commits failed with. | Loading one reads that from the archived builds of the last 200 failures, among the last 20,000 ids. |
 
-A second tester found four more ways, which `coordinator/landing/lost_diffs.py` now covers with the rest.
+A second tester found four more ways, which `coordinator/restore/lost_diffs.py` now covers with the rest.
 
 | how it showed | fix |
 | --- | --- |

@@ -5,7 +5,7 @@ import shutil
 from pathlib import Path
 
 from tests.cluster.harness import tollgate, until
-from tollgate.coordinator.landing.restore_notes import FILE
+from tollgate.coordinator.restore.restore_notes import FILE
 
 
 def test_a_standby_remembers_a_withdrawal_and_the_rest_waits_to_be_named(gate, project):

@@ -13,7 +13,7 @@ from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.history import indexer, service
 from tollgate.coordinator.history.catalog import CatalogError
-from tollgate.coordinator.landing import recovery
+from tollgate.coordinator.restore import recovery
 from tollgate.runtime.tokens import Caller
 
 

@@ -15,7 +15,7 @@ from tests.coordinator.backups import (
 from tests.coordinator.rig import until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, Gone, Unavailable
-from tollgate.coordinator.landing.restore_notes import FILE, RestoreNotes
+from tollgate.coordinator.restore.restore_notes import FILE, RestoreNotes
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.coordinator.storage import kept_commits
 

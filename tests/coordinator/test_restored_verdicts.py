@@ -10,7 +10,7 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_diffs import Jobs
 from tests.coordinator.test_identity import until_refused
 from tests.git.rig import PINS
-from tollgate.coordinator.landing.lost_diffs import LostDiffs, with_failure
+from tollgate.coordinator.restore.lost_diffs import LostDiffs, with_failure
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change, Ending, ShardResult, Span
 from tollgate.core.state import State

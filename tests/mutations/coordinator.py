@@ -75,7 +75,6 @@ LISTED = {
         ("an ending has every key", "self._again.add(saved.id)", "pass"),
         ("a late explanation is saved", "Explained | Searched | KeyAdded", "KeyAdded"),
         ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
-        ("an ending says what it failed with", "state.failed_with.get(change.commit, ())", "()"),
         ("a dry run hides an ending that a pin belies", "id not in self._pinned", "True"),
         ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
         ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),
@@ -106,16 +105,19 @@ LISTED = {
             "if ids := []:",
         ),
     ],
-    "coordinator/landing/lost_diffs.py": [
+    "coordinator/restore/endings.py": [
+        ("an ending says what it failed with", "state.failed_with.get(change.commit, ())", "()"),
+    ],
+    "coordinator/restore/lost_diffs.py": [
         ("a restore recalls the backup's bases", "[state.main, *self._bases]", "[state.main]"),
         ("a take-over finds an old main", "self._mains_before(first, endings)\n", "()\n"),
         ("a restore recalls who left the queue", "on_main, left, ", "on_main, "),
         ("a restore recalls what was lent", " *lent,", ""),
     ],
-    "coordinator/landing/restore_notes.py": [
+    "coordinator/restore/restore_notes.py": [
         ("a withdrawal is kept for its own gate", " if note.gate == gate", ""),
     ],
-    "coordinator/landing/lineage.py": [
+    "coordinator/restore/lineage.py": [
         ("pins say whose they are", "if pin.gate != own.gate", "if False"),
         ("another branch's store is refused", 'if branch in ("", self._branch):', "if True:"),
         ("an old store's fence tells its branch", "if not branch and fence.owner.gate != gate:", "if False:"),
@@ -136,14 +138,14 @@ LISTED = {
         ("a doubt of the pins outlasts its restore", "fence.doubts_pins or ", ""),
         ("a rewritten landing counts", "(c.id, c.commit) in pinned", "False"),
     ],
-    "coordinator/landing/orders.py": [
+    "coordinator/restore/orders.py": [
         (
             "a backup's newer orders stand",
             "told.index <= (own := orders_of(state)).index",
             "not (own := orders_of(state))",
         ),
     ],
-    "coordinator/landing/own_backup.py": [
+    "coordinator/restore/own_backup.py": [
         ("another branch's backup is refused", 'its_branch not in ("", branch)', "False"),
         ("another gate's backup is refused", "not in (None, gate)", "is False"),
     ],
@@ -192,7 +194,7 @@ LISTED = {
         ("a backup in a dry run is left as it is", "await self._is_copy_of_live_gate()", "False"),
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
     ],
-    "coordinator/landing/recovery.py": [
+    "coordinator/restore/recovery.py": [
         ("a cherry-picked trailer is no landing", "not is_cherry_picked(self._mirror, landed)", "True"),
         ("a restore has a pause of its own", ", restored=True", ""),
         ("a pin's merged parents are not waited for", " if id not in merged)", ")"),

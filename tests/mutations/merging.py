@@ -30,7 +30,7 @@ LISTED = {
             "",
         ),
     ],
-    ("coordinator/landing/lineage.py", "tests/coordinator/test_squashed_work.py"): [
+    ("coordinator/restore/lineage.py", "tests/coordinator/test_squashed_work.py"): [
         ("only a landing on record is linked", "list(filter(is_own, landings))", "landings"),
     ],
     ("git/merge/revert.py", "tests/coordinator/test_revert.py"): [
@@ -43,14 +43,14 @@ LISTED = {
         ("a retry brings back nothing that was forced off", "lost.commits.get(c, 0) > change.id", "False"),
         ("nor what it can't tell from that", "change.id < lost.unknown_below", "False"),
     ],
-    ("coordinator/landing/orders.py", "tests/coordinator/test_what_is_approved.py"): [
+    ("coordinator/restore/orders.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore recalls what was forced off", "if told.forced_off != own.forced_off:", "if False:"),
     ],
     ("git/origin/fence.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a restore sees the loss of a push", "(self.orders and self.orders.main) or ", ""),
         ("a restore sees the loss of a landing", "next(reversed(self.commits), None)", "None"),
     ],
-    ("coordinator/landing/recovery.py", "tests/coordinator/test_what_is_approved.py"): [
+    ("coordinator/restore/recovery.py", "tests/coordinator/test_what_is_approved.py"): [
         ("a known loss keeps its id", "main_now.commit if is_told else None", "None"),
     ],
     ("git/origin/origin.py", "tests/coordinator/test_what_is_approved.py"): [

@@ -19,16 +19,16 @@ LISTED = {
             "each.commit, 0)",
         ),
     ],
-    ("coordinator/landing/lost_diffs.py", "tests/coordinator/test_restored_verdicts.py"): [
+    ("coordinator/restore/lost_diffs.py", "tests/coordinator/test_restored_verdicts.py"): [
         ("a restore recalls widened diffs", "told.widened if told else {}", "{}"),
         ("a take-over shows a base that was shared", "*lent, *shared)", "*lent)"),
         ("what a restore guesses blames nobody", "replace(span, is_guess=True)", "span"),
         ("a restore shows who may have overtaken a change", "if each.id > change.id)", "if False)"),
     ],
-    ("coordinator/landing/lost_diffs.py", "tests/upgrade/test_old_landings.py"): [
+    ("coordinator/restore/lost_diffs.py", "tests/upgrade/test_old_landings.py"): [
         ("an old approval does not date the upgrade", "each.title_given is not None", "True"),
     ],
-    ("coordinator/landing/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
+    ("coordinator/restore/recovery.py", "tests/coordinator/test_restored_verdicts.py"): [
         ("a restore goes by today's jobs", "if state.runs_all_tests:", "if False:"),
     ],
     ("base/config.py", "tests/stories/test_runs_all_tests.py"): [

@@ -100,7 +100,7 @@ def restore(file: Path, config_file: Path, replace: bool, as_json: bool) -> None
     The gate then starts paused, and catches up from the origin.
     """
     # Not at the top: a member would load all of the coordinator's code.
-    from tollgate.coordinator.landing.own_backup import COMPARED_ROWS, require_own_backup
+    from tollgate.coordinator.restore.own_backup import COMPARED_ROWS, require_own_backup
 
     config = load_config(config_file)
 

@@ -1,1 +1,1 @@
-"""Everything that writes to the origin: landings, pins, and taking the branch over."""
+"""Every leader's work with the origin: taking hold of the branch, landings, pins and endings."""

@@ -10,13 +10,12 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.landing.lost_diffs import landings_shown
-from tollgate.coordinator.landing.orders import lack_something, orders_of
-from tollgate.coordinator.storage.archive import Archive, BuildRow, kept_paths
+from tollgate.coordinator.restore.endings import ending_of
+from tollgate.coordinator.restore.orders import lack_something, orders_of
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change, Ending, Landing
 from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
-from tollgate.core.state import State
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
 from tollgate.git.origin.fence import Fence, Orders
@@ -266,17 +265,3 @@ class Outbox:
             return False
         finally:
             self._waiting -= 1
-
-
-def ending_of(state: State, change: Change, row: BuildRow | None = None) -> Ending:
-    ending = Ending(replace(change, paths=kept_paths(change), builds=[], candidates=[]))
-    if change.state != "merged":
-        ending = replace(ending, failed_with=state.failed_with.get(change.commit, ()))
-    if change.state != "merged" or row is None:
-        ending = replace(ending, left_behind=landings_shown(state))
-    if row is None:
-        return ending
-    # Whoever can read the repository can read this, and a job's output may hold a secret.
-    results = [replace(result, excerpt="") for result in row.build.results]
-    build = replace(row.build, results=results, symptoms=[])
-    return replace(ending, build=build, tree=row.tree, conflicts=row.conflicts, ahead_runs=row.ahead_runs)

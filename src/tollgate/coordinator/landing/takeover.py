@@ -10,15 +10,15 @@ import msgspec
 
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
-from tollgate.coordinator.landing.format_1 import Format1Upgrade
-from tollgate.coordinator.landing.identity import Identity
-from tollgate.coordinator.landing.lineage import Lineage, holder_of, next_change_of
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.coordinator.landing.recovery import Recovery, Trace
-from tollgate.coordinator.landing.restore_notes import RestoreNotes
+from tollgate.coordinator.restore.format_1 import Format1Upgrade
+from tollgate.coordinator.restore.lineage import Lineage, holder_of, next_change_of
+from tollgate.coordinator.restore.recovery import Recovery, Trace
+from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.gate import Gate
 from tollgate.core.model import Landing, Pause
 from tollgate.core.pauses import MAIN_IN_DOUBT

@@ -20,16 +20,15 @@ from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
-from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.coordinator.landing.restore_notes import RestoreNotes
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
@@ -40,6 +39,7 @@ from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Clock, Engine
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.coordinator.storage.snapshots import Snapshots
 from tollgate.core import effects

@@ -15,8 +15,8 @@ import structlog
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
-from tollgate.coordinator.landing.identity import IDENTITY_KEY, read_identity
-from tollgate.coordinator.landing.outbox import ending_of
+from tollgate.coordinator.restore.endings import ending_of
+from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_snapshot, replay
 from tollgate.core.model import Ending
 from tollgate.core.records import Record, Restored, Withdrawn

@@ -4,9 +4,9 @@ import contextlib
 import zlib
 
 from tollgate.base.errors import Conflict, TollgateError
-from tollgate.coordinator.landing.format_1 import OLD_GATE
-from tollgate.coordinator.landing.identity import IDENTITY_KEY, read_identity
+from tollgate.coordinator.restore.format_1 import OLD_GATE
 from tollgate.coordinator.storage.archive import FIRST_CHANGE, Archive, ChangeRow, unpack
+from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.state import State
 from tollgate.store.backup import Contents

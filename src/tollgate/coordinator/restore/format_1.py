@@ -9,8 +9,8 @@ from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import FenceCommit, UnreadableFence, read_fence, write_fence
 from tollgate.git.origin.pins import Pins

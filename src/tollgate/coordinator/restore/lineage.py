@@ -3,8 +3,8 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
-from tollgate.coordinator.landing.identity import Identity
 from tollgate.coordinator.storage.archive import Archive
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.state import State
 from tollgate.git.commits import Landed
 from tollgate.git.mirror.mirror import Mirror

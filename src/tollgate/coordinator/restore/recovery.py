@@ -8,13 +8,13 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.landing import orders
-from tollgate.coordinator.landing.identity import Identity
-from tollgate.coordinator.landing.lineage import is_cherry_picked, next_change_of
-from tollgate.coordinator.landing.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
-from tollgate.coordinator.landing.restore_notes import RestoreNotes
+from tollgate.coordinator.restore import orders
+from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
+from tollgate.coordinator.restore.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
+from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.core import records as r
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Iterator, Sequence
 
 from msgspec.structs import replace
 
-from tollgate.coordinator.landing.orders import orders_of
+from tollgate.coordinator.restore.orders import orders_of
 from tollgate.core.bases import oldest_in_use
 from tollgate.core.debts import merged
 from tollgate.core.model import Approval, Base, Change, Ending, Span
