@@ -137,11 +137,13 @@ class LadderPlanner:
         """Returns when to call it again."""
         state, now = self._state, self._ledger.now
         went_back, self._stepped_at = now < self._stepped_at, now
+        for id, ladder in list(state.ladders.items()):
+            # Even a complete one: its controls no longer count after a red spell.
+            if not ladder.setback and (state.health == "red" or ladder.opened_index < state.blame_from):
+                self.close(id, "dropped")
         for id in list(self._open):
             if not self._stands(id):
                 self._stop(id, "its ladder has ended")
-            elif state.health == "red":
-                self.close(id, "dropped")
             elif went_back or self._wake_at[id] <= now:
                 self._advance(state.candidates[id])
         return min((at for at in self._wake_at.values() if now < at < math.inf), default=None)
