@@ -30,12 +30,12 @@ def prefix(build: Mapping[str, Any]) -> str:
     """What a build's change was put on."""
     if build.get("purpose") == "partner":
         return "an earlier main"
-    return f"{build['base'][:8]} + {_few(build['ahead'])}" if build["ahead"] else str(build["base"][:8])
+    return f"{build['base'][:8]} + {few(build['ahead'])}" if build["ahead"] else str(build["base"][:8])
 
 
 def outcome(build: Mapping[str, Any]) -> str:
     if build["conflicts"]:
-        return f"conflict in {_few(build['conflicts'])}"
+        return f"conflict in {few(build['conflicts'])}"
     return ": ".join(filter(None, [FAILURES.get(build["reason"]), failed_tests(build), build["note"]]))
 
 
@@ -45,14 +45,14 @@ def has_failed(shard: Mapping[str, Any]) -> bool:
 
 
 def failed_tests(build: Mapping[str, Any]) -> str:
-    return _few(list(dict.fromkeys(test for shard in build["shards"] for test in tests_of(shard))))
+    return few(list(dict.fromkeys(test for shard in build["shards"] for test in tests_of(shard))))
 
 
 def tests_of(shard: Mapping[str, Any]) -> list[str]:
     return shard.get("tests") or [*filter(None, [shard["test"]])]
 
 
-def _few(items: Sequence[object]) -> str:
+def few(items: Sequence[object]) -> str:
     if len(items) <= 6:
         return ", ".join(map(str, items))
     return f"{items[0]}, {items[1]}, ..., {items[-1]} ({len(items)} in all)"

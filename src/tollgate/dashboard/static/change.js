@@ -1,7 +1,7 @@
 // One change: where it stands, why it is suspected, and each of its builds.
 
 import { get, now } from "./api.js";
-import { buildPanel, failedTests, isProbe, kindOf, runTime } from "./build.js";
+import { buildPanel, failedTests, isProbe, isRung, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
 import { adminsWords, authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
@@ -16,12 +16,13 @@ export function changePage(id) {
   async function load(status, parameters) {
     const { change, builds, causes } = await get(`changes/${id}/story`);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
-    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build))];
+    const rungs = builds.filter((build) => isRung(build) && build.id !== change.build);
+    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !rungs.includes(build))];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
       patch(top, summary(change, causes, status), history(change, own, shown));
-      patch(bottom, search(change, probes, shown));
+      patch(bottom, ladder(change, rungs, shown), search(change, probes, shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
   }
@@ -80,6 +81,16 @@ function summary(change, causes, status) {
       Covers: change.covers.length > 1 && several(change.covers, MOST_COMMITS, hash),
     }),
   );
+}
+
+// Such a build is stopped as soon as it names the test, and has then failed.
+function ladder(change, builds, shown) {
+  const rows = builds.map((build) => {
+    const [link, tests] = [h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id), failedTests(build).join(", ")];
+    return row([link, pill(tests ? "failed" : build.state), runTime(build), tests || build.note], { "aria-current": build === shown && "true" });
+  });
+  const about = h("p.dim.about", {}, "A suspect is built over and over, to rule out flakes and outages.");
+  return builds.length > 0 && card("ladder", "Ladder", plural(builds.length, "build"), about, table(["Build", "State", "Ran", "Note"], rows));
 }
 
 function search(change, probes, shown) {
