@@ -6,7 +6,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
-from tests.audit.side_proof import SideProof
+from tests.audit.ladder import Ladder
 from tests.audit.story import Story
 from tollgate.audit import evidence
 from tollgate.audit.findings import CHECKS
@@ -60,7 +60,7 @@ def busy_day(story: Story) -> None:
 def test_an_honest_day_passes_every_check(tmp_path, method):
     story = Story(tmp_path, method)
     busy_day(story)
-    SideProof(story).tell()
+    Ladder(story).tell()
     findings = story.audit()
     assert (findings.breaches, findings.unchecked) == ([], {})
     assert set(findings.checked) == set(CHECKS)
@@ -219,9 +219,9 @@ def fails_a_change_that_had_not_failed_before_its_control(story):
     story.reject(a, deciding, control=control, first_failure=first, last_control=last, note="")
 
 
-@caught_by("proof")
-def fails_a_change_by_a_side_proof_in_which_it_passed(story):
-    SideProof(story, passes_once=True).tell()
+@caught_by("ladder")
+def fails_a_change_by_a_ladder_in_which_it_passed(story):
+    Ladder(story, passes_once=True).tell()
 
 
 @caught_by("passed")

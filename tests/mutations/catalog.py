@@ -7,6 +7,7 @@ from tests.mutations import (
     forge,
     host,
     isolation,
+    ladders,
     leaders,
     merging,
     partners,
@@ -32,6 +33,7 @@ MUTATIONS = {
         verdicts,
         merging,
         leaders,
+        ladders,
     )
     for mutation, suites in listed.MUTATIONS.items()
 }

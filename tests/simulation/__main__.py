@@ -7,12 +7,13 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
-from tests.simulation.schedule import POLICY_NAMES, simulate
+from tests.simulation.large_pool import LargePool
+from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 
 
-def attempt(seed: int, policy: str) -> Counter[str]:
+def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
     try:
-        return simulate(seed, policy)
+        return simulate(seed, policy, kind)
     except Exception as error:
         place = traceback.extract_tb(error.__traceback__)[-1]
         print(f"seed {seed}, {policy}: {error!r} in {place.name}, line {place.lineno}", flush=True)
@@ -24,16 +25,18 @@ def attempt(seed: int, policy: str) -> Counter[str]:
 @click.option("--first", default=0, help="The first seed.")
 @click.option("--policy", "policies", multiple=True, type=click.Choice(POLICY_NAMES), default=POLICY_NAMES)
 @click.option("--jobs", type=int, help="Processes. Default: one for each core.")
-def main(seeds: int, first: int, policies: tuple[str, ...], jobs: int | None) -> None:
+@click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
+def main(seeds: int, first: int, policies: tuple[str, ...], jobs: int | None, large: bool) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
-    runs = [(seed, policy) for seed in range(first, first + seeds) for policy in policies]
+    kind = LargePool if large else Simulation
+    runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])
     else:
         with ProcessPoolExecutor(jobs) as processes:
             seen = sum(processes.map(attempt, *zip(*runs, strict=True), chunksize=20), Counter())
-    for kind, count in sorted(seen.items()):
-        print(f"{count:>12,}  {kind}")
+    for what, count in sorted(seen.items()):
+        print(f"{count:>12,}  {what}")
     print(f"{len(runs):,} runs, {seen['FAILED']} failed")
     sys.exit(1 if seen["FAILED"] else 0)
 

@@ -5,7 +5,8 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from tollgate.base.config import Config
-from tollgate.core.model import Build, Change
+from tollgate.core.ladder_planner import Lead
+from tollgate.core.model import HUNG, Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.records import Record
@@ -58,6 +59,9 @@ class Hostile:
             # An IndexError is `choice` with nothing to choose from.
             with suppress(RuleViolation, IndexError):
                 attack(planner)
+        if planner.affords_ladders:
+            with suppress(RuleViolation, IndexError):
+                self._accuse(planner)
         if chance.random() < 0.02:
             raise Sabotage
         if chance.random() < 0.3:
@@ -104,6 +108,22 @@ class Hostile:
         if planner.room > -2:
             planner.suspect(self._chance.choice(list(self._state.candidates.values())[-8:]), 0)
         planner.prioritize(self._recent_build("waiting"), self._chance.randrange(-5, 5))
+
+    def _accuse(self, planner: Planner) -> None:
+        """Any tree, of any failure, whoever's it was."""
+        chance, state = self._chance, self._state
+        candidate = chance.choice(list(state.candidates.values())[-12:])
+        if chance.random() < 0.5:
+            candidate = state.root
+            for id in sorted({*chance.choices(state.queue[:3], k=2)}, key=state.queue.index):
+                candidate = planner.extend(candidate, state.changes[id])
+        leads = [
+            Lead(
+                build, chance.choice(("", HUNG, "flaky", *build.named_at)), chance.choice((None, -1, 0, 1, 3))
+            )
+            for build in (self._recent_build("failed") for _ in range(chance.randint(1, 3)))
+        ]
+        planner.suspect(candidate, chance.randrange(-5, 5), chance.choice((None, 1, 4)), leads)
 
     def _cancel(self, planner: Planner) -> None:
         planner.cancel(self._recent_build("running"), "out of spite")

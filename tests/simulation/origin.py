@@ -7,7 +7,7 @@ from tollgate.lab.sim import origin
 
 @dataclass
 class Patch(origin.Patch):
-    effect: str = "none"  # or "breaks", "hangs", "aborts" or "kills"
+    effect: str = "none"  # or "breaks", "hangs", "aborts" or "kills", or in a timed story "is quiet"
     # The effect shows only beside this patch.
     only_with: str | None = None
     # A selective job shows the effect only if this patch is in its diff. By default, the patch itself.

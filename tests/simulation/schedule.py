@@ -49,12 +49,14 @@ def draw_config(chance: random.Random, policy: str) -> Config:
 
 
 class Simulation:
+    POOLS: tuple[int, ...] = (3, 6, 12, 30, 60)
+
     def __init__(self, seed: int, policy: str) -> None:
         chance = self._chance = random.Random(seed)
         self._calm = False
         make_policy = POLICIES.get(policy) or partial(Hostile, chance, lambda: self._calm)
-        workers, machines = chance.choice((3, 6, 12, 30, 60)), chance.choice((1, 2, 3, 5))
-        self.world = World(draw_config(chance, policy), make_policy, workers, machines)
+        workers, machines = chance.choice(self.POOLS), chance.choice((1, 2, 3, 5))
+        self.world = World(self._draw_config(seed, policy), make_policy, workers, machines)
         self._origin, self._workers = self.world.origin, self.world.workers
         self._flake_rate = chance.choice((0, 0.02, 0.1, 0.3))
         self._bad_rate = chance.choice((0, 0.1, 0.3))
@@ -68,6 +70,9 @@ class Simulation:
         self._shards: dict[int, int] = {}
         self.world.on_record = self._note
         self._keys: list[tuple[str, str]] = []
+
+    def _draw_config(self, seed: int, policy: str) -> Config:
+        return draw_config(self._chance, policy)
 
     def run(self) -> Counter[str]:
         """Raises on any breach. Returns what happened, by kind."""
@@ -402,7 +407,7 @@ class Simulation:
         world.resize_pool(len(self._workers.seats))
         world.hear_workers()
         world.report_pool()
-        world.gate.requests.resume(world.now)
+        world.gate.requests.resume(world.now, every=True)
 
     def _drain(self) -> None:
         world, last_progress = self.world, self.world.time
@@ -455,6 +460,6 @@ class Simulation:
         self.world.report_pool()
 
 
-def simulate(seed: int, policy: str) -> Counter[str]:
+def simulate(seed: int, policy: str, kind: type[Simulation] = Simulation) -> Counter[str]:
     with capture_logs():
-        return Simulation(seed, policy).run()
+        return kind(seed, policy).run()

@@ -2,7 +2,8 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.schedule import POLICY_NAMES, simulate
+from tests.simulation.large_pool import LargePool
+from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.stories.story import Story
 
 SEEDS = 200
@@ -13,21 +14,35 @@ LANDMARKS = (
     *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout", "unbuildable")),
     *("stalled", "landed on an older base", "prioritized"),
 )
+LADDER_LANDMARKS = ("proved in the storm", "ladder passed", "ladder dropped", "rejected for timeout")
+
+
+def play(policy, first, kind=Simulation, option=""):
+    seen = Counter[str]()
+    for seed in range(first, first + SEEDS_PER_TEST):
+        try:
+            seen += simulate(seed, policy, kind)
+        except Exception as error:
+            error.add_note(
+                f"Replay it: python -m tests.simulation --first {seed} --seeds 1 --policy {policy} {option}"
+            )
+            raise
+    return seen
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 @pytest.mark.parametrize("first", range(0, SEEDS, SEEDS_PER_TEST))
 def test_the_promises_hold_through_a_storm_and_the_queue_then_drains(policy, first):
-    seen = Counter[str]()
-    for seed in range(first, first + SEEDS_PER_TEST):
-        try:
-            seen += simulate(seed, policy)
-        except Exception as error:
-            error.add_note(
-                f"Replay it: python -m tests.simulation --first {seed} --seeds 1 --policy {policy}"
-            )
-            raise
+    seen = play(policy, first)
     assert not [landmark for landmark in LANDMARKS if not seen[landmark]]
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize("first", range(0, 2 * SEEDS_PER_TEST, SEEDS_PER_TEST))
+def test_they_hold_in_a_pool_that_fails_changes_by_ladders(policy, first):
+    seen = play(policy, first, LargePool, "--large")
+    assert not [landmark for landmark in LADDER_LANDMARKS if not seen[landmark]]
+    assert seen["runs with a verdict by a ladder"] > SEEDS_PER_TEST / 3
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

@@ -1,7 +1,11 @@
 """The simulator's world, with the checks and the misbehaviour that only tests need."""
 
+from msgspec import json
+
 from tests.simulation.hostile import Sabotage
 from tests.simulation.origin import Origin, Patch
+from tollgate.audit.findings import Findings
+from tollgate.audit.record_checks import replay
 from tollgate.base.config import Config
 from tollgate.core.model import Outcome, ShardResult
 from tollgate.core.policy import MakePolicy
@@ -33,6 +37,13 @@ class World(world.World):
             raise AssertionError(
                 f"{self.leaked_workers} workers are held, by builds {self.leader.unreleased}"
             )
+
+    def check_audit(self) -> None:
+        """The audit's checks of the record, which share no code with the referee's."""
+        findings = Findings()
+        replay([json.decode(data) | {"index": index} for index, data in enumerate(self.log, 1)], findings)
+        if findings.breaches or findings.unchecked:
+            raise AssertionError(f"the audit objects: {findings.breaches[:3]}, {findings.unchecked}")
 
     def push_from_outside(self, patch: Patch) -> None:
         self.origin.add(patch)

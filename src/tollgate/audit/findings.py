@@ -33,7 +33,7 @@ CHECKS = {
     "parent": 3,
     "unbuildable": 3,
     "control": 3,
-    "proof": 3,
+    "ladder": 3,
     "void": 4,
     "selection": 4,
     "shards": 4,

@@ -39,6 +39,7 @@ class Candidate:
     aborts: list[Event] = field(default_factory=list)
     # Its chain builds in which a shard failed.
     failures: list["Build"] = field(default_factory=list)
+    ladder: "Ladder | None" = None
 
 
 @dataclass(slots=True)
@@ -67,9 +68,9 @@ class Build:
     # The record that first told of each failed test, of `HUNG`, and under "" of any failure but that.
     told: dict[str, int] = field(default_factory=dict)
 
-    def tell(self, cause: str, index: int) -> None:
-        for each in (cause,) if cause == HUNG else (cause, ""):
-            self.told.setdefault(each, index)
+    def tell(self, index: int, test: str | None, *, is_hung: bool) -> None:
+        for cause in (HUNG if is_hung else "", *filter(None, [test])):
+            self.told.setdefault(cause, index)
 
     @property
     def state(self) -> str:
@@ -92,12 +93,13 @@ class Build:
 
 
 @dataclass(slots=True)
-class Proof:
-    """A change's side proof, from its opening until it is closed or replaced."""
+class Ladder:
+    """From its opening until it is closed or replaced."""
 
     opened: Event
-    era: Era
-    builds: list[Build] = field(default_factory=list)
+    with_it: list[Build] = field(default_factory=list)
+    # Its sentries, and the controls that were planned meanwhile.
+    without: list[Build] = field(default_factory=list)
     # Of its `proved` record.
     cited: Event = field(default_factory=dict)
     proved_index: int = 0
@@ -121,7 +123,8 @@ class History:
         self.queue: OrderedDict[int, None] = OrderedDict()
         self.candidates: dict[int, Candidate] = {}
         self.builds: dict[int, Build] = {}
-        self.proofs: dict[int, Proof] = {}
+        # By the candidate ahead of each, and its change.
+        self._laddered: dict[tuple[int | None, int | None], Candidate] = {}
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
         self.intents: dict[str, Event] = {}
@@ -180,9 +183,9 @@ class History:
             at = path[-1].parent
         return path[::-1]
 
-    def held_by(self, id: int) -> set[int]:
-        """The changes that a candidate adds to the main that began its era, as far as they are on record."""
-        held = set[int]()
+    def held_by(self, build: Build) -> set[int]:
+        """The changes that it adds to the main that began its era, as far as they are on record."""
+        held, id = set[int](), build.planned["candidate"]
         while (candidate := self.candidates.get(id)) and candidate.change and candidate.change not in held:
             held.add(candidate.change)
             id = candidate.parent or 0
@@ -267,25 +270,32 @@ class History:
 
     def _on_voided(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
-            candidate.voided = True
+            # What has landed stays, however a new leader would have merged it.
+            change = self.changes.get(candidate.change or 0)
+            candidate.voided |= not (change and change.state == "merged")
 
     def _on_planned(self, event: Event) -> None:
         candidate = self.candidates.get(event["candidate"])
         build = Build(event, candidate, self.root, self.era, len(self.era.landed))
         self.builds[event["build"]] = build
-        is_of_ladder = event.get("purpose") in ("proof", "sentry")
-        if is_of_ladder and (proof := self.proofs.get(event["subject"] or build.change or 0)):
-            proof.builds.append(build)
+        purpose = event.get("purpose")
+        if purpose == "ladder" and candidate and candidate.ladder:
+            candidate.ladder.with_it.append(build)
+        suspect = self._laddered.get((event["candidate"], event.get("subject")))
+        if purpose in ("sentry", "control") and suspect and suspect.ladder:
+            suspect.ladder.without.append(build)
 
-    def _on_proof_opened(self, event: Event) -> None:
-        self.proofs[event["change"]] = Proof(event, self.era)
+    def _on_ladder_opened(self, event: Event) -> None:
+        if suspect := self.candidates.get(event["candidate"]):
+            suspect.ladder, self._laddered[suspect.parent, suspect.change] = Ladder(event), suspect
 
     def _on_proved(self, event: Event) -> None:
-        if proof := self.proofs.get(event["change"]):
-            proof.cited, proof.proved_index = event["cited"], event["index"]
+        if (suspect := self.candidates.get(event["candidate"])) and suspect.ladder:
+            suspect.ladder.cited, suspect.ladder.proved_index = event["cited"], event["index"]
 
-    def _on_proof_closed(self, event: Event) -> None:
-        self.proofs.pop(event["change"], None)
+    def _on_ladder_closed(self, event: Event) -> None:
+        if suspect := self.candidates.get(event["candidate"]):
+            suspect.ladder = None
 
     def _on_started(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and not build.endings:
@@ -293,15 +303,13 @@ class History:
 
     def _on_symptom_seen(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and build.state == "running":
-            build.tell(event["symptom"]["test"] or HUNG, event["index"])
+            build.tell(event["index"], test := event["symptom"]["test"], is_hung=not test)
 
     def _on_shard_ended(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and build.state == "running":
             build.results.append(event)
             if (outcome := event["result"]["outcome"]) != "passed":
-                build.tell(
-                    HUNG if outcome == "timeout" else event["result"].get("test") or "", event["index"]
-                )
+                build.tell(event["index"], event["result"].get("test"), is_hung=outcome == "timeout")
             if (
                 event["result"]["outcome"] != "passed"
                 and build.candidate
@@ -388,6 +396,5 @@ class History:
         change = self.changes.setdefault(id, Change(id))
         change.state, change.ending, change.build, change.merged_as = state, event, build, merged_as
         self.queue.pop(id, None)
-        self.proofs.pop(id, None)
         if self.paused_over == id:
             self.paused_over = None

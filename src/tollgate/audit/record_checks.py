@@ -6,7 +6,7 @@ from itertools import islice
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import Build, History
-from tollgate.audit.side_proofs import check_side_proof
+from tollgate.audit.ladders import check_ladder
 from tollgate.base.errors import TollgateError
 
 PROBE, SENTRY = ("scout", "partner"), ("main", "sentry")
@@ -239,7 +239,7 @@ class _Checker:
         if build.candidate.broken == "parent":
             self._lost_parent(id, what)
         if event.get("second_failure"):
-            check_side_proof(history, self._findings, event, build)
+            check_ladder(history, self._findings, event, build)
         # Format 2 had no controls.
         elif "control" in event and not (aborted or build.candidate.broken):
             self._control(event, build, what)

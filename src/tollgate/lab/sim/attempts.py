@@ -54,7 +54,8 @@ class Attempt:
     # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
     subject: int | None
     with_landed: bool
-    # How many records came before its start.
+    # How many records came before its planning, its start and its end.
+    planned: int = 0
     started: int = 0
     ended: int = 0
     # The same for the first word of each failed test. None stands for a failure of any.
@@ -63,7 +64,6 @@ class Attempt:
     silent: int = 0
     # And for its first failure that was neither.
     failed_outright: int = 0
-    planned_at: float = 0.0
     started_at: float = 0.0
     # How long its slowest shard has run.
     seconds: float = 0.0

@@ -94,7 +94,7 @@ class LadderReferee:
         named = [record[name] for name in ("first_failure", "control", "second_failure")]
         same = named == [ladder.cited[name] for name in ("first", "control", "second")]
         promise(3, same, f"the verdict on change {change} cites other builds than its ladder")
-        is_later = deciding.started_at >= self._builds[record["control"]].planned_at
+        is_later = deciding.started > self._builds[record["control"]].planned
         promise(3, is_later and deciding.started > ladder.opened, f"build {deciding.id} began too early")
         counts = {
             test: sum(test in each.failed for each in ladder.with_it) for test in deciding.failed if test

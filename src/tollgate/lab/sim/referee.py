@@ -253,7 +253,7 @@ class Referee:
             record["purpose"],
             not record.get("only"),
         )
-        build.planned_at = record["at"]
+        build.planned = self._records
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         self._ladders.planned(build)
 
@@ -328,7 +328,7 @@ class Referee:
             build.failed_outright = build.failed_outright or self._records
         if result["outcome"] != "passed":
             build.failed = {None: self._records, result.get("test"): self._records} | build.failed
-        if build.kind == "chain" and result["outcome"] != "passed":
+        if build.kind == "chain" and result["outcome"] != "passed" and not self._runs_all_tests:
             self._failures[build.path.last].append(build)
 
     def _on_build_ended(self, record: Json) -> None:

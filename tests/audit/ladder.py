@@ -1,4 +1,4 @@
-"""The record of a verdict by a side proof. Each default is honest, and any other value is a doctoring."""
+"""The record of a verdict by a ladder. Each default is honest, and any other value is a doctoring."""
 
 from dataclasses import dataclass
 from typing import Any
@@ -9,8 +9,8 @@ from tollgate.audit.history import HUNG
 
 
 @dataclass
-class SideProof:
-    """The queue is A, B and the suspect. The proof builds A and the suspect, and A lands meanwhile."""
+class Ladder:
+    """The suspect is behind A, which lands meanwhile."""
 
     story: Story
     # These two are honest either way.
@@ -22,6 +22,8 @@ class SideProof:
     control: str = "passed"
     control_is_whole: bool = True
     control_holds_a: bool = True
+    control_is_early: bool = False
+    failed_controls: int = 0
     failures: int = 12
     rungs_hold_a: bool = True
     is_on_one_base: bool = True
@@ -36,12 +38,12 @@ class SideProof:
     # In seconds. A run takes 100.
     early_after: float = 20
     second_after: float = 20
-    a_lands: bool = True
-    exact_failures: int = 4
-    exact_cause: str | None = None
+    first_kind: str = "chain"
+    deciding_is_first: bool = False
+    deciding_cause: str | None = None
     last: str = "passed"
     last_ends_last: bool = True
-    last_holds_b: bool = True
+    last_holds_a: bool = True
     last_has_subject: bool = True
     last_is_on_a_newer_base: bool = False
 
@@ -80,70 +82,66 @@ class SideProof:
 
     def prove(self) -> None:
         story = self.story
-        self.a, self.b, self.suspect = story.approve(), story.approve(), story.approve()
-        ahead, base = self.end(self.start(self.a)), story.main
-        first = self.start(self.suspect if self.first_holds_it else self.b, like=ahead)
+        a, self.suspect = story.approve(), story.approve()
+        self._old_root, self._base = story.root, story.main
+        ahead = self.end(self.start(a))
+        self._tree = first = self.start(self.suspect, like=ahead, kind=self.first_kind)
         self.end(first, "failed", self.first_cause)
+        if not self.first_holds_it:
+            first = self.end(self.start(like=ahead, kind="scout"), "failed")
         self._now += self.early_after
-        early = self.start(self.a)
-        tree = story.plan(self.suspect, like=ahead, kind="scout")
-        firsts = [{"build": first, "cause": self.cause}]
-        setup = {"candidate": story.builds[tree][0], "base": {"commit": base}, "firsts": firsts}
-        story.record("proof_opened", change=self.suspect, setup=setup)
-        late = self.start(self.a) if self.late_begins == "after the opening" else early
-        aside: dict[str, Any] = {"purpose": "proof", "base": base}
-        without = {"kind": "main", "subject": self.suspect, "like": ahead}
-        only = {} if self.control_is_whole else {"purpose": "sentry", "only": [0]}
-        control = self.start(**aside | without | only | ({} if self.control_holds_a else {"like": 0}))
+        early = self.start(a)
+        without = {"kind": "main", "subject": self.suspect, "like": ahead, "base": self._base}
+        as_control = without | {"purpose": "control", "like": ahead * self.control_holds_a}
+        as_control |= {} if self.control_is_whole else {"purpose": "sentry", "only": [0]}
+        control = self.control_is_early and self.start(**as_control)
+        self.candidate = story.builds[self._tree][0]
+        setup = {"base": {"commit": self._base}, "firsts": [{"build": first, "cause": self.cause}]}
+        story.record("ladder_opened", candidate=self.candidate, setup=setup)
+        late = self.start(a) if self.late_begins == "after the opening" else early
+        control = control or self.start(**as_control)
+        for _ in range(self.failed_controls):
+            self.end(self.start(**as_control), "failed")
         self._now += self.second_after
         if self.early_ends_first:
             self.end(early, self.early)
         if self.is_in_turn and not self.has_witnesses:
             self.end(control, self.control)
-        with_it = aside | {"kind": "scout", "like": tree, "only": [0]}
-        second = self.end(self.start(**with_it if self.second_is_own else {"like": tree}), "failed")
+        rung = {"purpose": "ladder", "kind": "scout", "like": self._tree, "only": [0], "base": self._base}
+        second = self.end(self.start(**rung | ({} if self.second_is_own else {"purpose": "queue"})), "failed")
         if not self.early_ends_first:
             self.end(early)
         if self.late_begins == "after the second":
-            late = self.start(self.a)
+            late = self.start(a)
         if late != early:
             self.end(late)
         if self.has_witnesses or not self.is_in_turn:
             self.end(control, self.control)
-        if self.a_lands:
-            story.land(ahead, self.a)
-            aside["landed_since"] = with_it["landed_since"] = 1
-        else:
-            story.record("withdrawn", change=self.a, note="")
-        if not self.is_on_one_base:
-            with_it |= {"base": story.main, "landed_since": 0}
+        story.land(ahead, a)
+        rung |= {"landed_since": 1} if self.is_on_one_base else {"base": story.main}
         self._now += self.second_after
         for number in range(1, self.failures):
-            is_stopped = number < self.timeouts or not self.cause
-            rung = self.start(**with_it) if self.rungs_hold_a else self.start(self.suspect, **aside)
-            self.end(rung, "failed" if is_stopped else "cancelled")
+            id = self.start(**rung) if self.rungs_hold_a else self.start(self.suspect, **rung | {"like": 0})
+            self.end(id, "failed" if number < self.timeouts or not self.cause else "cancelled")
         for state in self.sentries:
-            self.end(self.start(**aside | without | {"purpose": "sentry", "only": [0]}), state)
+            self.end(self.start(**without, purpose="sentry", only=[0], landed_since=1), state)
         if self.passes_once:
-            self.end(self.start(**with_it))
+            self.end(self.start(**rung))
         self.cited = {"first": first, "control": control, "second": second}
         witnesses = {"witnesses": [early, late]} if self.has_witnesses else {}
-        story.record("proved", change=self.suspect, cited=self.cited | witnesses)
+        story.record("proved", candidate=self.candidate, cited=self.cited | witnesses)
 
-    def decide(self, **more: Any) -> None:
-        story, before = self.story, self.story.root
-        on: dict[str, Any] = {"base": story.main, "landed_since": 1}
-        story.land(self.end(self.start(self.b)), self.b)
+    def decide(self) -> None:
+        story, on = self.story, {"base": self._base, "landed_since": 1}
         subject = self.suspect if self.last_has_subject else None
         last = self.start(kind="main", subject=subject, **{} if self.last_is_on_a_newer_base else on)
-        if not self.last_holds_b:
-            story.last("planned")["candidate"] = before
+        if not self.last_holds_a:
+            story.last("planned")["candidate"] = self._old_root
         if not self.last_ends_last:
             self.end(last)
-        deciding = self.end(self.start(self.suspect, **on), "failed", self.exact_cause)
-        for _ in range(1, self.exact_failures):
-            self.end(self.start(like=deciding, **on), "failed")
+        deciding = self.end(self.start(like=self._tree, **on), "failed", self.deciding_cause)
         if self.last_ends_last:
             self.end(last, self.last)
         cited = {"first_failure": self.cited["first"], "second_failure": self.cited["second"]}
-        story.reject(self.suspect, deciding, control=self.cited["control"], last_control=last, **cited | more)
+        deciding = self._tree if self.deciding_is_first else deciding
+        story.reject(self.suspect, deciding, control=self.cited["control"], last_control=last, **cited)

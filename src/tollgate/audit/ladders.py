@@ -1,0 +1,162 @@
+"""Checks a verdict that rests on a ladder. It states each of the gate's numbers again."""
+
+import math
+from collections import Counter
+from collections.abc import Iterable
+from itertools import pairwise
+
+from tollgate.audit.evidence import Event
+from tollgate.audit.findings import TRIMMED, Findings
+from tollgate.audit.history import HUNG, Build, History, Ladder
+
+FAILURES, MORE_PER_FAILED_CONTROL, CHAIN_FAILURES = 12, 4, 2
+# As a share of a run: how far apart two starts must be.
+MARGIN = 0.2
+
+
+def check_ladder(history: History, findings: Findings, verdict: Event, deciding: Build) -> None:
+    what = f"change {verdict['change']} was failed by build {verdict['build']}"
+    ladder = deciding.candidate.ladder if deciding.candidate else None
+    is_on_record = ladder and _is_on_record(history, ladder, verdict)
+    if history.trimmed and ladder and not is_on_record:
+        findings.skip(TRIMMED)
+        return
+    cited = [ladder.cited.get(name) for name in ("first", "control", "second")] if ladder else []
+    stands = is_on_record and cited == [
+        verdict[each] for each in ("first_failure", "control", "second_failure")
+    ]
+    if findings.require("ladder", stands, f"{what}, but its tree had no ladder with those builds") and ladder:
+        _Check(history, findings, ladder, deciding, what).run(history.builds[verdict["last_control"]])
+
+
+def _is_on_record(history: History, ladder: Ladder, verdict: Event) -> bool:
+    ids = [verdict[name] for name in ("first_failure", "control", "second_failure", "last_control")]
+    return all(id in history.builds for id in (*ids, *ladder.cited.get("witnesses", ())))
+
+
+def _told(build: Build, causes: Iterable[str]) -> int:
+    """The record that first told of such a failure, or 0."""
+    return min((build.told[cause] for cause in causes if cause in build.told), default=0)
+
+
+def _began(build: Build) -> tuple[int, float]:
+    """The record of its start, and the time."""
+    return (build.started["index"], build.started["at"]) if build.started else (0, 0.0)
+
+
+def _passed_at(build: Build) -> float:
+    """The record of its pass, if it ran every shard."""
+    is_whole_pass = build.state == "passed" and not build.planned.get("only")
+    return build.endings[0]["index"] if is_whole_pass else math.inf
+
+
+def _seconds(build: Build) -> float:
+    return float(max((event["result"]["seconds"] for event in build.results), default=0))
+
+
+class _Check:
+    def __init__(
+        self, history: History, findings: Findings, ladder: Ladder, deciding: Build, what: str
+    ) -> None:
+        assert deciding.candidate
+        self._history, self._findings, self._ladder, self._what = history, findings, ladder, what
+        self._deciding, self._suspect = deciding, deciding.candidate
+        self._setup, self._opened = ladder.opened["setup"], ladder.opened["index"]
+        self._causes = {first["cause"] for first in self._setup["firsts"]}
+
+    def _require(self, holds: object, otherwise: str) -> None:
+        self._findings.require("ladder", holds, f"{self._what}, but {otherwise}")
+
+    def _shows(self, build: Build) -> bool:
+        """Whether it had failed as the first failure did, by the time that the ladder was complete."""
+        return 0 < _told(build, self._causes) < self._ladder.proved_index
+
+    def _is_control(self, passed: Build, failed: Build) -> bool:
+        """Whether it ran the same tests on the exact prefix."""
+        whose = (passed.planned["candidate"], passed.planned["subject"])
+        is_without_it = whose == (self._suspect.parent, self._suspect.change)
+        return is_without_it and passed.landed_by_base <= failed.landed_by_base
+
+    def run(self, last: Build) -> None:
+        builds, cited = self._history.builds, self._ladder.cited
+        first, control, second = (builds[cited[name]] for name in ("first", "control", "second"))
+        self._beyond_chance()
+        self._repeat(first, control, second)
+        if HUNG in self._causes:
+            self._hung_twice(control)
+        if _passed_at(control) > _began(second)[0]:
+            self._witnesses(first, control, second)
+        self._whole_builds(control, last)
+
+    def _beyond_chance(self) -> None:
+        ladder, base = self._ladder, self._setup["base"]["commit"]
+        sentries = [each for each in ladder.without if each.planned["purpose"] == "sentry"]
+        is_alike = all(each.planned["base"] == base for each in (*ladder.with_it, *sentries))
+        self._require(is_alike, "its ladder's builds had different bases")
+        passes = (each.endings[0]["index"] for each in ladder.with_it if each.state == "passed")
+        self._require(min(passes, default=math.inf) > ladder.proved_index, "it passed in its ladder")
+        alike = (
+            each
+            for each in ladder.without
+            if each.planned["base"] == base and each.planned.get("also", []) == self._setup.get("also", [])
+        )
+        needed = FAILURES + MORE_PER_FAILED_CONTROL * sum(map(self._shows, {*sentries, *alike}))
+        self._require(
+            sum(map(self._shows, ladder.with_it)) >= needed, f"it did not fail {needed} times alike"
+        )
+        failed = (self._shows(each) for each in sentries if each.state != "lost" or self._shows(each))
+        self._require(not any(map(all, pairwise(failed))), "two sentries in a row failed without it")
+
+    def _repeat(self, first: Build, control: Build, second: Build) -> None:
+        own = (each for each in self._setup["firsts"] if each["build"] == first.planned["build"])
+        causes = [each["cause"] for each in own if each["cause"] in second.told]
+        holds_it = self._suspect.change in self._history.held_by(first) or self._history.trimmed
+        self._require(
+            holds_it and 0 < _told(first, causes) < self._opened and second in self._ladder.with_it,
+            "no failure in its ladder repeats one of a tree that held it",
+        )
+        self._require(
+            self._is_control(control, second)
+            and self._opened < _began(control)[0] < _passed_at(control) < self._ladder.proved_index,
+            "no control began and passed while its ladder was open",
+        )
+
+    def _hung_twice(self, control: Build) -> None:
+        ended = (each for each in self._ladder.with_it if each.endings)
+        stopped = [_began(each)[1] for each in ended if each.endings[0]["reason"] == "timeout"]
+        is_apart = len(stopped) > 1 and max(stopped) - min(stopped) >= MARGIN * _seconds(control)
+        self._require(is_apart, "its ladder lacks two timeouts that began well apart")
+
+    def _witnesses(self, first: Build, control: Build, second: Build) -> None:
+        witnesses = [self._history.builds[id] for id in self._ladder.cited.get("witnesses", ())]
+        may_witness = self._history.era.runs_all_tests and len(witnesses) == 2
+        self._require(may_witness, "its second failure began before its control had passed")
+        if not may_witness:
+            return
+        (early, late), (index, at) = witnesses, _began(second)
+        margin, proved = MARGIN * _seconds(early), self._ladder.proved_index
+        self._require(
+            all(each.planned["purpose"] == "queue" and _passed_at(each) < proved for each in witnesses)
+            and _began(early)[1] >= _began(first)[1] + margin
+            and _passed_at(early) < index
+            and self._opened < _began(late)[0] < index
+            and _began(control)[0] < index
+            and at >= _began(control)[1] + margin,
+            "its witnesses do not rule out one outage",
+        )
+
+    def _whole_builds(self, control: Build, last: Build) -> None:
+        # A change with two defects may stop at either.
+        named = Counter(test for each in self._ladder.with_it for test in each.told if test not in ("", HUNG))
+        repeated = {test for test, count in named.items() if count > 1 and HUNG not in self._causes}
+        told = _told(self._deciding, self._causes | repeated)
+        self._require(told, "that build did not fail as its ladder did")
+        self._require(
+            _began(self._deciding)[0] > max(self._opened, control.planned["index"]),
+            "that build began before its control was planned",
+        )
+        self._require(len({*self._suspect.failures}) >= CHAIN_FAILURES, "no other chain build of it failed")
+        self._require(
+            self._is_control(last, self._deciding) and told < _passed_at(last) < math.inf,
+            "the same tests did not pass on its exact prefix after that",
+        )

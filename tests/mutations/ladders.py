@@ -1,0 +1,62 @@
+"""What a verdict by a ladder needs, and the audit's check of each part."""
+
+from tests.mutations.mutation import Mutation
+
+RULES, STORIES = "tests/stories/test_ladder_rules.py", "tests/stories/test_ladders.py"
+AUDIT = "tests/audit/test_ladders.py"
+LISTED = {
+    ("core/ladder.py", RULES): [
+        ("it takes twelve failures", "len(self.failures) >= self.failures_needed", "self.failures"),
+        ("a failed control calls for more", " + MORE_PER_FAILED_CONTROL * failed", ""),
+        (
+            "only like failures count",
+            "filter(ladder.told_by, self.with_it)",
+            "e for e in self.with_it if e.binds",
+        ),
+        ("one pass ends a ladder", 'any(each.state == "passed" for each in self.with_it)', "False"),
+        ("two sentries end a ladder", "told(one) and told(other)", "False"),
+        ("the second failure follows a control", "control.ended_index < second.started_index", "True"),
+        ("silence alone is no hang", "not self._has_hung_twice(control)", "False"),
+        ("the timeouts began apart", ">= MARGIN * control.seconds", ">= 0"),
+        ("the early witness began well after", "began + MARGIN * witness.seconds", "began"),
+        ("the late witness began after the opening", "witness.started_index > ladder.opened_index", "True"),
+        ("the second failure follows its witnesses", "if is_later and is_apart", "if is_apart"),
+        ("the second failure began well after its control", "if is_later and is_apart", "if is_later"),
+    ],
+    ("core/ladder_trial.py", RULES): [
+        ("a control began after the opening", "not 0 < each.started_index < ladder.opened_index", "True"),
+        ("a control runs the ladder's tests", "_runs_its_tests(state, each, ladder) and ", ""),
+        ("the deciding build fails alike", " and self._told(each)]", "]"),
+        ("the deciding build began with the control", "filter(self._is_in_time, self._alike)", "self._alike"),
+        ("two chain builds fail", "if len(self._failed) >= LEAST_FAILURES else", "if True else"),
+        ("the last control passes later", "each.ended_index > self._told(deciding)", "True"),
+    ],
+    ("core/ladder_planner.py", RULES): [
+        ("a first failure held the suspect", " and state.holds(each.build, suspect)", ""),
+        ("a first failure is one", "if build.told_of(cause) and ", "if "),
+        ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
+        ("a witness ran every shard", " and not build.only and build.purpose", " and build.purpose"),
+        ("a clock that went back puts no rung off", "went_back or ", ""),
+    ],
+    ("core/ladder_planner.py", STORIES): [
+        ("a red spell ends a complete ladder", "if not ladder.setback and (", "if ladder.is_open and ("),
+        ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
+    ],
+    ("core/rules.py", RULES): [
+        ("a large pool demands a ladder", "found or needs_ladder(state, head, capacity)", "found"),
+    ],
+    ("audit/ladders.py", AUDIT): [
+        ("the verdict cites its ladder", "is_on_record and cited ==", "is_on_record or cited =="),
+        ("its failures are beyond chance", "        self._beyond_chance()\n", ""),
+        ("it repeats a failure after a control", "        self._repeat(first, control, second)\n", ""),
+        ("it hung twice", "if HUNG in self._causes:", "if False:"),
+        ("it has witnesses", "if _passed_at(control) > _began(second)[0]:", "if False:"),
+        ("whole builds decide", "        self._whole_builds(control, last)\n", ""),
+    ],
+}
+
+MUTATIONS = {
+    Mutation(file, *mutation): [suite]
+    for (file, suite), mutations in LISTED.items()
+    for mutation in mutations
+}

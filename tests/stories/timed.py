@@ -1,0 +1,168 @@
+"""A story in which time passes by itself, in a pool that is large enough for ladders."""
+
+from collections.abc import Callable
+from functools import reduce
+from typing import Any
+
+from tests.stories.story import Story
+from tollgate.core import records as r
+from tollgate.core.ladder_model import Ladder
+from tollgate.core.ladder_planner import Lead
+from tollgate.core.model import Build, BuildKind, Candidate, Symptom
+from tollgate.core.policy import Idle
+from tollgate.core.rules import LADDERS_FROM
+from tollgate.lab.sim.workers import Job
+
+# All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.
+RUN, SERVICE_AT, FAILS_AT, SILENT_AT, HUNG_AT = 100, 30, 40, 50, 170
+TICK = 2
+SHARDS = 2
+LARGE, SMALL = LADDERS_FROM * SHARDS, LADDERS_FROM * SHARDS - 1
+
+
+class TimedStory(Story):
+    """It begins once "Z" has landed, so that the gate knows how long a run takes."""
+
+    def __init__(self, policy: Any = "classic", *, workers: int = LARGE, named: bool = True, **settings: Any):
+        super().__init__(policy, workers=workers, shards=SHARDS, **settings)
+        # What a job calls a test that it has failed.
+        self.name_of: Callable[[Build, str], str | None] = lambda build, test: test if named else None
+        # Whether the service fails a job of this build that asks now.
+        self.is_down: Callable[[Build], bool] = lambda build: False
+        # Whether a build passes, though its tree is broken.
+        self.is_lucky: Callable[[Build], bool] = lambda build: False
+        # Whether a build that would pass goes on instead.
+        self.is_slow: Callable[[Build], bool] = lambda build: False
+        self.each_tick: Callable[[], object] = lambda: None
+        self._served = set[Job]()
+        self._accused: tuple[Candidate, Lead] | None = None
+        self.began = 0.0
+        self.approve("Z")
+        if policy is Idle:
+            self.lands("Z")
+        self.finish()
+        del self.ids["Z"]
+        self.began = self.world.time
+
+    @property
+    def age(self) -> float:
+        return self.world.time - self.began
+
+    def has_outages(self, *spells: tuple[float, float]) -> None:
+        self.is_down = lambda build: any(start <= self.age < end for start, end in spells)
+
+    def tick(self) -> None:
+        self.wait(TICK)
+        for job in self.workers.jobs:
+            if job.running and (build := self.world.state.builds.get(job.run.build)):
+                self._go_on(job, build, self.world.time - job.began_at)
+        self.world.hear_workers()
+        self.settle()
+        self._keep_suspecting()
+        self.each_tick()
+        assert len(self.world.state.live_builds) < 2 * LARGE, "builds are started without end"
+
+    def _go_on(self, job: Job, build: Build, age: float) -> None:
+        world = self.world
+        if job.shard == 0 and age >= SERVICE_AT and job not in self._served:
+            self._served.add(job)
+            if self.is_down(build) and world.has_tests(job.run):
+                world.end(job, "failed", self.name_of(build, "service"))
+                return
+        culprit = world.culprit(job.run) if job.shard == 1 and not self.is_lucky(build) else None
+        if not culprit:
+            if age >= RUN and not self.is_slow(build):
+                world.end(job, "passed", silence=1)
+        elif culprit.effect == "breaks":
+            if age >= FAILS_AT:
+                world.end(job, "failed", self.name_of(build, culprit.name))
+        elif age >= HUNG_AT and culprit.effect == "is quiet":
+            world.end(job, "passed", silence=age)
+        elif age >= HUNG_AT:
+            world.end(job, "timeout", silence=age)
+        elif age >= SILENT_AT and not job.held.symptoms:
+            self.workers.show(job, (Symptom(job.shard, age, None),))
+
+    def until(self, condition: Callable[[], object], *, runs: float = 20) -> None:
+        deadline = self.age + runs * RUN
+        while not condition():
+            assert self.age < deadline, f"still waiting after {runs} runs: {self.world.state.ladders}"
+            self.tick()
+
+    def goes_on(self, seconds: float) -> None:
+        end = self.age + seconds
+        while self.age < end:
+            self.tick()
+
+    def finish(self, *, runs: float = 20) -> None:
+        self.until(lambda: not (self.world.state.queue or self.workers.jobs), runs=runs)
+
+    # What a policy does, for stories that have none.
+
+    def tree(self, names: str) -> Candidate:
+        """Main plus these queued changes."""
+        return reduce(self.planner.extend, map(self.change, names), self.world.state.root)
+
+    def starts(self, names: str, kind: BuildKind = "chain") -> Build:
+        build = self.planner.start(self.tree(names), kind, 0, "the story says so")
+        self.settle()
+        return build
+
+    def lands(self, name: str) -> None:
+        build = self.starts(name)
+        self.until(lambda: not build.live)
+        self.planner.land([build])
+        self.settle()
+
+    def accuses(self, names: str, cause: str | None = None) -> Ladder:
+        """Suspects that tree from now on, once a scout of it has failed."""
+        scout, cause = self.starts(names, "scout"), names[-1] if cause is None else cause
+        self.until(lambda: scout.told_of(cause))
+        self._accused = self.tree(names), Lead(scout, cause)
+        self._keep_suspecting()
+        return self.until_open(names[-1])
+
+    def _keep_suspecting(self) -> None:
+        if self._accused and not self._accused[0].void and self._accused[0] is not self.world.state.root:
+            self.planner.suspect(self._accused[0], 0, leads=self._accused[1:])
+            self.settle()
+
+    # What can be seen.
+
+    def ladder(self, name: str) -> Ladder | None:
+        ladders = map(self.world.state.ladders.get, self.change(name).candidates)
+        return max(filter(None, ladders), key=lambda each: each.opened_index, default=None)
+
+    def until_open(self, name: str) -> Ladder:
+        self.until(lambda: (ladder := self.ladder(name)) and ladder.is_open)
+        return self.ladder(name)
+
+    def about(self, name: str, kind: type[r.Record]) -> list[Any]:
+        """The records of that kind about the change, or about any of its candidates."""
+        id, trees = self.ids[name], self.change(name).candidates
+        return [
+            each
+            for each in self.records(kind)
+            if getattr(each, "change", None) == id or getattr(each, "candidate", None) in trees
+        ]
+
+    @property
+    def ladder_builds(self) -> list[Build]:
+        """The live ones."""
+        return [each for each in self.world.state.live() if each.is_of_ladder]
+
+    def setbacks(self, name: str) -> list[str]:
+        return [each.setback for each in self.about(name, r.LadderClosed)]
+
+    def verdict(self, name: str) -> r.Rejected:
+        (rejected,) = self.about(name, r.Rejected)
+        return rejected
+
+    def archives(self) -> None:
+        self.world.take_snapshot()
+        self.world.archive_ended(1000)
+        self.settle()
+
+    def the_end(self) -> None:
+        super().the_end()
+        self.world.check_audit()
