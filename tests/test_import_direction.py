@@ -44,7 +44,7 @@ PARTS = {
         "faults storage merging restore landing status history approvals service leadership http ."
     ),
     "policy.scouted": "tuning inference planning .",
-    "lab": "workloads sim bench",
+    "lab": "workloads sim bench verdicts",
 }
 FORBIDDEN = {
     # It forms beliefs, and only `planning` acts on them.

@@ -124,3 +124,7 @@ def test_storm():
 
 def test_stacks():
     assert "squash stack: " in run("stacks", CHANGES=2)
+
+
+def test_wrong_verdicts():
+    assert run("wrong_verdicts", "--worlds=^flapping$", "--suspects=3", "--jobs=1").count("/3") == 3

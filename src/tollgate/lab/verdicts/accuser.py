@@ -1,0 +1,49 @@
+"""A policy that blames one good change, and asks for its verdict as `scouted` would.
+
+It stands for blame at its worst: it is sure from the first failure on, until a build of the suspect passes.
+"""
+
+from tollgate.base.config import Config
+from tollgate.core.ladder_planner import Lead
+from tollgate.core.model import HUNG, Build, Candidate
+from tollgate.core.planner import Planner
+from tollgate.core.policy import Idle, Memory
+from tollgate.core.state_view import StateView
+from tollgate.policy.scouted.tuning import Tuning
+
+TUNING = Tuning()
+
+
+class Accuser(Idle):
+    def __init__(
+        self, config: Config, state: StateView, memory: Memory, *, first: Build, change: int, copies: int
+    ) -> None:
+        """`first` is the build whose failure makes `change` a suspect."""
+        super().__init__(config, state, memory)
+        self._state, self._first, self._change, self._copies = state, first, state.changes[change], copies
+
+    def plan(self, planner: Planner) -> None:
+        state, first, change = self._state, self._first, self._change
+        if change is not state.head or not (first.binds or first.symptoms):
+            return
+        exact = planner.extend(state.root, change)
+        tries, failed, wanted = state.chain_builds(exact), planner.failures(exact), 1
+        is_sure = not first.excused and all(each.state != "passed" for each in state.builds_of(change))
+        if is_sure or failed or any(each.symptoms and not each.excused for each in tries):
+            leads = [Lead(first, first.failure.cause if first.failure else HUNG, 0)] if is_sure else []
+            planner.suspect(exact, 0, self._copies, leads)
+            wanted = self._builds_wanted(planner, exact, failed)
+            if failed and not wanted and planner.reject(failed[0]):
+                return
+        for _ in range(wanted - sum(each.live for each in state.chain_builds(exact))):
+            planner.start(exact, "chain", 0, "it is suspected")
+
+    def _builds_wanted(self, planner: Planner, exact: Candidate, failed: list[Build]) -> int:
+        if planner.needs_ladder(exact) or any(each.reason == "timeout" for each in failed):
+            return 0
+        if self._first.symptoms:
+            return 2
+        wanted = max(0, TUNING.failures_between[0] - len(failed))
+        if wanted and not planner.is_proven(exact):
+            wanted = max(wanted - 1, not failed)
+        return wanted and max(wanted, min(self._copies, TUNING.suspect_copies))
