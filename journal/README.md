@@ -58,6 +58,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [host-goes-back](host-goes-back.md): A git host whose fetches lag, or that loses pushes
 - [pins](pins.md): Keeping thousands of queued commits on the origin
 - [restores](restores.md): What a restore may believe
+- [checking-old-data](checking-old-data.md): How we know that 0.4.0's data means what it meant
 - [endings](endings.md): Keeping every verdict on the origin
 - [mirror](mirror.md): The coordinator's copy of the repository
 - [reading-objects](reading-objects.md): Reading the mirror without crashing on damage
