@@ -17,6 +17,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
 - [ladder](ladder.md): A proof that overlaps its runs, in large pools
+- [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines
