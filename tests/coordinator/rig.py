@@ -23,7 +23,8 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.config import Cluster, Config, Job, Queue, Repo
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult

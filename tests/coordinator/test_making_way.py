@@ -149,7 +149,7 @@ async def hold_trials(pair, outcomes):
         if not tries[-1]:
             raise Unavailable("refused")
 
-    failing = SimpleNamespace(pushes_fail=True, origin=SimpleNamespace(check_key=check_key))
+    failing = SimpleNamespace(pushes_fail=True, host_check=SimpleNamespace(check_key=check_key))
     await race(push_trial.make_way_for_pushes(pair, "a", failing), until(lambda: len(tries) >= 40))
     return len(tries)
 
@@ -209,7 +209,7 @@ async def test_an_idle_leader_that_renews_no_lease_says_that_the_store_is_gone(p
     pair.store.renew = pair.store.resign = renew
     store_is_gone, node = False, Election(pair, "a")
     node.leader, node._lease_seconds = (
-        SimpleNamespace(own_problem=None, engine=SimpleNamespace(trouble=None)),
+        SimpleNamespace(condition=leader(), engine=SimpleNamespace(trouble=None)),
         0.05,
     )
     monkeypatch.setattr(node, "_serve", idle)

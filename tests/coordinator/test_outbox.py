@@ -85,7 +85,7 @@ async def test_nor_is_it_counted_in_the_backlog_or_the_metrics(site, monkeypatch
         await site.current.service.withdraw(change.id)
     assert await counted() == (False, False)
     monkeypatch.setattr(leader.pool, "summary", list)
-    assert leader.readings(None)["queued"] == 2
+    assert leader.condition.readings(None)["queued"] == 2
 
     site.host.hook("pre-receive", "exit 0")
     await site.verdict(change.id)

@@ -13,6 +13,7 @@ from tollgate.base.config import Repo
 from tollgate.core.model import Approval
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import LandingStep, Mark, Origin
 
 LINES = "".join(f"line {number}\n" for number in range(20))
@@ -114,6 +115,7 @@ class Leader:
         self.mirror = Mirror(folder, repo)
         self.merger = Merger(self.mirror)
         self.origin = Origin(self.mirror)
+        self.host_check = HostCheck(self.mirror, self.origin)
 
     async def merged(self, onto: Merged | str, commit: str, main: str | None = None) -> Merged:
         if isinstance(onto, str):

@@ -234,7 +234,7 @@ async def test_a_pin_that_cannot_be_deleted_does_not_block_landing(host, leader)
 async def test_a_word_in_the_origins_url_is_not_taken_for_damage_to_the_mirror(host, leaders):
     (link := host.path.with_name("broken-or-corrupt.git")).symlink_to(host.path)
     leader = await leaders.standby(url=str(link))
-    await leader.origin.check()
+    await leader.host_check.check()
     host.hook("pre-receive", "echo not today; exit 1")
     with pytest.raises(PushRefused, match="not today"):
         await leader.origin.move_fence(leader.mark)
@@ -253,7 +253,7 @@ async def test_the_look_at_the_fence_after_a_pin_sees_a_later_leader_and_waits_f
 
 async def test_the_check_of_a_good_host_leaves_no_trace(host, leader):
     before = host.git("for-each-ref")
-    await leader.origin.check()
+    await leader.host_check.check()
     assert host.git("for-each-ref") == before
 
 
@@ -277,7 +277,7 @@ async def test_the_check_of_a_good_host_leaves_no_trace(host, leader):
 async def test_the_check_finds_a_host_that_would_refuse_us(host, leader, hook, script, complaint):
     host.hook(hook, script)
     with pytest.raises(PushRefused, match=complaint):
-        await leader.origin.check()
+        await leader.host_check.check()
     assert host.main == host.first
 
 
@@ -288,7 +288,7 @@ async def test_the_check_passes_a_host_that_wants_a_ticket_in_each_authors_commi
     host.set_main(host.commit(host.first, {"a": "a\n"}, title))
     untitled = 'git log --no-merges --format=%s "$2..$3" | grep -qv ^PROJ-'
     host.hook("update", f'[ "$1" != refs/heads/main ] || ! {untitled}')
-    await (await leaders.next(merge_method=method)).origin.check()
+    await (await leaders.next(merge_method=method)).host_check.check()
 
 
 @pytest.mark.parametrize("method", ["merge", "squash"])
@@ -296,13 +296,13 @@ async def test_the_check_passes_a_host_that_wants_a_ticket_in_merges_too(leaders
     work = host.commit(host.first, {"a": "a\n"}, "PROJ-1 Add a")
     host.set_main(host.git("commit-tree", host.tree(work), "-p", host.first, "-p", work, "-m", "By hand"))
     host.hook("update", '[ "$1" != refs/heads/main ] || ! git log --format=%s "$2..$3" | grep -qv PROJ-')
-    await (await leaders.next(merge_method=method)).origin.check()
+    await (await leaders.next(merge_method=method)).host_check.check()
 
 
 async def test_the_trial_of_a_key_leaves_the_hosts_refs_as_they_were(host, leader):
     host.git("update-ref", "refs/heads/refs/tollgate/check/key", host.first)
     before = host.git("for-each-ref")
-    await leader.origin.check_key()
+    await leader.host_check.check_key()
     assert host.git("for-each-ref") == before
 
 
@@ -310,7 +310,7 @@ async def test_the_check_finds_a_host_that_hides_the_gates_refs(host, leader):
     before = host.git("for-each-ref")
     host.git("config", "uploadpack.hideRefs", "refs/tollgate")
     with pytest.raises(PushRefused, match="hides those refs"):
-        await leader.origin.check()
+        await leader.host_check.check()
     assert host.git("for-each-ref") == before
 
 
@@ -323,20 +323,20 @@ async def test_the_check_is_not_misled_by_a_landing_that_gets_in_between(host, l
         await push(*arguments)
 
     monkeypatch.setattr(leader.mirror, "push", push_after_a_landing)
-    await leader.origin.check()
+    await leader.host_check.check()
     assert not late
 
 
 async def test_the_check_finds_a_host_without_atomic_pushes(host, leader):
     host.git("config", "receive.advertiseAtomic", "false")
     with pytest.raises(PushRefused, match="does not support --atomic"):
-        await leader.origin.check()
+        await leader.host_check.check()
 
 
 async def test_a_dry_run_needs_no_right_to_push(host, leaders, tmp_path):
     host.hook("pre-receive", f"touch {tmp_path / 'pushed'}; exit 1")
     leader = await leaders.standby(dry_run=True)
-    await leader.origin.check_landing()
+    await leader.host_check.check_landing()
     assert "pushes nothing" in await check_origin(
         Config(repo=leader.mirror.repo, jobs=(Job(command="true"),))
     )
@@ -353,5 +353,5 @@ async def test_the_check_outlasts_a_lost_reply_and_leaves_no_trace(host, leader,
             raise OriginDown("the reply was lost")
 
     monkeypatch.setattr(leader.mirror, "push", lossy)
-    await leader.origin.check()
+    await leader.host_check.check()
     assert host.git("for-each-ref") == before

@@ -45,7 +45,7 @@ async def url(host):
 
 async def test_large_requests_and_unknown_commits_over_http(host, leaders, url):
     leader = await leaders.next(url=url)
-    await leader.origin.check()
+    await leader.host_check.check()
     commits = [host.change(f"c{number}") for number in range(30)]
     main = await leader.origin.read_main()
     *found, unknown = await leader.mirror.inspect([*commits, "1" * 40], main)

@@ -167,5 +167,5 @@ async def test_the_check_of_a_host_waits_for_its_replica(host, leader, replica, 
         return found
 
     monkeypatch.setattr(leader.mirror, "peek", peek_and_copy)
-    await leader.origin.check()
+    await leader.host_check.check()
     assert not host.refs("refs/tollgate/check")

@@ -230,4 +230,4 @@ MUTATIONS = {
     Mutation(file, *check): ["tests/coordinator"] for file, checks in LISTED.items() for check in checks
 }
 OLDER_FENCE = "an older fence is noticed", "seen.commit not in self._own_fences", "not seen.commit"
-MUTATIONS[Mutation("git/origin/origin.py", *OLDER_FENCE)] = ["tests/git/test_fence.py"]
+MUTATIONS[Mutation("git/origin/fenced_refs.py", *OLDER_FENCE)] = ["tests/git/test_fence.py"]

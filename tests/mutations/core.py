@@ -171,7 +171,7 @@ LISTED = {
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
         ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
     ],
-    "git/origin/origin.py": [
+    "git/origin/fenced_refs.py": [
         (
             "a push needs the fence as it was",
             '{ref: seen.commit or ""}',
@@ -183,6 +183,8 @@ LISTED = {
             "seen.commit not in self._own_fences or seen.fence.mark.epoch != mark.epoch",
             "False",
         ),
+    ],
+    "git/origin/origin.py": [
         ("a landing needs its base", "if main.commit != base:", "if False:"),
         ("a pin with no answer stays known", "find them.\n                self.pins.apply(edits)", ""),
     ],

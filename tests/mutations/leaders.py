@@ -11,13 +11,13 @@ LISTED = {
     "coordinator/leadership/election.py": (
         (
             "a leader without room makes way",
-            "            make_way_for_commits(self._context, self.name, leader),\n",
+            "            make_way_for_commits(self._context, self.name, leader.condition),\n",
             "",
             f"{SICK}::test_a_leader_without_room_for_one_commit_makes_way_for_one_with_room",
         ),
         (
             "a leader whose pushes fail makes way",
-            "            make_way_for_pushes(self._context, self.name, leader),\n",
+            "            make_way_for_pushes(self._context, self.name, leader.condition),\n",
             "",
             f"{SICK}::test_a_leader_whose_pushes_alone_are_refused_or_cut_makes_way",
         ),

@@ -9,8 +9,8 @@ from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from tollgate.base.config import Config
 from tollgate.coordinator.http.server import Api
+from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
-from tollgate.coordinator.leadership.leader import CoordinatorContext
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger

@@ -19,6 +19,7 @@ from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin
 from tollgate.local.certificate_names import names_host
 from tollgate.runtime.git_auth import shown_url
@@ -141,7 +142,7 @@ async def check_origin(config: Config) -> str:
                 )
             if repo.dry_run:
                 return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
-            await Origin(mirror).check()
+            await HostCheck(mirror, Origin(mirror)).check()
         finally:
             await mirror.close()
     return f"{shown_url(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"

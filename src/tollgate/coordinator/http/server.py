@@ -17,8 +17,9 @@ from tollgate.base.validation import explain
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route, get_status
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
+from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
-from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
@@ -185,7 +186,8 @@ class Api:
 
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = self._election.leader
-        body = self._context.metrics.render(leader.readings(self._election.store_trouble) if leader else {})
+        readings = leader.condition.readings(self._election.store_trouble) if leader else {}
+        body = self._context.metrics.render(readings)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _openapi(self, _: web.Request) -> web.Response:

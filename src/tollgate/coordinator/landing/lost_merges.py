@@ -20,8 +20,9 @@ from tollgate.core.limits import MOST_OFF_MAIN
 from tollgate.core.model import Change
 from tollgate.git.mirror.lost import MOST_LOST
 from tollgate.git.mirror.mirror import LOST, Main, Mirror
-from tollgate.git.origin.origin import Origin, PushRefused, Vouch
+from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.push import push
+from tollgate.git.origin.relinking import Vouch
 
 log = structlog.get_logger()
 

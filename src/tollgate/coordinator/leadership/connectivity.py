@@ -9,7 +9,8 @@ from typing import NoReturn
 import aiohttp
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.condition import Condition
+from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import LINK_ERRORS
 from tollgate.runtime.tasks import race
@@ -70,7 +71,7 @@ def peers_of(context: CoordinatorContext, name: str) -> dict[str, str]:
     return {peer: url for peer, url in context.config.cluster.coordinators.items() if peer != name}
 
 
-async def make_way(context: CoordinatorContext, name: str, leader: Leader) -> None:
+async def make_way(context: CoordinatorContext, name: str, leader: Condition) -> None:
     """Raises `Stranded`. If the other coordinators are no better off, the leader stays."""
     peers, checks = peers_of(context, name), 0
     while True:
@@ -94,7 +95,7 @@ class _Contest:
         # By peer: when the first of its present run of passes ended.
         self._passing_since: dict[str, float] = {}
 
-    async def prove_fit(self, name: str, leader: Leader) -> None:
+    async def prove_fit(self, name: str, leader: Condition) -> None:
         while True:
             began = time.monotonic()
             if not (problem := leader.own_problem or await why_unfit(self._context, name)):

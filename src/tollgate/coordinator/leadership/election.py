@@ -11,9 +11,10 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.history.indexer import follow_as_standby
 from tollgate.coordinator.landing.takeover import EpochTooLow
 from tollgate.coordinator.leadership.connectivity import Stranded, make_way
+from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.handicap import make_way_for_commits
 from tollgate.coordinator.leadership.health import MISSES_TO_REPORT, CoordinatorHealth, ask_health
-from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.snapshots import Loader
@@ -62,7 +63,7 @@ class Election:
         config, disk = self._context.config, self._context.disk.problem
         health = CoordinatorHealth(None, config.job_digest, config.repo.merge_method, disk=disk)
         if self.leader:
-            problem = self.leader.own_problem
+            problem = self.leader.condition.own_problem
             health.role, health.error = "leader", self.store_trouble or (problem and f"the leader {problem}")
         elif not self.other:
             health.error = self.why_leaderless
@@ -167,7 +168,7 @@ class Election:
         self._announce(leader, None)
         await race(
             leader.run(),
-            make_way(self._context, self.name, leader),
-            make_way_for_commits(self._context, self.name, leader),
-            make_way_for_pushes(self._context, self.name, leader),
+            make_way(self._context, self.name, leader.condition),
+            make_way_for_commits(self._context, self.name, leader.condition),
+            make_way_for_pushes(self._context, self.name, leader.condition),
         )

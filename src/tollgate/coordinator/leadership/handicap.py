@@ -4,8 +4,9 @@ import asyncio
 from typing import NoReturn
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.connectivity import Stranded, is_fit, peers_of
-from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.context import CoordinatorContext
 
 # An origin that fails at random seldom fails so many in turn with fetches of main that pass.
 FAILED_TRIES = 3
@@ -13,7 +14,7 @@ FAILED_TRIES = 3
 REST_SECONDS = 60.0
 
 
-async def make_way_for_commits(context: CoordinatorContext, name: str, leader: Leader) -> NoReturn:
+async def make_way_for_commits(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
     """Raises `Stranded`. The peer must first fetch them itself, so equally tight ones never take turns."""
     while True:
         commits = await context.mirror.next_unfetched()

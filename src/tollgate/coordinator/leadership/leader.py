@@ -6,15 +6,8 @@ request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Poo
 
 import asyncio
 from collections.abc import Sequence
-from dataclasses import dataclass
-from pathlib import Path
 from typing import assert_never
 
-import aiohttp
-import structlog
-
-from tollgate.base.config import Config
-from tollgate.base.errors import Unavailable
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
@@ -24,8 +17,10 @@ from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
-from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.leadership.condition import Condition
+from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.notes import Notes
+from tollgate.coordinator.leadership.pool_reports import PoolReports
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
@@ -44,81 +39,22 @@ from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.coordinator.storage.snapshots import Snapshots
 from tollgate.core import effects
 from tollgate.core.gate import Gate
-from tollgate.core.hangs import HangLimit
-from tollgate.core.model import Change, Seat, ShardResult, Symptom
+from tollgate.core.model import Change
 from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
-from tollgate.git.merge.merger import Merger
-from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.origin import Origin, PushRefused
+from tollgate.git.origin.host_check import HostCheck
+from tollgate.git.origin.origin import Origin
 from tollgate.packs.publish.fork_lfs import ForkLfs
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.pool import Pool
-from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.tasks import race
-from tollgate.runtime.tokens import Tokens
-from tollgate.store.interface import Store, Term
+from tollgate.store.interface import Term
 
-log = structlog.get_logger()
-
-OUTSIDE_PUSH_NOTICE_SECONDS = 3600
-HOST_CHECK_DELAY_SECONDS = 5.0
-HOST_RECHECK_SECONDS = 60.0
 CONTENT_CHECK_SECONDS = 1.0
-
-
-@dataclass(frozen=True)
-class CoordinatorContext:
-    """What a coordinator keeps from one term to the next."""
-
-    config: Config
-    folder: Path
-    tokens: Tokens
-    session: aiohttp.ClientSession
-    store: Store
-    mirror: Mirror
-    merger: Merger
-    metrics: Metrics
-    disk: DiskWatch
-
-
-class _PoolReports:
-    def __init__(self, engine: Engine) -> None:
-        self._engine = engine
-
-    def pool_changed(self, live_workers: int, machines: int) -> None:
-        self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines))
-
-    def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
-        return self._engine.submit(Gate.build_started, build, seats)
-
-    def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
-        self._engine.submit(Gate.shard_prepares, build, shard, preparing)
-
-    def symptom_seen(self, build: int, symptom: Symptom) -> None:
-        self._engine.submit(Gate.symptom_seen, build, symptom)
-
-    def shard_ended(self, build: int, result: ShardResult) -> None:
-        self._engine.submit(Gate.shard_ended, build, result)
-
-    def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        self._engine.submit(Gate.build_lost, build, why, machine)
-
-    def build_aborted(self, build: int, why: str, machine: str) -> None:
-        self._engine.submit(Gate.build_aborted, build, why, machine)
-
-    def hang_limit(self, shard: int) -> HangLimit:
-        return self._engine.view.hang_limit(shard)
-
-    def changes_in(self, build: int) -> set[int] | None:
-        return self._engine.view.changes_in(build)
-
-    async def stored(self) -> None:
-        await self._engine.stored()
 
 
 class Leader:
@@ -127,7 +63,7 @@ class Leader:
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch)
         self.engine = engine = Engine(store, term, gate, last_index, now)
-        self.pool = Pool(config, context.tokens, context.session, term.epoch, term.url, _PoolReports(engine))
+        self.pool = Pool(config, context.tokens, context.session, term.epoch, term.url, PoolReports(engine))
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self.publisher = Publisher(
@@ -163,10 +99,21 @@ class Leader:
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
-        self._metrics, self._disk, self._mirror = context.metrics, context.disk, mirror
-        self._host_problem: str | None = None
-        # Completes a sentence about the leader. It leaves /healthz alone, since the leader serves all else.
-        self.handicap: str | None = None
+        self._metrics, self._mirror = context.metrics, mirror
+        self.condition = Condition(
+            engine,
+            self.pool,
+            mirror,
+            context.disk,
+            origin,
+            self._assembler,
+            self._lander,
+            self._outbox,
+            self._takeover.lost_merges,
+            self._standbys,
+            lambda: self.bridge.notices if self.bridge else (),
+            HostCheck(mirror, origin),
+        )
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)
         self.bridge = self._make_bridge(context, term) if config.forge else None
@@ -177,7 +124,8 @@ class Leader:
     def _make_service(self, context: CoordinatorContext, term: Term, archive: Archive) -> GateService:
         config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover
         guard = AnswerGuard(engine, archive, takeover, self._outbox)
-        views = Views(config, term, engine, pool, takeover, self._forecast, self._notices, self._stall)
+        notices, stall = self.condition.notices, self.condition.stall
+        views = Views(config, term, engine, pool, takeover, self._forecast, notices, stall)
         history = HistoryQueries(self._indexer)
         queries = Queries(config, engine, guard, views, archive, history, pool)
         approvals = Approvals(
@@ -214,7 +162,7 @@ class Leader:
             self._assembler.keep_dispatching(),
             self._snapshots.run(),
             self._indexer.run(),
-            self._check_host(),
+            self.condition.check_host(),
             self._report_content_outages(),
             self._standbys.run(),
             self._notes.run(),
@@ -253,92 +201,9 @@ class Leader:
                 case _:
                     assert_never(effect)
 
-    async def _check_host(self) -> None:
-        """Tells the operator before the first landing does. It waits, to stay out of a failover's way."""
-        await asyncio.sleep(HOST_CHECK_DELAY_SECONDS)
-        while True:
-            try:
-                # Moving the fence has shown that it takes custom refs.
-                await self.origin.check_landing()
-            except Unavailable as error:
-                log.warning("the host failed its check", error=str(error))
-                self._host_problem = str(error) if isinstance(error, PushRefused) else None
-                await asyncio.sleep(HOST_RECHECK_SECONDS)
-            else:
-                self._host_problem = None
-                await asyncio.Event().wait()
-
     async def _report_content_outages(self) -> None:
         reported = None
         while True:
             await asyncio.sleep(CONTENT_CHECK_SECONDS)
             if (outage := self.publisher.supplier.blame.outage) != reported:
                 self.engine.submit(Gate.content_outage_seen, reported := outage)
-
-    @property
-    def own_problem(self) -> str | None:
-        """What keeps it from its work, and is no outage of something else."""
-        unreached = "takes no connections from the other coordinators"
-        return self._disk.problem or (unreached if self._standbys.none_reaches_leader else None)
-
-    def is_cut_off(self) -> bool:
-        """Whether it may be. An outage or a slow origin looks the same."""
-        if self.engine.trouble or self._mirror.push_trouble:
-            return True
-        lacks_origin = self.engine.view.pauses.find("origin", "main_unread")
-        return bool(lacks_origin) or self._lander.is_stuck or self.pool.no_cell_serves
-
-    @property
-    def pushes_fail(self) -> bool:
-        """One failure alone may have lost a race with someone else's push."""
-        return self.origin.failed_pushes > 1 or bool(self.engine.view.pauses.find("push_refused"))
-
-    def readings(self, store_trouble: str | None) -> dict[str, float]:
-        """For `metrics.GAUGES`."""
-        engine, state = self.engine, self.engine.state
-        return {
-            "leader": 1,
-            "paused": bool(store_trouble or engine.view.pauses.current),
-            "store_up": not store_trouble,
-            "main_red": state.health == "red",
-            "queued": len(state.queue) + len(state.unsaved),
-            "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
-            "stalled": bool(self._stall()),
-            "window": engine.view.policy.window,
-            "live_builds": len(state.live_builds),
-            "workers_live": self.pool.live,
-            "workers_busy": self.pool.busy,
-            "workers_wanted": engine.view.workers_wanted,
-            "machines_slow": sum(bool(machine.slow) for machine in self.pool.summary()),
-            "machines_quarantined": sum(bool(machine.quarantined) for machine in self.pool.summary()),
-            "merges": self._assembler.merges,
-            "slowest_step_seconds": engine.slowest_step_seconds,
-        }
-
-    def _stall(self) -> str | None:
-        engine = self.engine
-        slow_store = None if engine.view.pauses.current else engine.write_times.stall(engine.state)
-        return slow_store or engine.view.stall(engine.now(), engine.trouble or self._assembler.trouble)
-
-    def _notices(self) -> list[str]:
-        push_trouble = None if self.engine.view.pauses.find("origin") else self._mirror.push_trouble
-        notices = [
-            push_trouble and f"the leader can't push to the origin: {push_trouble}",
-            self.own_problem and f"the leader {self.own_problem}",
-            self.handicap and f"the leader {self.handicap}",
-            self.engine.write_times.notice,
-            self._host_problem,
-            self._outbox.notice,
-            *self._takeover.lost_merges.notices,
-            self._assembler.trouble,
-            *self.engine.faults.notices,
-            *(self.bridge.notices if self.bridge else ()),
-        ]
-        notices += [*self._standbys.notices, *self.pool.notices]
-        if push := self.engine.state.outside_push:
-            commit, at = push
-            if self.engine.now() - at < OUTSIDE_PUSH_NOTICE_SECONDS:
-                notices.append(
-                    f"main was moved to {commit[:12]} from outside the gate, which voided every build"
-                )
-        return [notice for notice in notices if notice]

@@ -7,6 +7,7 @@ pushes, which change no branch. They use up turns of `pushes_per_minute`, so it 
 import asyncio
 from typing import NoReturn
 
+from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.connectivity import (
     CHECK_SECONDS,
     Stranded,
@@ -14,8 +15,9 @@ from tollgate.coordinator.leadership.connectivity import (
     peers_of,
     works,
 )
-from tollgate.coordinator.leadership.leader import CoordinatorContext, Leader
+from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin
 
 TRIAL_PATH = "/internal/push-trial"
@@ -25,7 +27,7 @@ PUSHES_A_TRIAL = 4
 REST_SECONDS = 60.0
 
 
-async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Leader) -> NoReturn:
+async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
     """Raises `Stranded`. It stays if the host refuses what it pushes, or treats the others alike."""
     while True:
         await asyncio.sleep(CHECK_SECONDS)
@@ -38,13 +40,13 @@ async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Le
             await asyncio.sleep(REST_SECONDS)
 
 
-async def _does_better(context: CoordinatorContext, url: str, leader: Leader) -> bool:
+async def _does_better(context: CoordinatorContext, url: str, leader: Condition) -> bool:
     for _ in range(PEERS_PASSES):
-        if await works(leader.origin.check_key()):
+        if await works(leader.host_check.check_key()):
             return False
         if not await _peer_may_push(context, url):
             return False
-    return not await works(leader.origin.check_key())
+    return not await works(leader.host_check.check_key())
 
 
 async def _peer_may_push(context: CoordinatorContext, url: str) -> bool:
@@ -59,4 +61,4 @@ async def _peer_may_push(context: CoordinatorContext, url: str) -> bool:
 
 async def try_as_standby(mirror: Mirror) -> None:
     mirror.pace.note_other_pusher()
-    await Origin(mirror).check_key()
+    await HostCheck(mirror, Origin(mirror)).check_key()

@@ -1,0 +1,43 @@
+"""Passes the pool's news to the core, and answers its questions from the core's view."""
+
+from collections.abc import Sequence
+
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.gate import Gate
+from tollgate.core.hangs import HangLimit
+from tollgate.core.model import Seat, ShardResult, Symptom
+
+
+class PoolReports:
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+
+    def pool_changed(self, live_workers: int, machines: int) -> None:
+        self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines))
+
+    def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
+        return self._engine.submit(Gate.build_started, build, seats)
+
+    def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
+        self._engine.submit(Gate.shard_prepares, build, shard, preparing)
+
+    def symptom_seen(self, build: int, symptom: Symptom) -> None:
+        self._engine.submit(Gate.symptom_seen, build, symptom)
+
+    def shard_ended(self, build: int, result: ShardResult) -> None:
+        self._engine.submit(Gate.shard_ended, build, result)
+
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        self._engine.submit(Gate.build_lost, build, why, machine)
+
+    def build_aborted(self, build: int, why: str, machine: str) -> None:
+        self._engine.submit(Gate.build_aborted, build, why, machine)
+
+    def hang_limit(self, shard: int) -> HangLimit:
+        return self._engine.view.hang_limit(shard)
+
+    def changes_in(self, build: int) -> set[int] | None:
+        return self._engine.view.changes_in(build)
+
+    async def stored(self) -> None:
+        await self._engine.stored()
