@@ -12,8 +12,11 @@ from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.base.errors import Unavailable
 from tollgate.cell.relay import Relay
 from tollgate.coordinator.leadership import connectivity, election, push_trial, standbys
-from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, Stranded, make_way
+from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, make_way
 from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.making_way import (
+    Stranded,
+)
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.git.mirror.rate_limit import PushRateLimit
 from tollgate.local.ports import reserve_url

@@ -3,21 +3,22 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Sequence
+from collections.abc import Sequence
 from typing import NoReturn
 
-import aiohttp
-
-from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.making_way import (
+    Stranded,
+    peer_passes,
+    peers_of,
+    works,
+)
 from tollgate.protocol.cell_status import cell_status
-from tollgate.protocol.connection import LINK_ERRORS
 from tollgate.runtime.tasks import race
 
 REACH_PATH = "/internal/reach"
 CELL_SECONDS = 2.0
-PEER_SECONDS = 60.0
 CHECK_SECONDS = 1.0
 RETRY_SECONDS = 0.2
 # A new leader has yet to connect to anything.
@@ -27,10 +28,6 @@ STRANDED_CHECKS = 3
 PEERS_LEAD, LEAD_SECONDS = 8, 2.0
 # If its own test has only had no answer yet, one slow request may explain that.
 SILENT_LEAD_SECONDS = 20.0
-
-
-class Stranded(Exception):
-    pass
 
 
 async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
@@ -53,22 +50,10 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
     return None if any(reached) else "has no cell that it reaches and that reaches it"
 
 
-async def works(attempt: Awaitable[object]) -> bool:
-    try:
-        await attempt
-    except Unavailable:
-        return False
-    return True
-
-
 async def _reaches_cell(context: CoordinatorContext, name: str, url: str) -> bool:
     """Both ways, as far as the cell knows."""
     status = await cell_status(context.session, url, CELL_SECONDS)
     return status is not None and context.config.cluster.coordinators[name] not in status.out_of_reach
-
-
-def peers_of(context: CoordinatorContext, name: str) -> dict[str, str]:
-    return {peer: url for peer, url in context.config.cluster.coordinators.items() if peer != name}
 
 
 async def make_way(context: CoordinatorContext, name: str, leader: Condition) -> None:
@@ -124,14 +109,3 @@ class _Contest:
 async def is_fit(context: CoordinatorContext, url: str, commits: Sequence[str] = ()) -> bool:
     """With `commits`, that coordinator must fetch them too."""
     return await peer_passes(context, url + REACH_PATH, "POST" if commits else "GET", list(commits) or None)
-
-
-async def peer_passes(
-    context: CoordinatorContext, url: str, method: str, body: object = None, waits_seconds: float = 0
-) -> bool:
-    headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(PEER_SECONDS + waits_seconds)
-    try:
-        async with context.session.request(method, url, json=body, headers=headers, timeout=timeout) as reply:
-            return reply.ok
-    except LINK_ERRORS:
-        return False

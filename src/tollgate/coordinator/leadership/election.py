@@ -10,11 +10,14 @@ import structlog
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.history.indexer import follow_as_standby
 from tollgate.coordinator.landing.takeover import EpochTooLow
-from tollgate.coordinator.leadership.connectivity import Stranded, make_way
+from tollgate.coordinator.leadership.connectivity import make_way
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.handicap import make_way_for_commits
 from tollgate.coordinator.leadership.health import MISSES_TO_REPORT, CoordinatorHealth, ask_health
 from tollgate.coordinator.leadership.leader import Leader
+from tollgate.coordinator.leadership.making_way import (
+    Stranded,
+)
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.snapshots import Loader

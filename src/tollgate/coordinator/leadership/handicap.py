@@ -1,12 +1,16 @@
 """A leader that can fetch main but not some commit, as for want of room, makes way for one that can."""
 
 import asyncio
+from functools import partial
 from typing import NoReturn
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.condition import Condition
-from tollgate.coordinator.leadership.connectivity import Stranded, is_fit, peers_of
+from tollgate.coordinator.leadership.connectivity import is_fit
 from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.making_way import (
+    make_way_for_better_peer,
+)
 
 # An origin that fails at random seldom fails so many in turn with fetches of main that pass.
 FAILED_TRIES = 3
@@ -19,11 +23,13 @@ async def make_way_for_commits(context: CoordinatorContext, name: str, leader: C
     while True:
         commits = await context.mirror.next_unfetched()
         if error := await _lasting_error(context, commits):
-            why = f"can fetch main but not commit {commits[0][:12]}: {error}"
-            leader.handicap = why
-            for peer, url in peers_of(context, name).items():
-                if await is_fit(context, url, commits):
-                    raise Stranded(f"this coordinator {why}, and {peer} has fetched it")
+            leader.handicap = f"can fetch main but not commit {commits[0][:12]}: {error}"
+            await make_way_for_better_peer(
+                context,
+                name,
+                partial(is_fit, context, commits=commits),
+                lambda peer: f"this coordinator {leader.handicap}, and {peer} has fetched it",
+            )
             await asyncio.sleep(REST_SECONDS)
             leader.handicap = None
 

@@ -8,14 +8,13 @@ import asyncio
 from typing import NoReturn
 
 from tollgate.coordinator.leadership.condition import Condition
-from tollgate.coordinator.leadership.connectivity import (
-    CHECK_SECONDS,
-    Stranded,
+from tollgate.coordinator.leadership.connectivity import CHECK_SECONDS
+from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.making_way import (
+    make_way_for_better_peer,
     peer_passes,
-    peers_of,
     works,
 )
-from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin
@@ -32,11 +31,12 @@ async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Co
     while True:
         await asyncio.sleep(CHECK_SECONDS)
         if leader.pushes_fail:
-            for peer, url in peers_of(context, name).items():
-                if await _does_better(context, url, leader):
-                    raise Stranded(
-                        f"the origin takes no landing from this coordinator, but would from {peer}"
-                    )
+            await make_way_for_better_peer(
+                context,
+                name,
+                lambda url: _does_better(context, url, leader),
+                lambda peer: f"the origin takes no landing from this coordinator, but would from {peer}",
+            )
             await asyncio.sleep(REST_SECONDS)
 
 
