@@ -15,7 +15,8 @@ from tests.git.rig import LINES, run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.core import bases, controls
+from tollgate.core.diffs import bases
+from tollgate.core.verdicts import controls
 from tollgate.git.mirror import maintenance
 from tollgate.packs.publish.packer import Packer
 

@@ -46,7 +46,7 @@ LISTED = {
             "True",
         ),
     ],
-    "core/controls.py": [
+    "core/verdicts/controls.py": [
         ("a control from a red spell shows nothing", "> state.blame_from", "> 0"),
         (
             "bare main shows nothing",
@@ -54,7 +54,7 @@ LISTED = {
             "return True",
         ),
     ],
-    "core/proof.py": [
+    "core/verdicts/proof.py": [
         ("a control follows the first failure", "control.started_index > sign.told_at", "True"),
         ("the deciding build follows the control", "control.ended_index < failure.started_index", "True"),
         ("the last control ends after it", "each.ended_index > build.ended_index", "True"),
@@ -69,10 +69,10 @@ LISTED = {
         ),
         ("an unsteady test needs more runs", " and not any(lacking(state, suspect, failed, build))", ""),
     ],
-    "core/doubt.py": [
+    "core/verdicts/doubt.py": [
         ("tests that main fails are a pause", "return self.widest_failed in self.failing", "return False"),
     ],
-    "core/apply_doubt.py": [
+    "core/verdicts/apply_doubt.py": [
         ("a control's copy may yet pass", "else is_settled and", "else"),
         ("a control's copy has passed", "if controls.has_passed_copy(state, build):", "if False:"),
         ("an outage excuses failures", "build.excused = True", "pass"),
@@ -82,15 +82,15 @@ LISTED = {
             "if True:",
         ),
     ],
-    "core/outages.py": [
+    "core/verdicts/outages.py": [
         ("a short outage excuses failures", ">= FAILURES_IN_A_ROW", "< 0"),
         ("a flake excuses nothing", ">= FAILURES_IN_A_ROW", "> 0"),
     ],
-    "core/bases.py": [
+    "core/diffs/bases.py": [
         ("a retry keeps the base", "*filter(None, failed), ", ""),
         ("a carrier shares the base", "return min(base, Base.of(nearest))", "pass"),
     ],
-    "core/apply_bases.py": [
+    "core/diffs/apply_bases.py": [
         ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
         ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
     ],
@@ -154,7 +154,7 @@ LISTED = {
         ("a failed test binds before its build ends", "if record.symptom.test:", "if False:"),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
-    "core/lost_builds.py": [
+    "core/verdicts/lost_builds.py": [
         ("unbuildable needs several machines", "max(1, min(2, machines))", "1"),
         ("a witness has passed since", "state.proven_at.get(machine, 0) > build.ended_index", "True"),
         ("a lost pool ends a pause once", " or pause.change == state.pool_lost_over", ""),
@@ -163,7 +163,7 @@ LISTED = {
         ("losses must be beyond chance", "** len(streak) <= DEADLY_CHANCE", "<= 1"),
         ("builds on top speak for a tree", "state.subtree(candidate), streak[0]", "[candidate], streak[0]"),
     ],
-    "core/loss_rate.py": [
+    "core/verdicts/loss_rate.py": [
         ("the pool's own rate counts", "max(learnt, ", "max(0, "),
     ],
     "core/ledger.py": [

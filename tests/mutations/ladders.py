@@ -5,7 +5,7 @@ from tests.mutations.mutation import Mutation
 RULES, STORIES = "tests/stories/test_ladder_rules.py", "tests/stories/test_ladders.py"
 AUDIT = "tests/audit/test_ladders.py"
 LISTED = {
-    ("core/ladder.py", RULES): [
+    ("core/verdicts/ladder.py", RULES): [
         ("it takes twelve failures", "len(self.failures) >= self.failures_needed", "self.failures"),
         ("a failed control calls for more", " + MORE_PER_FAILED_CONTROL * failed", ""),
         (
@@ -23,7 +23,7 @@ LISTED = {
         ("the second failure follows its witnesses", "if is_later and is_apart", "if is_apart"),
         ("the second failure began well after its control", "if is_later and is_apart", "if is_later"),
     ],
-    ("core/ladder_trial.py", RULES): [
+    ("core/verdicts/ladder_trial.py", RULES): [
         ("a control began after the opening", "not 0 < each.started_index < ladder.opened_index", "True"),
         ("a control runs the ladder's tests", "_runs_its_tests(state, each, ladder) and ", ""),
         ("the deciding build fails alike", " and self._told(each)]", "]"),
@@ -31,14 +31,14 @@ LISTED = {
         ("two chain builds fail", "if len(self._failed) >= LEAST_FAILURES else", "if True else"),
         ("the last control passes later", "each.ended_index > self._told(deciding)", "True"),
     ],
-    ("core/ladder_planner.py", RULES): [
+    ("core/verdicts/ladder_planner.py", RULES): [
         ("a first failure held the suspect", " and state.holds(each.build, suspect)", ""),
         ("a first failure is one", "if build.told_of(cause) and ", "if "),
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
         ("a witness ran every shard", " and not build.only and build.purpose", " and build.purpose"),
         ("a clock that went back puts no rung off", "went_back or ", ""),
     ],
-    ("core/ladder_planner.py", STORIES): [
+    ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "if not ladder.setback and (", "if ladder.is_open and ("),
         ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
     ],

@@ -53,7 +53,7 @@ LISTED = {
         ("a file that differs keeps its status", " if start.entry(path) == tested.entry(path)", ""),
         ("the widest base keeps what is modified", ".write_edited(kept)", ".write_edited({})"),
     ],
-    ("core/apply_debts.py", "tests/stories/test_selective_jobs.py"): [
+    ("core/diffs/apply_debts.py", "tests/stories/test_selective_jobs.py"): [
         ("a retry keeps what failed", "        _remember_failures(state, change)", "        pass"),
         ("a retry shows those that were queued ahead", "change, state.queue) if", "change, ()) if"),
         ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
@@ -61,14 +61,14 @@ LISTED = {
         ("what landed before a push is shown", "state.queue[: last + 1] if spans else ()", "()"),
         ("a withdrawn change stays owed", "if not has_landed and any(", "if False and any("),
     ],
-    ("core/apply_debts.py", "tests/simulation"): [
+    ("core/diffs/apply_debts.py", "tests/simulation"): [
         ("a second push keeps them too", "debts.merged(debt.spans, spans)", "debts.merged(spans)"),
     ],
-    ("core/apply_debts.py", DIFFS): [
+    ("core/diffs/apply_debts.py", DIFFS): [
         ("a pushed part of a change stays owed", "if state.debts and state.main:", "if False:"),
         ("so does one that lands before a retry", "* (len(own) > 1)", "* False"),
     ],
-    ("core/debts.py", "tests/stories/test_selective_jobs.py"): [
+    ("core/diffs/debts.py", "tests/stories/test_selective_jobs.py"): [
         ("a change that is left out stays owed", "if id not in held))", "if False))"),
         ("so does one that is overtaken", "state.queue if is_promoted else", "[] if is_promoted else"),
     ],
@@ -79,10 +79,10 @@ LISTED = {
             "if False:",
         ),
     ],
-    ("core/debts.py", "tests/stories/test_pauses.py"): [
+    ("core/diffs/debts.py", "tests/stories/test_pauses.py"): [
         ("a fix shows what the fixes ahead owe", "candidate), *carried)", "candidate))"),
     ],
-    ("core/debts.py", BORROWED): [
+    ("core/diffs/debts.py", BORROWED): [
         ("main passes every file first", " and _main_passes_all_files(state, candidate)", ""),
         ("borrowed files fail nobody", "return ALL_FILES in also if", "return True or ALL_FILES in also if"),
         (
@@ -91,7 +91,7 @@ LISTED = {
             " and not is_widened",
         ),
     ],
-    ("core/proof.py", "tests/stories/test_control_rules.py"): [
+    ("core/verdicts/proof.py", "tests/stories/test_control_rules.py"): [
         ("so do flakes of many tests", "if is_repeated or len(failed) < LEAST_FAILURES else", "if True else"),
         (
             "a test that hangs at times needs more runs",
@@ -99,7 +99,7 @@ LISTED = {
             '    if deciding.reason != "tests":',
         ),
     ],
-    ("core/partner_search.py", DIFFS): [
+    ("core/verdicts/partner_search.py", DIFFS): [
         ("a probe shows what the failed build did", "also=verdict.also,", ""),
     ],
 }

@@ -3,8 +3,8 @@
 import asyncio
 from collections import defaultdict
 
-from tollgate.core.hangs import UNLEARNT
 from tollgate.core.model import Build
+from tollgate.core.verdicts.hangs import UNLEARNT
 
 
 class Recorder:

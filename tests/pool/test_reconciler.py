@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from tests.pool.world import LEASE, TREE, World
 from tollgate.base.config import Job
 from tollgate.core.effects import Dispatch
-from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.model import Symptom
+from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.protocol.connection import silence_seconds
 from tollgate.protocol.messages import Ending
 

@@ -5,13 +5,13 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from tollgate.base.config import Config
-from tollgate.core.ladder_planner import Lead
 from tollgate.core.model import HUNG, Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.records import Record
 from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
+from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.policy.classic import Classic
 
 

@@ -17,9 +17,9 @@ from tests.simulation.world import World
 from tollgate.base.config import Config, Queue, Repo
 from tollgate.base.config import Job as JobConfig
 from tollgate.base.errors import TollgateError
-from tollgate.core.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.core.model import ShardResult, Symptom
 from tollgate.core.records import MAIN, Planned, Record
+from tollgate.core.verdicts.hangs import FIXED_LIMIT_SECONDS, UNLEARNT
 from tollgate.lab.sim.workers import Job, Run
 from tollgate.lab.sim.world import Leader
 from tollgate.policy.registry import POLICIES

@@ -3,8 +3,8 @@
 import pytest
 
 from tests.stories.test_proposals import withdraw_the_rest
-from tollgate.core.control_planner import RETRY_SECONDS
 from tollgate.core.model import shows_all
+from tollgate.core.verdicts.control_planner import RETRY_SECONDS
 
 
 @pytest.fixture

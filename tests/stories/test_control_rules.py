@@ -3,11 +3,13 @@
 import pytest
 
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
-from tollgate.core import bases, controls, proof, rules
-from tollgate.core.control_planner import EARLY_ROUNDS, RETRY_SECONDS
+from tollgate.core import rules
+from tollgate.core.diffs import bases
 from tollgate.core.model import Base
 from tollgate.core.policy import Idle
 from tollgate.core.records import MAIN
+from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts.control_planner import EARLY_ROUNDS, RETRY_SECONDS
 
 
 @pytest.fixture

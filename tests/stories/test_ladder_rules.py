@@ -3,11 +3,12 @@
 import pytest
 
 from tests.stories.timed import FAILS_AT, HUNG_AT, LARGE, RUN, SMALL, TICK, TimedStory
-from tollgate.core import bases, ladder_trial
 from tollgate.core import records as r
-from tollgate.core.ladder_planner import Lead
+from tollgate.core.diffs import bases
 from tollgate.core.model import HUNG
 from tollgate.core.policy import Idle
+from tollgate.core.verdicts import ladder_trial
+from tollgate.core.verdicts.ladder_planner import Lead
 
 # Stated here again, so that a change of the rule is noticed.
 FAILURES, MORE_PER_FAILED_CONTROL, MARGIN = 12, 4, 20

@@ -4,8 +4,8 @@ import pytest
 
 from tests.stories.timed import HUNG_AT, LARGE, RUN, SMALL, TimedStory
 from tollgate.core import records as r
-from tollgate.core.controls import Width, width
-from tollgate.core.ladder_planner import SHARE_IN_ALL
+from tollgate.core.verdicts.controls import Width, width
+from tollgate.core.verdicts.ladder_planner import SHARE_IN_ALL
 
 DAY = 86_400
 

@@ -8,12 +8,12 @@ from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
 from tollgate.core import records as r
 from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.main_health import likely_fix
 from tollgate.core.model import PauseKind
 from tollgate.core.pause_wording import SENTENCES
 from tollgate.core.pauses import STOPS
 from tollgate.core.planner import Planner
 from tollgate.core.requests import LandingUnderWay
+from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.policy import fix_search
 
 

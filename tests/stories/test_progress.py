@@ -3,11 +3,12 @@
 import pytest
 
 from tests.stories.story import Story
-from tollgate.core import apply, ledger, main_health, rules
+from tollgate.core import apply, ledger, rules
 from tollgate.core import records as r
-from tollgate.core.hangs import UNLEARNT
 from tollgate.core.ledger import BrokenInvariant
-from tollgate.core.lost_builds import DEADLY_LOSSES
+from tollgate.core.verdicts import main_health
+from tollgate.core.verdicts.hangs import UNLEARNT
+from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
 from tollgate.policy.classic import Classic
 
 

@@ -4,10 +4,10 @@ import pytest
 
 from tests.stories.story import Story
 from tollgate.core import rules
-from tollgate.core.lost_builds import DEADLY_LOSSES
 from tollgate.core.model import MAX_SYMPTOMS, ShardResult, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
+from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
 
 
 @pytest.fixture

@@ -4,11 +4,11 @@ import pytest
 
 from tests.stories.test_proposals import candidate, land, passed, start, withdraw_the_rest
 from tollgate.base.config import Job
-from tollgate.core import bases
-from tollgate.core.control_planner import RETRY_SECONDS
+from tollgate.core.diffs import bases
 from tollgate.core.model import Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import RuleViolation
+from tollgate.core.verdicts.control_planner import RETRY_SECONDS
 
 
 def test_a_change_that_breaks_the_tests_of_one_ahead_does_not_land_once_that_has(begin, policy):

@@ -6,11 +6,11 @@ from typing import Any
 
 from tests.stories.story import Story
 from tollgate.core import records as r
-from tollgate.core.ladder_model import Ladder
-from tollgate.core.ladder_planner import Lead
 from tollgate.core.model import Build, BuildKind, Candidate, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import LADDERS_FROM
+from tollgate.core.verdicts.ladder_model import Ladder
+from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.lab.sim.workers import Job
 
 # All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.

@@ -3,7 +3,7 @@
 import random
 
 from tollgate.base.config import Job
-from tollgate.core.hangs import SILENCE_SPAN_PASSES, UNLEARNT, Passes, fixed_limit
+from tollgate.core.verdicts.hangs import SILENCE_SPAN_PASSES, UNLEARNT, Passes, fixed_limit
 
 RUN = 2100
 JOB = Job(command="x")

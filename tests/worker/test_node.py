@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from tests.pool.rig import until
 from tollgate.base.config import Job
-from tollgate.core.hangs import HangLimit
 from tollgate.core.model import MAX_SYMPTOMS
+from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.protocol.messages import Held, Limit, Start, Stop
 from tollgate.worker import shard

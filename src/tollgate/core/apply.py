@@ -6,14 +6,16 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import apply_bases, apply_debts, apply_doubt, apply_orders
-from tollgate.core import lost_builds as losses
+from tollgate.core import apply_orders
 from tollgate.core import records as r
-from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
-from tollgate.core.ladder_model import Ladder
+from tollgate.core.diffs import apply_bases, apply_debts
 from tollgate.core.limits import MOST_OFF_MAIN
 from tollgate.core.model import HUNG, Approval, Build, Candidate, Change, ChangeState, ShardResult, Span
 from tollgate.core.state import BUILD_ID_GAP, State
+from tollgate.core.verdicts import apply_doubt
+from tollgate.core.verdicts import lost_builds as losses
+from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
+from tollgate.core.verdicts.ladder_model import Ladder
 
 REMEMBERED_TIMEOUTS = 100
 

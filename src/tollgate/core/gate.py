@@ -12,21 +12,23 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import bases, controls, main_health, rules, stalls
-from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
+from tollgate.core import rules, stalls
+from tollgate.core.diffs import bases
+from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
-from tollgate.core.hangs import UNLEARNT, HangLimit
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
-from tollgate.core.partner_search import PartnerSearch, is_about_a_probe
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
-from tollgate.core.slow_bases import leave_slow_bases
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls, main_health
+from tollgate.core.verdicts import lost_builds as losses
+from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
+from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
 
 RECORDS_BETWEEN_MEMORIES = 500
 REACHED_AT_ONCE = 5000

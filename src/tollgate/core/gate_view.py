@@ -2,9 +2,9 @@
 
 from typing import Protocol
 
-from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Change, Pause, PauseKind
 from tollgate.core.state import State
+from tollgate.core.verdicts.hangs import HangLimit
 
 
 class PausesView(Protocol):

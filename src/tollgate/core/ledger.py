@@ -7,15 +7,15 @@ from itertools import takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
 from tollgate.base.errors import TollgateError
-from tollgate.core import controls
-from tollgate.core import lost_builds as losses
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, Release
-from tollgate.core.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
 from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts import lost_builds as losses
+from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR
 
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3

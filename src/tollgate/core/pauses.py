@@ -8,11 +8,11 @@ from collections.abc import Mapping
 from enum import IntEnum, auto
 
 from tollgate.base.config import Config
-from tollgate.core.controls import first_failing
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Landing, Pause, PauseKind
 from tollgate.core.pause_wording import UNTRACED, pause_in_words, with_others
 from tollgate.core.state import State
+from tollgate.core.verdicts.controls import first_failing
 
 MAX_BACKOFF_SECONDS = 30.0
 

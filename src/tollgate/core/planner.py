@@ -5,18 +5,20 @@ from collections.abc import Collection, Sequence
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import bases, controls, debts, rules
 from tollgate.core import records as r
-from tollgate.core.control_planner import ControlPlanner
+from tollgate.core import rules
+from tollgate.core.diffs import bases, debts
 from tollgate.core.effects import Assemble, Push, ReadMain
-from tollgate.core.explanation import explanation
-from tollgate.core.ladder_planner import LadderPlanner, Lead
-from tollgate.core.ladder_trial import LadderTrial
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Landing, Purpose
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
-from tollgate.core.trial import PROMPT_TRIES, Needs, Trial
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.control_planner import ControlPlanner
+from tollgate.core.verdicts.explanation import explanation
+from tollgate.core.verdicts.ladder_planner import LadderPlanner, Lead
+from tollgate.core.verdicts.ladder_trial import LadderTrial
+from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000

@@ -7,7 +7,6 @@ from typing import Any, Literal
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
-from tollgate.core.ladder_model import Cited, Setback, Setup, Witness
 from tollgate.core.model import (
     Approval,
     BuildKind,
@@ -23,6 +22,7 @@ from tollgate.core.model import (
     Span,
     Symptom,
 )
+from tollgate.core.verdicts.ladder_model import Cited, Setback, Setup, Witness
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
 FORMAT = 5

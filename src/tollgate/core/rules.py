@@ -6,12 +6,13 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core import controls, debts, proof
-from tollgate.core import lost_builds as losses
-from tollgate.core.ladder_trial import LadderTrial
+from tollgate.core.diffs import debts
 from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
-from tollgate.core.proof import Proof
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts import lost_builds as losses
+from tollgate.core.verdicts.ladder_trial import LadderTrial
+from tollgate.core.verdicts.proof import Proof
 
 # A pool that can run so many builds at once fails a change only by a ladder.
 LADDERS_FROM = 100

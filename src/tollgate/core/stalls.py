@@ -1,10 +1,11 @@
 """Says when the front of the queue has not moved for a few run times, and why."""
 
 from tollgate.base.wording import duration
-from tollgate.core import controls, rules
+from tollgate.core import rules
 from tollgate.core.model import Build
 from tollgate.core.pauses import Pauses
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 STALLED_AFTER_RUNS = 3
 LEAST_STALL_SECONDS = 30.0

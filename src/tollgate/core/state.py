@@ -6,10 +6,6 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from tollgate.core.doubt import Doubt
-from tollgate.core.hangs import Passes
-from tollgate.core.ladder_model import Ladder
-from tollgate.core.loss_rate import LossRate
 from tollgate.core.model import (
     Base,
     Build,
@@ -26,6 +22,10 @@ from tollgate.core.model import (
 )
 from tollgate.core.records import FORMAT
 from tollgate.core.trend import Trend
+from tollgate.core.verdicts.doubt import Doubt
+from tollgate.core.verdicts.hangs import Passes
+from tollgate.core.verdicts.ladder_model import Ladder
+from tollgate.core.verdicts.loss_rate import LossRate
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000

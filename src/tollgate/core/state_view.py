@@ -3,9 +3,9 @@
 from collections.abc import Iterator, Mapping, Sequence, Set
 from typing import Protocol
 
-from tollgate.core.ladder_model import Ladder
 from tollgate.core.model import Build, Candidate, Change, Health, Landing
 from tollgate.core.trend import Trend
+from tollgate.core.verdicts.ladder_model import Ladder
 
 
 class StateView(Protocol):

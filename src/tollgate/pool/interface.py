@@ -3,8 +3,8 @@
 from collections.abc import Sequence, Set
 from typing import Protocol
 
-from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Seat, ShardResult, Symptom
+from tollgate.core.verdicts.hangs import HangLimit
 
 
 class PoolListener(Protocol):

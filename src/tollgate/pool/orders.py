@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from tollgate.base.config import Config
-from tollgate.core.hangs import HangLimit
+from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.pool.placement import Request
 from tollgate.protocol.messages import Held, Limit, Start
 

@@ -12,8 +12,8 @@ from typing import Literal
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
-from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Outcome, Symptom
+from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 
 WORKER_PATH = "/v1/worker"

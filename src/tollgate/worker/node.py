@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import structlog
 from msgspec.structs import replace
 
-from tollgate.core.hangs import HangLimit
+from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start

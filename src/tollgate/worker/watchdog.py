@@ -5,7 +5,7 @@ import contextlib
 import time
 from collections.abc import Callable
 
-from tollgate.core.hangs import UNLEARNT, HangLimit, fixed_limit
+from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit, fixed_limit
 from tollgate.protocol.messages import Start
 
 # After a stall of this process, output that is waiting gets this long to be read.

@@ -14,7 +14,7 @@ import msgspec
 
 from tollgate.api.schemas import Flake
 from tollgate.coordinator.history import outages
-from tollgate.core.doubt import RED_AFTER_FAILURES
+from tollgate.core.verdicts.doubt import RED_AFTER_FAILURES
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0

@@ -4,8 +4,8 @@ from collections.abc import Sequence
 
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
-from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Seat, ShardResult, Symptom
+from tollgate.core.verdicts.hangs import HangLimit
 
 
 class PoolReports:

@@ -9,8 +9,8 @@ from collections.abc import Iterable, Iterator, Sequence
 from msgspec.structs import replace
 
 from tollgate.coordinator.restore.orders import orders_of
-from tollgate.core.bases import oldest_in_use
-from tollgate.core.debts import merged
+from tollgate.core.diffs.bases import oldest_in_use
+from tollgate.core.diffs.debts import merged
 from tollgate.core.model import Approval, Base, Change, Ending, Span
 from tollgate.core.state import State
 from tollgate.git.commits import Landed

@@ -19,8 +19,8 @@ from tollgate.coordinator.status.describe import (
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.main_health import likely_fix
 from tollgate.core.model import Change, Pause
+from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.pool.pool import Pool
 from tollgate.store.interface import Term
 

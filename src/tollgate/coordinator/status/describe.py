@@ -9,11 +9,11 @@ from tollgate.base.wording import failure_cause
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
-from tollgate.core import controls
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import EVERYTHING, Build, Change
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 log = structlog.get_logger()
 

@@ -4,11 +4,11 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.coordinator.storage.archive import Archive
-from tollgate.core import apply_debts
 from tollgate.core.apply import note_needs
-from tollgate.core.apply_bases import bind, note_base
-from tollgate.core.apply_debts import REMEMBERED_FAILURES, keep_failed_with
-from tollgate.core.bases import oldest_in_use
+from tollgate.core.diffs import apply_debts
+from tollgate.core.diffs.apply_bases import bind, note_base
+from tollgate.core.diffs.apply_debts import REMEMBERED_FAILURES, keep_failed_with
+from tollgate.core.diffs.bases import oldest_in_use
 from tollgate.core.model import HUNG, Build, Change, Debt, Pause, Span
 from tollgate.core.state import State
 

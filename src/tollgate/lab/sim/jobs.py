@@ -7,8 +7,8 @@ from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
-from tollgate.core.hangs import UNLEARNT, fixed_limit
 from tollgate.core.model import Outcome
+from tollgate.core.verdicts.hangs import UNLEARNT, fixed_limit
 from tollgate.lab.sim.workers import Job, Node, Run
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World

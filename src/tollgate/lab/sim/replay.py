@@ -16,9 +16,9 @@ from threadpoolctl import ThreadpoolController  # type: ignore[import-untyped]
 from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
-from tollgate.core.main_health import likely_fix
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
+from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.lab.sim.attempts import Breach
 from tollgate.lab.sim.jobs import Suite, WorkloadJobs
 from tollgate.lab.sim.workload_origin import WorkloadOrigin

@@ -11,12 +11,12 @@ from tollgate.base.errors import Conflict, Unavailable
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release
 from tollgate.core.gate import Gate
-from tollgate.core.hangs import HangLimit
 from tollgate.core.model import Approval, Candidate, Change, Landed, Landing, Seat, ShardResult, Symptom
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import same_approval
 from tollgate.core.state import State
+from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.lab.sim.attempts import promise
 from tollgate.lab.sim.origin import Fence, Origin
 from tollgate.lab.sim.referee import Referee, Terms

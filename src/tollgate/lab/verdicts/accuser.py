@@ -4,11 +4,11 @@ It stands for blame at its worst: it is sure from the first failure on, until a 
 """
 
 from tollgate.base.config import Config
-from tollgate.core.ladder_planner import Lead
 from tollgate.core.model import HUNG, Build, Candidate
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
 from tollgate.core.state_view import StateView
+from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.policy.scouted.tuning import Tuning
 
 TUNING = Tuning()

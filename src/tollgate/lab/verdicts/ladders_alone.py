@@ -9,13 +9,13 @@ import math
 
 from msgspec.structs import replace
 
-from tollgate.core.ladder import Evidence, early_witness, lacks, late_witness
-from tollgate.core.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
-from tollgate.core.ladder_planner import MOST_BUILDS
-from tollgate.core.ladder_trial import CONTROLS
 from tollgate.core.model import HUNG, Base, Build, Purpose, ShardResult, Symptom
-from tollgate.core.proof import LEAST_FAILURES
-from tollgate.core.rungs import starts
+from tollgate.core.verdicts.ladder import Evidence, early_witness, lacks, late_witness
+from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
+from tollgate.core.verdicts.ladder_planner import MOST_BUILDS
+from tollgate.core.verdicts.ladder_trial import CONTROLS
+from tollgate.core.verdicts.proof import LEAST_FAILURES
+from tollgate.core.verdicts.rungs import starts
 from tollgate.lab.verdicts.runs import GIVEN_UP_AT, SILENT_AFTER, START, USUAL, Ending, Fate, Runs, Tree
 from tollgate.lab.verdicts.worlds import Setting, World
 

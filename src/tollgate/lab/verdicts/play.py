@@ -17,10 +17,10 @@ from tollgate.base.config import Config, Job, Repo
 from tollgate.core import records as r
 from tollgate.core.effects import Assemble, Dispatch, Effect, Push, ReadMain
 from tollgate.core.gate import Gate
-from tollgate.core.ladder import MARGIN
 from tollgate.core.model import Approval, Build, Candidate, Outcome, Seat, ShardResult, Symptom
 from tollgate.core.policy import Idle, MakePolicy
 from tollgate.core.state import State
+from tollgate.core.verdicts.ladder import MARGIN
 from tollgate.lab.verdicts.accuser import Accuser
 from tollgate.lab.verdicts.runs import (
     GIVEN_UP_AT,

@@ -11,7 +11,7 @@ from msgspec import Meta, field
 
 from tollgate.base.errors import TollgateError
 from tollgate.base.validation import explain, form
-from tollgate.core.hangs import FIXED_LIMIT_SECONDS
+from tollgate.core.verdicts.hangs import FIXED_LIMIT_SECONDS
 
 MINUTE, HOUR = 60, 3600
 AUTHORS = 2600

@@ -8,7 +8,7 @@ from functools import reduce
 from itertools import groupby
 from operator import and_
 
-from tollgate.core.outages import FAILURES_IN_A_ROW, FURTHER_FACTOR
+from tollgate.core.verdicts.outages import FAILURES_IN_A_ROW, FURTHER_FACTOR
 from tollgate.policy.scouted.inference.evidence import Failure, Observation
 
 

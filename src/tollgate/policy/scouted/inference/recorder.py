@@ -4,8 +4,8 @@ from collections.abc import Callable, Iterable, Iterator
 
 from tollgate.base.config import Queue
 from tollgate.core import records as r
-from tollgate.core.outages import FAILURES_IN_A_ROW
 from tollgate.core.state_view import StateView
+from tollgate.core.verdicts.outages import FAILURES_IN_A_ROW
 from tollgate.policy.scouted.inference import outages
 from tollgate.policy.scouted.inference.columns import Columns
 from tollgate.policy.scouted.inference.evidence import UNNAMED, Observation, observe

@@ -3,10 +3,10 @@
 import math
 
 from tollgate.base.wording import named_changes
-from tollgate.core.ladder_planner import Lead
 from tollgate.core.model import HUNG, Build
 from tollgate.core.planner import Planner
 from tollgate.core.state_view import StateView
+from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.policy.scouted.inference.blame import Beliefs
 from tollgate.policy.scouted.inference.evidence import HANG, UNBUILDABLE, UNNAMED, Signature
 from tollgate.policy.scouted.inference.findings import Finding

@@ -24,8 +24,8 @@ from collections import Counter
 from collections.abc import Sequence
 from itertools import pairwise
 
-from tollgate.core.ladder_model import Cited, Ladder, Setback, Witness
 from tollgate.core.model import HUNG, Build
+from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, Witness
 
 # Enough for a new test that fails half of all runs, together with what its failed controls add.
 FAILURES = 12

@@ -3,10 +3,11 @@
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core import bases, controls, debts, proof
+from tollgate.core.diffs import bases, debts
 from tollgate.core.model import ALL_FILES, Base, Build, Candidate, Span, shows
-from tollgate.core.proof import Sign
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts.proof import Sign
 
 # The last control is timed to end this share of a run after the deciding build.
 MARGIN = 0.1

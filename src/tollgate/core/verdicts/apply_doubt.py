@@ -1,10 +1,11 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
-from tollgate.core import bases, controls, outages
-from tollgate.core.doubt import Doubt
+from tollgate.core.diffs import bases
 from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls, outages
+from tollgate.core.verdicts.doubt import Doubt
 
 KEPT_GOOD_RUNS, KEPT_FLAKY_TESTS = 100, 500
 

@@ -1,6 +1,6 @@
 """The transitions of what the state knows about bases. Only `apply` calls these, and `bases` reads them."""
 
-from tollgate.core import apply_debts, bases
+from tollgate.core.diffs import apply_debts, bases
 from tollgate.core.model import Base, Build, Change, SlowLanding, Span
 from tollgate.core.records import Configured
 from tollgate.core.state import State

@@ -8,9 +8,9 @@ differs in the suspect's paths.
 
 from enum import IntEnum
 
-from tollgate.core.hangs import is_excused
 from tollgate.core.model import EVERYTHING, Build, Candidate, Change
 from tollgate.core.state import State
+from tollgate.core.verdicts.hangs import is_excused
 
 
 class Width(IntEnum):

@@ -10,10 +10,10 @@ from collections.abc import Iterable, Sequence
 from functools import partial
 
 from tollgate.core.id_lists import listed
-from tollgate.core.loss_rate import seconds_run
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
 from tollgate.core.state import State
+from tollgate.core.verdicts.loss_rate import seconds_run
 
 UNBUILDABLE_ABORTS = 3
 # Retries avoid the machine of the last try. So after this many, the pool has no other to offer.

@@ -14,9 +14,10 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from tollgate.core import bases, controls, debts
+from tollgate.core.diffs import bases, debts
 from tollgate.core.model import HUNG, Build, Candidate
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 # A test is unsteady if it has failed a control of this suspect, or this share of the last runs of good trees.
 UNSTEADY_SHARE = 0.05

@@ -6,11 +6,12 @@ on such a base for no good reason starts again on main. A failure is a good reas
 
 import math
 
-from tollgate.core import bases, controls
+from tollgate.core.diffs import bases
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Base, Candidate, SlowLanding
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 # A slow build starts again if it has more than so many usual runs to go.
 WORTH_RESTARTING_RUNS = 2

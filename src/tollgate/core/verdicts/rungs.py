@@ -7,7 +7,7 @@ sentry. Spread out so, the failures are unlikely to fall all within the bad spel
 import math
 from typing import NamedTuple
 
-from tollgate.core.ladder import FAILURES, MARGIN, Evidence, early_witness
+from tollgate.core.verdicts.ladder import FAILURES, MARGIN, Evidence, early_witness
 
 # From one rung to the next, as a share of a run or of the ladder's longest, whichever is longer.
 STEP = 0.1

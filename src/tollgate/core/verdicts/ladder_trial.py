@@ -9,13 +9,14 @@ import statistics
 from collections import Counter
 from collections.abc import Sequence
 
-from tollgate.core import bases, controls, debts, proof
-from tollgate.core.ladder import Evidence, is_a_defect
-from tollgate.core.ladder_model import Ladder
+from tollgate.core.diffs import bases, debts
 from tollgate.core.model import HUNG, Base, Build, Candidate, shows
-from tollgate.core.proof import LEAST_FAILURES, Proof
 from tollgate.core.state import State
-from tollgate.core.trial import MARGIN, Needs
+from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts.ladder import Evidence, is_a_defect
+from tollgate.core.verdicts.ladder_model import Ladder
+from tollgate.core.verdicts.proof import LEAST_FAILURES, Proof
+from tollgate.core.verdicts.trial import MARGIN, Needs
 
 # A control may flake or straggle.
 CONTROLS = 3

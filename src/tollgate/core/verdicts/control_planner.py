@@ -5,13 +5,15 @@ from bisect import bisect_left
 
 from msgspec.structs import replace
 
-from tollgate.core import bases, controls, debts, rules
-from tollgate.core.controls import Width
+from tollgate.core import rules
+from tollgate.core.diffs import bases, debts
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Change, Purpose, Span
 from tollgate.core.pauses import Pauses
 from tollgate.core.records import Planned
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.controls import Width
 
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
 # changes, it gets one more copy.

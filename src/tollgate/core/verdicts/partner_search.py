@@ -10,12 +10,12 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from tollgate.core import records as r
-from tollgate.core.bisection import Bisection, Outcome, Wanted
 from tollgate.core.effects import Assemble, ListLanded
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Change, Landed, Probe
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
+from tollgate.core.verdicts.bisection import Bisection, Outcome, Wanted
 
 LAST = 10**9
 # A probe starts only if it leaves this share of the pool free, so that it is seldom cancelled.

@@ -9,9 +9,9 @@ file beside them. So a failure blames a change only if its diff borrows nothing,
 
 from collections.abc import Iterable, Sequence
 
-from tollgate.core import controls
 from tollgate.core.model import ALL_FILES, EVERYTHING, Build, Candidate, Change, Span, shows_all
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 # This bounds a record. A diff that would show more shows every file.
 MOST_SPANS = 1000

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 
-from tollgate.core import debts
+from tollgate.core.diffs import debts
 from tollgate.core.model import Build, Candidate, Change, Debt, Span
 from tollgate.core.state import State
 

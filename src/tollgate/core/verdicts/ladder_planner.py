@@ -8,15 +8,16 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from tollgate.core import controls, debts, ladder_trial, rungs
 from tollgate.core import records as r
-from tollgate.core.control_planner import as_control
-from tollgate.core.controls import Width
-from tollgate.core.ladder import FAILURES, Evidence, lacks
-from tollgate.core.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
+from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate
 from tollgate.core.pauses import Pauses
+from tollgate.core.verdicts import controls, ladder_trial, rungs
+from tollgate.core.verdicts.control_planner import as_control
+from tollgate.core.verdicts.controls import Width
+from tollgate.core.verdicts.ladder import FAILURES, Evidence, lacks
+from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
 
 # A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
 SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35

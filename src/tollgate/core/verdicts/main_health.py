@@ -2,13 +2,14 @@
 
 from collections.abc import Iterator, Sequence
 
-from tollgate.core import controls, rules
-from tollgate.core.controls import Width
+from tollgate.core import rules
 from tollgate.core.model import FIRST, Build, Candidate, Change
 from tollgate.core.pauses import Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.controls import Width
 
 MAX_RETEST_SECONDS = 60.0
 # A retest that has outlasted the last failures by this factor and this margin will probably pass.
