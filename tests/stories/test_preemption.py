@@ -70,6 +70,19 @@ def test_a_tree_that_has_passed_is_never_suspected(gate):
     gate.resume()
 
 
+def test_a_pass_with_a_narrower_diff_does_not_clear_a_tree(gate):
+    gate.approve("B")
+    gate.fails("AKB")
+    land(gate, "AK")
+    state = gate.world.state
+    suspect = state.child(state.root, gate.ids["B"])
+    narrow = gate.planner.start(suspect, "scout", 0, "on the new main")
+    gate.settle()
+    gate.passes(*(run for run in gate.workers.runs if run.build == narrow.id))
+    assert lose(gate, "AKB", 30, after=1)
+    gate.withdraw("B")
+
+
 def test_losses_after_notice_never_count(gate):
     for _ in range(30):
         gate.wait(30)

@@ -9,6 +9,7 @@ pool's own rate of loss explains. That pauses the gate.
 from collections.abc import Iterable, Sequence
 from functools import partial
 
+from tollgate.core.bases import selects_all_of
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
@@ -154,7 +155,13 @@ def _deaths(state: State, candidate: Candidate) -> list[Build]:
 def _has_passed(state: State, candidate: Candidate) -> bool:
     """Its tree may have done so as another candidate."""
     passes = (build for build in state.builds.values() if build.state == "passed" and not build.only)
-    trees = {state.candidates[build.candidate].tree for build in passes}
+    deaths = _deaths(state, candidate)[-1:]
+    # One with a narrower diff may have skipped the deadly test.
+    trees = {
+        state.candidates[build.candidate].tree
+        for build in passes
+        if build.candidate != candidate.id or all(selects_all_of(state, build, each) for each in deaths)
+    }
     return candidate.tree in trees or (candidate is state.root and state.main_passed)
 
 
