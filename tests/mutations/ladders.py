@@ -42,6 +42,9 @@ LISTED = {
         ("a red spell ends a complete ladder", "if not ladder.setback and (", "if ladder.is_open and ("),
         ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
     ],
+    ("core/planner.py", RULES): [
+        ("a ladder that no control can serve ends", "elif trial.is_outdated:", "elif False:"),
+    ],
     ("core/rules.py", RULES): [
         ("a large pool demands a ladder", "found or needs_ladder(state, head, capacity)", "found"),
     ],

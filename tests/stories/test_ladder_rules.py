@@ -179,6 +179,33 @@ def test_a_control_on_a_newer_base_does_not_count(begin):
     assert state.builds[state.next_build - 1] not in ladder_trial.evidence(state, suspect).controls
 
 
+def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin):
+    gate = begin("none", selective=True)
+    gate.approve("C", "D", "E")
+    gate.approve("F", effect="breaks")
+    gate.starts("BCDEF")
+
+    def passes(name, runs):
+        build = gate.starts(name)
+        gate.is_slow = lambda each: each is build and gate.world.now - build.started_at < runs * RUN
+        gate.until(lambda: not build.live)
+        return build
+
+    for name, runs in ("B", 1), ("C", 6), ("D", 1):
+        gate.planner.land([passes(name, runs)])
+        gate.settle()
+    slow = passes("E", 6)
+    ladder = gate.accuses("EF")
+    # This slow landing changes which landings a new control's diff shows.
+    gate.planner.land([slow])
+    gate.settle()
+    for control in gate.builds("-F"):
+        gate.world.gate.build_lost(gate.world.now, control.id, "its worker left", None)
+    gate.until(lambda: gate.planner.is_proven(gate.tree("F")), runs=3)
+    assert ladder.setup.also
+    assert len(gate.builds("-F")) < 30
+
+
 def test_a_clock_that_goes_back_while_nothing_runs_does_not_put_the_next_rung_off(gate):
     ladder = gate.accuses("B")
     gate.until(lambda: seen(gate).passed_controls)

@@ -199,8 +199,12 @@ class Planner:
     ) -> Needs:
         """Opens a ladder if it has none that serves, and says what else its verdict needs."""
         state, ladders = self._state, self.ladders
-        if ladders.serves(suspect) and LadderTrial(state, suspect, failed).is_mistaken:
-            ladders.close(suspect.id, "mistaken")
+        if ladders.serves(suspect):
+            trial = LadderTrial(state, suspect, failed)
+            if trial.is_mistaken:
+                ladders.close(suspect.id, "mistaken")
+            elif trial.is_outdated:
+                ladders.close(suspect.id, "dropped")
         tries = [each for each in state.chain_builds(suspect) if not each.excused]
         failures = sum(each.failure is not None for each in tries)
         # A second try at a hang would cost a whole limit.

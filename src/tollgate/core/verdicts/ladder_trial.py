@@ -72,6 +72,14 @@ class LadderTrial:
             and not self._deciding()
         )
 
+    @property
+    def is_outdated(self) -> bool:
+        """Whether it has no control left, and a new one would show another diff than its builds do."""
+        setup = self._ladder.setup
+        if self._evidence.hopeful_controls:
+            return False
+        return not shows(debts.to_blame(self._state, self._suspect, setup.base.depth), setup.also)
+
     def may_yet_fail_alike(self, build: Build) -> bool:
         """Of a running chain build in which some shard has failed."""
         has_ended = any(each.shard in self._ladder.setup.only for each in build.results)
