@@ -485,7 +485,8 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     state.live_builds.discard(build.id)
     if record.aborted_on:
         earlier = losses.aborts(state, state.candidates[build.candidate], build.kind)
-        build.aborted_on, build.witnesses = record.aborted_on, len(losses.witnesses(state, earlier))
+        build.aborted_on = record.aborted_on
+        build.proven_machines = len(losses.proven_machines(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
     state.trend.add_build(build, record.at)
     apply_bases.note_base(state, build)

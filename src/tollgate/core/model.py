@@ -363,7 +363,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     # The machine that could not check its tree out, or on which its job destroyed its own run.
     aborted_on: str | None = None
     # How many machines had by then aborted this tree and gone on to pass another.
-    witnesses: int = 0
+    proven_machines: int = field(default=0, name="witnesses")
 
     @property
     def live(self) -> bool:

@@ -30,7 +30,7 @@ RECENT_BUILDS = 100
 # A sudden rise shows in these before it moves the mean of all the recent ones.
 LATEST_BUILDS = 10
 # So many builds that did well are searched for the changes of one that did not.
-WITNESS_BUILDS = 30
+SEARCHED_BUILDS = 30
 # A build has outlived a failure once it has run this many times as long, and a second more.
 OUTLIVED_FACTOR = 2
 
@@ -128,7 +128,7 @@ class Diagnosis:
         # This bound is cheap, since it looks no changes up.
         if sum(-_weight(run, reading) * math.log(rate) for run, rate in rates.items()) < THRESHOLD:
             return False
-        return self._surprise(rates, reading, good[:WITNESS_BUILDS]) >= THRESHOLD
+        return self._surprise(rates, reading, good[:SEARCHED_BUILDS]) >= THRESHOLD
 
     def _surprise(self, rates: dict[MachineRun, float], reading: Reading, good: list[MachineRun]) -> float:
         """How unlikely it is that these builds all went wrong by chance, or through their own changes."""

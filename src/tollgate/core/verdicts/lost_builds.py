@@ -19,7 +19,7 @@ from tollgate.core.verdicts.loss_rate import seconds_run
 UNBUILDABLE_ABORTS = 3
 # Retries avoid the machine of the last try. So after this many, the pool has no other to offer.
 ABORTS_ON_ONE_MACHINE = 6
-# A machine that has passed nothing after so many builds of bare main is no witness.
+# A machine that has passed nothing after so many builds of bare main is not waited for.
 CONTROL_BUILDS = 3
 # A tree is deadly after at least so many losses in a row, if a harmless one has at most this chance of them.
 DEADLY_LOSSES, DEADLY_CHANCE = 5, 1e-5
@@ -36,11 +36,11 @@ def aborts(state: State, candidate: Candidate, kind: str) -> list[Build]:
     return found
 
 
-def _are_several(witnesses: int, tries: int, machines: int) -> bool:
-    return witnesses >= (1 if tries >= ABORTS_ON_ONE_MACHINE else max(1, min(2, machines)))
+def _are_several(proven: int, tries: int, machines: int) -> bool:
+    return proven >= (1 if tries >= ABORTS_ON_ONE_MACHINE else max(1, min(2, machines)))
 
 
-def witnesses(state: State, aborted: Sequence[Build]) -> set[str]:
+def proven_machines(state: State, aborted: Sequence[Build]) -> set[str]:
     """The machines that aborted one of these builds, and have since started a shard that passed."""
     return {
         machine
@@ -50,28 +50,28 @@ def witnesses(state: State, aborted: Sequence[Build]) -> set[str]:
 
 
 def _unproven(state: State, aborted: Sequence[Build]) -> set[str]:
-    """The machines that may yet become witnesses."""
+    """The machines that may yet prove themselves."""
     controls = [
         build.id
         for build in state.builds_of(state.root)
         if build.kind == "main" and build.state in ("passed", "failed", "lost")
     ]
     recent = (build for build in aborted if sum(id > build.id for id in controls) < CONTROL_BUILDS)
-    return {build.aborted_on for build in recent if build.aborted_on} - witnesses(state, aborted)
+    return {build.aborted_on for build in recent if build.aborted_on} - proven_machines(state, aborted)
 
 
 def fails_as_unbuildable(state: State, build: Build, machine: str, machines: int) -> bool:
     """Whether this build, aborted just now on `machine`, has failed and is not merely lost."""
     earlier = aborts(state, state.candidates[build.candidate], build.kind)
-    found = {machine, *witnesses(state, earlier), *_unproven(state, earlier)}
+    found = {machine, *proven_machines(state, earlier), *_unproven(state, earlier)}
     tries = len(earlier) + 1
     return tries >= UNBUILDABLE_ABORTS and _are_several(len(found), tries, machines)
 
 
 def is_confirmed(state: State, build: Build, machines: int) -> bool:
-    """Whether it was aborted after enough machines had become witnesses, so that no outage explains it."""
+    """Whether it was aborted after enough machines had proven themselves, so that no outage explains it."""
     tries = len(aborts(state, state.candidates[build.candidate], "chain"))
-    return _are_several(build.witnesses, tries, machines)
+    return _are_several(build.proven_machines, tries, machines)
 
 
 def stands(state: State, build: Build, machines: int) -> bool:
@@ -82,7 +82,7 @@ def stands(state: State, build: Build, machines: int) -> bool:
     if is_confirmed(state, build, machines):
         return True
     aborted = aborts(state, state.candidates[build.candidate], "chain")
-    proven, unproven = len(witnesses(state, aborted)), len(_unproven(state, aborted))
+    proven, unproven = len(proven_machines(state, aborted)), len(_unproven(state, aborted))
     enough = partial(_are_several, tries=len(aborted), machines=machines)
     return enough(proven + unproven) and not enough(proven)
 
