@@ -9,7 +9,7 @@ pool's own rate of loss explains. That pauses the gate.
 from collections.abc import Iterable, Sequence
 from functools import partial
 
-from tollgate.core.bases import selects_all_of
+from tollgate.core.diffs.bases import selects_all_of
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
