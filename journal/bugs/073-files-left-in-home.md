@@ -20,4 +20,4 @@
 - Each folder of the home was a mount, so `rm -r ~/venv` failed. The home is one overlay now.
 - As in 0.3.0, a history file that links to `/dev/null` made that a plain file.
 
-**Open.** Locks of other kinds are [noticed too](new-lock-in-the-home.md), if they look like locks. Links across the home's edge fail. For an ordinary account, an overlay can't rename an existing folder, or write in one of a secondary group. A user namespace maps one group, and may not use redirects. [No other design](../job-home.md) does better without the old hole, so the fix stays.
+**Left, as [stated limits](../job-home.md#limits-and-not-bugs).** Locks of other kinds are [noticed too](new-lock-in-the-home.md), if they look like locks. Links across the home's edge fail. For an ordinary account, an overlay can't rename an existing folder, or write in one of a secondary group. A user namespace maps one group, and may not use redirects. [No other design](../job-home.md) does better without the old hole, so the fix stays.

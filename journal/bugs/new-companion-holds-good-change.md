@@ -45,7 +45,7 @@ Another independent, model-run tester broke them in ten ways. The check in the f
 | A retry showed a landed file as edited where it had been added, with its last line removed, or under its old name. | An intact landing shows as it did, an added file as added, and both follow renames. |
 | A withdrawal after one failed control, with no pause, forgot a real failure. | Only a pause gives a change up, and its retry still shows what had landed. |
 | A change that had passed, and then came to conflict, left its unclean file in later diffs. | Mended after a push from outside. **Open** after a promotion, where the gate pauses as for a withdrawn change's red package. |
-| A job that selects only modified files runs nothing in the widest control, where every file shows as added. | **Open**, with no test. The manual says to select by name. |
+| A job that selects only modified files runs nothing in the widest control, where every file shows as added. | [Fixed later](new-widest-control-by-status.md). |
 
 The seeded storms then showed that a build which failed after its change was promoted did not bar a pass that had begun in between. `test_it_also_bars_a_pass_that_began_since_the_promotion` covers that.
 

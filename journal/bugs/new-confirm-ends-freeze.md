@@ -19,4 +19,4 @@
 | Refs that were set back passed for current, and a withdrawn change landed. | A backup knew no ending of the origin's while its leader still looked for missing ones. | The record keeps the last one in any case. | `test_an_ending_shows_that_the_refs_are_old_while_the_leader_still_looks_for_missing_ones` |
 | Too old a backup and then the right one failed a parent that was approved anew. | Its child's smaller pin was taken for a direct push to main. | Only commits that the child could still bring count. | `test_too_old_a_backup_and_then_the_right_one_leave_a_new_approval_whole` |
 | A merged change answered 410, after a backup from between two restores. | Endings were not read for the ids that the first restore had given up. | They are, which costs a longer read. | `test_a_backup_from_between_two_restores_learns_of_a_change_that_it_took_for_lost` |
-| An upgraded dry run keeps no pack of what was queued before. | Packs are made at the approval. | Still open. Packing a long queue at a leader's start could stall it, and there was no time to do it in the background. | `test_an_upgraded_dry_run_keeps_the_commits_that_it_had_queued`, which is expected to fail |
+| An upgraded dry run keeps no pack of what was queued before. | Packs are made at the approval. | Left at first, since packing a long queue at a leader's start could stall it. It was [fixed later](new-upgraded-dry-run-keeps-nothing.md). | `test_an_upgraded_dry_run_keeps_the_commits_that_it_had_queued` |

@@ -14,7 +14,7 @@ Known from the project's own records, as a stated limit. An independent, model-r
 
 Taking heads from webhooks was rejected, since the gate gets none while it is down. The first attempt skipped the log at a gate's first listing, and the test caught that.
 
-A second tester broke the first version in three ways. A bottom that went back to a known head was not read: after a gap, every changed pull request now is. A failed reading was repeated from a later date: the first date is now kept (`tests/forge/test_claims.py`). The third stayed open: Gitea's log leaves out users who hide their activity, and no other call lists pushes. Waiting whenever the log lacks a push was rejected, since the gate could not say for which commit, or until when. `test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity` was expected to fail if the gate is down.
+A second tester broke the first version in three ways. A bottom that went back to a known head was not read: after a gap, every changed pull request now is. A failed reading was repeated from a later date: the first date is now kept (`tests/forge/test_claims.py`). The third stayed open: Gitea's log leaves out users who hide their activity, and no other call lists pushes. Waiting whenever the log lacks a push was rejected, since the gate could not say for which commit, or until when. `test_a_head_that_came_and_went_is_found_though_its_author_hides_her_activity` was expected to fail if the gate is down. Since 0.5.0 the gate [asks a person](../blind-spells.md) instead.
 
 A third tester showed that both conditions for reading the log were wrong. The gap had to last two minutes, so a bottom that went back to a known head in a short outage was missed. And the log was skipped if the
 timeline named only known commits. The conditions are gone: the log is read with each history, and a history is read again whenever the list of pull requests can't rule out a force push. On Gitea that is each one that has changed.

@@ -13,7 +13,7 @@ The second kept, among over 50 files, only those that some commit had renamed. A
 
 **Left open in 0.4.0.** At first the rule of ancestors applied to any number of files. A fourth tester showed that a queued branch which is older than the files can pick them, and lands after their removal without descending from it. The limit of 100 narrows that, and `test_deleted_files_that_an_older_branch_picks_have_come_back` was expected to fail above it.
 A fifth showed that the limit must not cover merges: a stack that moved a file and then rewrote it failed beside any merge of main (`test_a_stack_may_move_and_rewrite_a_file_beside_a_merge_of_main`). No tester has tried that last repair.
-The fourth also found that a branch ahead which deleted and restored over 200 files fails a good child (`test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_them`, expected to fail). The full fix for both is to compare main after each queued change in turn. It was not built.
+The fourth also found that a branch ahead which deleted and restored over 200 files fails a good child (`test_many_files_may_have_gone_and_come_back_before_the_parent_deletes_them`, then expected to fail). The full fix for both is to compare main after each queued change in turn. It was not built.
 
 **Tests.** `test_a_queued_branch_that_merged_main_has_not_added_mains_files_again` and `test_many_deleted_files_that_a_queued_branch_keeps_and_moves_have_come_back`, with the two tests after it. All three testers' scripts hold.
 

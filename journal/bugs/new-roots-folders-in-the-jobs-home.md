@@ -14,11 +14,11 @@
 
 **Cost.** With such a `HOME`, jobs can't use git's credential cache at its default place.
 
-**Open in 0.4.0.** The first test is expected to fail for `~/.config`, `~/.local` and `~/.ssh`. Two fixes were considered and not built, since neither is plainly safe. Root's git reads settings from `~/.config`, so giving that to the account would let jobs plant some wherever `show_to_jobs` lists it.
+**Open in 0.4.0.** The first test was expected to fail for `~/.config`, `~/.local` and `~/.ssh`. Two fixes were considered and not built, since neither is plainly safe. Root's git reads settings from `~/.config`, so giving that to the account would let jobs plant some wherever `show_to_jobs` lists it.
 Switching to root's own home would change the credentials that a running gate uses, and lose its list of the stopped gates to hide.
 
 An independent, model-run tester of this fix showed that it misses the reported case. `up` checks the isolation before any worker starts, without the job's account, and so still makes `~/.cache` as root.
-`test_and_its_cache_after_the_check_that_up_makes` is expected to fail. I had no time to try that check as the job's account.
+`test_and_its_cache_after_the_check_that_up_makes` was expected to fail. I had no time to try that check as the job's account.
 
 The same tester cleared `~/.cache` under a running worker, and the next job made the folder of root's credential cache its own. The names are now reserved before each job, for a few calls of `mkdir`
 (`test_the_folder_of_the_workers_cached_passwords_is_reserved_again_once_it_is_cleared`). A job that is running at the moment of the clearing can still make that folder.
