@@ -16,8 +16,8 @@ from msgspec.structs import replace
 from tollgate.audit.shell import Git
 from tollgate.base.config import Queue
 from tollgate.cli.bench import run_to_end, watching
+from tollgate.cli.options import undeclared_option
 from tollgate.cli.output import print_json
-from tollgate.cli.sim import undeclared_option
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, default_shape, work_folder
 from tollgate.lab.sim import Simulation, sim_config

@@ -18,9 +18,8 @@ from tollgate.base.config import HANG_AFTER_SECONDS, Queue
 from tollgate.base.errors import TollgateError
 from tollgate.cli.audit import print_findings
 from tollgate.cli.connection import find_gate
-from tollgate.cli.options import FOLDER
+from tollgate.cli.options import FOLDER, undeclared_option
 from tollgate.cli.output import print_json, progress, say
-from tollgate.cli.sim import undeclared_option
 from tollgate.lab.bench.faults import cuttable, plan_faults
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.network import enter_private_network

@@ -7,8 +7,8 @@ import click
 
 from tollgate.base.config import Queue
 from tollgate.cli.bench import print_result, run_to_end, watching
+from tollgate.cli.options import undeclared_option
 from tollgate.cli.output import say
-from tollgate.cli.sim import undeclared_option
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, work_folder
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Fault, Header, Withdraw, Workload

@@ -9,4 +9,7 @@ config_option = click.option(
     "--config", "config_file", required=True, type=click.Path(path_type=Path), help="The gate's TOML file."
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
+undeclared_option = click.option(
+    "--undeclared", is_flag=True, help="Don't declare `runs_all_tests`, though the fake job runs them all."
+)
 branch_option = click.option("--branch", help="The branch to guard.  [default: main]")

@@ -6,6 +6,7 @@ import click
 from rich.console import Console
 
 from tollgate.base.config import Queue
+from tollgate.cli.options import undeclared_option
 from tollgate.cli.output import print_table, say
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.catalog import RECIPES, generate, load_workload
@@ -13,9 +14,6 @@ from tollgate.lab.workloads.workload import save_workload
 from tollgate.policy.registry import POLICIES
 
 seed_option = click.option("--seed", default=1, help="The seed of a named workload. A file has its own.")
-undeclared_option = click.option(
-    "--undeclared", is_flag=True, help="Don't declare `runs_all_tests`, though the fake job runs them all."
-)
 
 
 @click.command()
