@@ -45,6 +45,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [slow-links](slow-links.md): Moving the log and snapshots over a slow or lossy link
 - [making-way](making-way.md): When a leader makes way
 - [one-way-in](one-way-in.md): One way in for events, one value for a pause, and one state for the branch
+- [layout](layout.md): Parting restores from failover, and the origin and the leader by job
 - [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went
 - [store-design](store-design.md): One store over SQLite and etcd
 - [store-guard](store-guard.md): Keeping an old disk out of the quorum

@@ -75,18 +75,11 @@ LISTED = {
         ("an ending has every key", "self._again.add(saved.id)", "pass"),
         ("a late explanation is saved", "Explained | Searched | KeyAdded", "KeyAdded"),
         ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
-        ("a dry run hides an ending that a pin belies", "id not in self._pinned", "True"),
         ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
         ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),
     ],
     "coordinator/landing/queue_pins.py": [
         ("a pin counts only under the gate's own fence", "if approvals or other_keys:", "if False:"),
-        (
-            "a dry run pins nothing",
-            "self._kept.add(approvals)\n            return",
-            "self._kept.add(approvals)",
-        ),
-        ("a dry run keeps its commits", "await self._kept.add(approvals)", "pass"),
         (
             "a second key is pinned again",
             "for key in (change.key, *change.other_keys)",
@@ -96,6 +89,15 @@ LISTED = {
         ("an ending precedes the next pin", "self._require_endings_before(approvals)", "pass"),
         ("a pin that covers too much is made again", "if self._is_current(pin)}", "if self._is_queued(pin)}"),
         ("a change with no trace gets no pin", " - state.untraced", ""),
+    ],
+    "coordinator/landing/dry_run.py": [
+        ("a dry run hides an ending that a pin belies", "id not in self._pinned", "True"),
+        (
+            "a dry run pins nothing",
+            "await self._kept.add(approvals)",
+            "await self._kept.add(approvals); await super()._keep(approvals, other_keys)",
+        ),
+        ("a dry run keeps its commits", "await self._kept.add(approvals)", "pass"),
     ],
     "coordinator/storage/kept_commits.py": [
         ("a commit that is gone is noticed", "if not mirror.has(each.commit)}", "if False}"),
@@ -183,7 +185,7 @@ LISTED = {
             "if self._branch not in ANSWERING:",
         ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
-        ("a dry run leaves the fence alone", "if not self._repo.dry_run:", "if True:"),
+        ("a dry run leaves the fence alone", "if not isinstance(self._pins, DryRunPins):", "if True:"),
         (
             "only a restored copy replaces its original",
             "(is_replaced or await self._is_restored()) and holder.gate",

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import heapq
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable
 from typing import NamedTuple, NoReturn
 
 import structlog
@@ -40,13 +40,11 @@ class Parcel(NamedTuple):
 
 
 class Outbox:
-    """In a dry run it makes nobody wait, and hides only the endings that a pin on the origin belies."""
-
     def __init__(
         self, engine: Engine, archive: Archive, mirror: Mirror, origin: Origin, lander_is_due: asyncio.Event
     ) -> None:
         self._engine, self._state, self._archive = engine, engine.state, archive
-        self._mirror, self._origin, self._dry_run = mirror, origin, mirror.repo.dry_run
+        self._mirror, self._origin = mirror, origin
         # Endings that may have been shown, and must be written once more. `State.unsaved` has the others.
         self._again: set[int] = set()
         # The changes that were revised since the last parcel was made.
@@ -62,8 +60,6 @@ class Outbox:
         # Set when an answer has waited in vain. No read waits until a push has got through again.
         self._overdue = False
         self._lander_is_due = lander_is_due
-        # In a dry run, the changes still pinned from when the gate was live. None until that is known.
-        self._pinned: Set[int] | None = None
 
     @property
     def due(self) -> set[int]:
@@ -76,7 +72,7 @@ class Outbox:
 
     @property
     def is_empty(self) -> bool:
-        return self._dry_run or not (self._state.unsaved or self._again or self._has_orders)
+        return not (self._state.unsaved or self._again or self._has_orders)
 
     @property
     def is_awaited(self) -> bool:
@@ -84,10 +80,6 @@ class Outbox:
 
     @property
     def notice(self) -> str | None:
-        if self._dry_run and self._pinned and self._state.unsaved:
-            return (
-                f"the endings of {len(self._state.unsaved)} change(s) are hidden until the gate is live again"
-            )
         if self.is_empty or not (self._overdue or self._engine.view.pauses.find("origin")):
             return None
         if due := self.due:
@@ -104,21 +96,9 @@ class Outbox:
 
     def observe(self, records: Iterable[Record]) -> None:
         """A change may be explained, or get a key, during or after the push of its ending."""
-        if not self._dry_run:
-            revised = {each.change for each in records if isinstance(each, Explained | Searched | KeyAdded)}
-            self._revised |= revised
-            self.write_again(revised)
-        elif shown := [id for id in self._state.unsaved if self._needs_no_origin(id)]:
-            self._record_saved(shown)
-
-    def begin_dry_run(self, pinned: Set[int]) -> None:
-        self._pinned = pinned
-        self.observe(())
-
-    def _needs_no_origin(self, id: int) -> bool:
-        """A restore trusts a pin, and can't tell that a dry run came after it. Main tells of a merge."""
-        change = self._state.changes.get(id)
-        return self._pinned is not None and (id not in self._pinned or bool(change and change.merged_as))
+        revised = {each.change for each in records if isinstance(each, Explained | Searched | KeyAdded)}
+        self._revised |= revised
+        self.write_again(revised)
 
     def fence_taken(self, fence: Fence) -> None:
         """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
@@ -207,25 +187,13 @@ class Outbox:
 
     async def until_saved(self, ids: Iterable[int]) -> None:
         """Call before telling of these endings. It may give up: hide those that are still `State.unsaved`."""
-        self.observe(())
         unsaved = self._state.unsaved
-        if not (self._overdue or self._dry_run) and (
-            due := {id for id in ids if id in unsaved or id in self._again}
-        ):
+        if not self._overdue and (due := {id for id in ids if id in unsaved or id in self._again}):
             await self._wait_for_origin(lambda: due.isdisjoint(unsaved) and due.isdisjoint(self._again))
 
     async def require_withdrawal(self, id: int) -> None:
         """Call before acknowledging it. One from an earlier term is written again, to be sure."""
-        self.observe(())
-        if self._dry_run and id in self._state.unsaved:
-            raise Unavailable(
-                f"the withdrawal of change {id} is in force, but a dry run can't drop a pin from when the"
-                " gate was live, so restoring an older backup could queue the change again: repeat this"
-                " request once the gate is live"
-                if self._pinned is not None
-                else f"the withdrawal of change {id} is in force, but the origin is yet to be read: try again"
-            )
-        if self._dry_run or id in self._saved_withdrawals:
+        if id in self._saved_withdrawals:
             return
         self._again.add(id)
         if not await self._wait_for_origin(lambda: id in self._saved_withdrawals):
@@ -237,7 +205,7 @@ class Outbox:
     async def until_orders_saved(self) -> bool:
         """Returns whether they are."""
         index = self._state.orders_index
-        if self._dry_run or self._saved_orders.index >= index:
+        if self._saved_orders.index >= index:
             return True
         return await self._wait_for_origin(lambda: self._saved_orders.index >= index)
 

@@ -11,7 +11,6 @@ from tollgate.coordinator.landing.outbox import Outbox, Parcel
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.core.model import Approval, Landing
-from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.pins import OtherKey, Pin, pin_name
 
@@ -31,13 +30,11 @@ class Cleanup(NamedTuple):
 
 
 class QueuePins:
-    """Nothing else adds or drops a pin. In a dry run the store keeps the commits instead."""
+    """Nothing else adds or drops a pin."""
 
-    def __init__(
-        self, engine: Engine, mirror: Mirror, origin: Origin, outbox: Outbox, kept: KeptCommits
-    ) -> None:
+    def __init__(self, engine: Engine, origin: Origin, outbox: Outbox, kept: KeptCommits) -> None:
         self._engine, self._state, self.outbox, self._kept = engine, engine.state, outbox, kept
-        self._origin, self._dry_run = origin, mirror.repo.dry_run
+        self._origin = origin
         # The pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
         self._retry_at = self._unpin_at = 0.0
@@ -46,9 +43,9 @@ class QueuePins:
     async def add(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
         """Record the approvals and the keys as soon as it returns, with no wait in between."""
         self._require_endings_before(approvals)
-        if self._dry_run:
-            await self._kept.add(approvals)
-            return
+        await self._keep(approvals, other_keys)
+
+    async def _keep(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
         mark = self._engine.mark
         self._arriving = {pin_name(approval.id, mark.epoch) for approval in approvals}
         try:
@@ -70,20 +67,12 @@ class QueuePins:
         self.outbox.write_again(pin.approval.id for pin in pins)
         await self._replace_missing()
 
-    async def begin_dry_run(self, gate: str) -> None:
-        """Call once the origin's pins are read."""
-        await self._kept.load()
-        self.outbox.begin_dry_run({pin.approval.id for pin in self._origin.pins if pin.gate == gate})
-
     def sweep_soon(self) -> None:
         self._sweep_at = 0.0
 
     async def sweep(self) -> None:
         """The fence does not stop an old leader's late pin, and any writer may delete one."""
-        if self._dry_run:
-            await self._kept.drop_ended()
-            await self._kept.add_missing()
-        elif (now := time.monotonic()) >= self._sweep_at and not self._origin.lags:
+        if (now := time.monotonic()) >= self._sweep_at and not self._origin.lags:
             self._sweep_at = now
             await self._origin.read_pins()
             await self._replace_missing()
@@ -136,7 +125,7 @@ class QueuePins:
 
     @property
     def needs_push(self) -> bool:
-        if self._dry_run or time.monotonic() < self._retry_at:
+        if time.monotonic() < self._retry_at:
             return False
         may_gather = self._origin.pins.are_scattered and time.monotonic() >= self._unpin_at
         return bool(may_gather or not self.outbox.is_empty or self._spare_pins())

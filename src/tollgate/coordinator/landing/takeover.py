@@ -10,6 +10,7 @@ import msgspec
 
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
+from tollgate.coordinator.landing.dry_run import DryRunPins
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.restore.format_1 import Format1Upgrade
@@ -139,7 +140,7 @@ class Takeover:
         if self._branch is BranchState.LOOKING:
             return
         compared = None
-        if not self._repo.dry_run:
+        if not isinstance(self._pins, DryRunPins):
             if self._must_move_fence:
                 await self._take_fence()
                 self._must_move_fence = False
@@ -151,7 +152,7 @@ class Takeover:
             self._move_to(BranchState.LOOKING)
             return
         else:
-            await self._begin_dry_run()
+            await self._begin_dry_run(self._pins)
         await read_main(compared)
         self._move_to(BranchState.HOLDING)
 
@@ -170,7 +171,7 @@ class Takeover:
             await self._note_restored()
         return holder.gate == own.gate and (holder != own or await self._is_restored())
 
-    async def _begin_dry_run(self) -> None:
+    async def _begin_dry_run(self, pins: DryRunPins) -> None:
         if await self._is_restored():
             # It has never been live, so the origin knows nothing of it.
             await self._skip_ids(Trace(refs="gone"))
@@ -178,7 +179,7 @@ class Takeover:
         if self._state.landing:
             # This is all that a dry run ever writes: it stops a push from when the gate was live.
             await self._take_fence()
-        await self._pins.begin_dry_run(self._identity.owner.gate)
+        await pins.begin(self._identity.owner.gate)
 
     async def _take_fence(self) -> None:
         # Compared again, the fence would show this leader's own marks.

@@ -13,6 +13,7 @@ from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.landing.dry_run import DryRunOutbox, DryRunPins
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -78,8 +79,9 @@ class Leader:
             RestoreNotes(context.folder, dry_run=config.repo.dry_run),
         )
         self._assembler = Assembler(engine, archive, mirror, context.merger, self.publisher, self.pool, kept)
-        self._outbox = Outbox(engine, archive, mirror, origin, lander_is_due)
-        self._pins = pins = QueuePins(engine, mirror, origin, self._outbox, kept)
+        make_outbox, make_pins = (DryRunOutbox, DryRunPins) if config.repo.dry_run else (Outbox, QueuePins)
+        self._outbox = make_outbox(engine, archive, mirror, origin, lander_is_due)
+        self._pins = pins = make_pins(engine, origin, self._outbox, kept)
         self._takeover = Takeover(
             store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch
         )
