@@ -1,10 +1,11 @@
 """A pool of a hundred builds fails a broken change by a ladder, whatever befalls the gate meanwhile."""
 
+import asyncio
 import shlex
 
 import pytest
 
-from tests.cluster.harness import until
+from tests.cluster.harness import tollgate, until
 from tollgate.core.rules import LADDERS_FROM
 
 # B breaks a test of A's, which runs only while A's file is in the diff. So the ladder must keep its base.
@@ -14,43 +15,65 @@ if git diff --name-only "$TOLLGATE_BASE" HEAD | grep -qx a && [ -e a ] && [ -e b
 fi
 while [ -e {holds}/$TOLLGATE_KIND ]; do sleep 0.2; done
 """
+LARGE_POOL = (
+    *("--workers", LADDERS_FROM, "--nodes-per-process", 25, "--workers-per-machine", 25),
+    *("--test-output", "pytest"),
+)
+
+
+def events(api, type, **fields):
+    found = api.get("/v1/events?limit=10000")["events"]
+    return [each for each in found if each["type"] == type and fields.items() <= each.items()]
 
 
 @pytest.mark.parametrize("method", ["merge", "squash"])
 def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, method):
     (holds := tmp_path / "holds").mkdir()
     gate.job = JOB.format(holds=shlex.quote(str(holds)))
-    api = gate.up(
-        *("--workers", LADDERS_FROM, "--nodes-per-process", 25, "--workers-per-machine", 25),
-        *("--coordinators", 2, "--test-output", "pytest"),
-        settings=f'[repo]\nmerge_method = "{method}"\n',
-    )
-
-    def events(type, **fields):
-        found = api.get("/v1/events?limit=10000")["events"]
-        return [each for each in found if each["type"] == type and fields.items() <= each.items()]
-
+    api = gate.up(*LARGE_POOL, "--coordinators", 2, settings=f'[repo]\nmerge_method = "{method}"\n')
     assert api.endings(api.approve(project.branch("first"))) == ["merged"]
     for kind in ("chain", "main"):
         (holds / kind).touch()
     a, b, c = (api.approve(project.branch(name)) for name in "abc")
-    until(lambda: events("planned", purpose="sentry", subject=b))
+    until(lambda: events(api, "planned", purpose="sentry", subject=b))
     (holds / "chain").unlink()
     assert api.endings(a) == ["merged"]
-    opened = events("ladder_opened")
+    opened = events(api, "ladder_opened")
 
     gate.kill(old := api.status()["leader"])
     until(lambda: api.status()["leader"] not in (None, old))
-    elected = events("elected")[-1]["index"]
-    until(lambda: events("planned", purpose="sentry", subject=b)[-1]["index"] > elected)
+    elected = events(api, "elected")[-1]["index"]
+    until(lambda: events(api, "planned", purpose="sentry", subject=b)[-1]["index"] > elected)
     (holds / "main").unlink()
 
     assert api.endings(b, c) == ["failed", "merged"]
-    assert events("ladder_opened") == opened
-    (verdict,) = events("rejected")
-    assert events("planned", build=verdict["control"])[0]["index"] < elected
-    assert events("planned", build=verdict["second_failure"])[0]["index"] > elected
+    assert events(api, "ladder_opened") == opened
+    (verdict,) = events(api, "rejected")
+    assert events(api, "planned", build=verdict["control"])[0]["index"] < elected
+    assert events(api, "planned", build=verdict["second_failure"])[0]["index"] > elected
     assert api.get(f"/v1/builds/{verdict['second_failure']}")["purpose"] == "ladder"
     assert project.files() == {"first", "a", "c"}
     gate.check_promises()
     assert gate.json("audit")["checked"]["ladder"]
+
+
+def test_a_ladder_goes_on_from_a_backup(gate, project, tmp_path):
+    (holds := tmp_path / "holds").mkdir()
+    gate.job = JOB.format(holds=shlex.quote(str(holds)))
+    api, config = gate.up(*LARGE_POOL), ("--config", gate.folder / "tollgate.toml")
+    (holds / "main").touch()
+    broken = api.approve(project.branch("broken", {"a": "new", "b": "new"}))
+    until(lambda: events(api, "planned", purpose="sentry"))
+    tollgate("store", "backup", tmp_path / "backup", *config)
+    lost = api.approve(project.branch("lost"))
+
+    asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
+    tollgate("store", "restore", tmp_path / "backup", "--replace", *config)
+    (holds / "main").unlink()
+    gate.cli("up")
+    until(lambda: any(each["kind"] == "restored" for each in api.status()["pauses"]))
+    gate.cli("resume")
+
+    assert api.endings(broken, lost) == ["failed", "merged"]
+    assert events(api, "rejected")[0]["second_failure"]
+    gate.check_promises()
