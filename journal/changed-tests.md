@@ -212,3 +212,19 @@ An independent, model-run tester who wrote none of these changes read them again
 | Chunk sizes, a pretended old release, a moved plugin, and reworded mutations. | No assertion was weakened. The mutations were read and not run. |
 
 One outside script, for the audit of a trimmed record, never ended. It filled the record by repeating one pause, which now writes nothing. A copy that pauses and resumes in turn shows that the audit still holds.
+
+## The ladder
+
+An independent, model-run checker, who did not write the ladder, read each edit of an existing test in the commit that brought it. None weakens a check of safety.
+
+| Change | Judgment |
+| --- | --- |
+| A break under `wide` takes four failed chain builds and twelve failed rungs, where it took three builds. | Stricter. |
+| A break of a flaky test needs twelve builds that failed it, of any kind, where it needed twelve chain builds. | It follows the rule. Each must now have failed, and the referee still demands a failed chain build and a later control. |
+| A job whose tests move between shards may take 2.75 runs a change, where it had 2.5. | Looser, on cost alone. Its limit on the wait is the same. |
+| The test of the window looks after 2 and 3 runs, and no longer after 2.5. | As strict. The old form was run: no chain build is live at that moment, so it had nothing to measure. |
+| Sentries are left out of the builds that the policy must know of. | It follows the design: the policy draws nothing from them. |
+| Two expected failures moved among the passing tests, and three mutations were reworded. | Their assertions, and the checks that they remove, are the same. |
+
+The checker changed two things in the referee. It no longer holds a failure under `runs_all_tests` against a landing after that declaration was taken back, since the gate keeps no debts from then.
+It also orders a deciding build and its control by their records, since the storm moves the clock. The storm's calm now ends every pause, where it raised an error if there were two.

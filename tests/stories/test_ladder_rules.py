@@ -179,7 +179,8 @@ def test_a_control_on_a_newer_base_does_not_count(begin):
     assert state.builds[state.next_build - 1] not in ladder_trial.evidence(state, suspect).controls
 
 
-def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin):
+@pytest.mark.parametrize("lost", ["control", "whole build"])
+def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin, lost):
     gate = begin("none", selective=True)
     gate.approve("C", "D", "E")
     gate.approve("F", effect="breaks")
@@ -199,7 +200,11 @@ def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin):
     # This slow landing changes which landings a new control's diff shows.
     gate.planner.land([slow])
     gate.settle()
-    for control in gate.builds("-F"):
+    if lost == "whole build":
+        hold_back_whole_builds(gate)
+        gate.goes_on(RUN + TICK)
+        gate.each_tick, gate.is_lucky = (lambda: None), (lambda build: False)
+    for control in gate.builds("-F") if lost == "control" else ():
         gate.world.gate.build_lost(gate.world.now, control.id, "its worker left", None)
     gate.until(lambda: gate.planner.is_proven(gate.tree("F")), runs=3)
     assert ladder.setup.also

@@ -74,11 +74,10 @@ class LadderTrial:
 
     @property
     def is_outdated(self) -> bool:
-        """Whether it has no control left, and a new one would show another diff than its builds do."""
+        """Whether it may need a new control, which would show another diff than its builds do."""
         setup = self._ladder.setup
-        if self._evidence.hopeful_controls:
-            return False
-        return not shows(debts.to_blame(self._state, self._suspect, setup.base.depth), setup.also)
+        also = debts.to_blame(self._state, self._suspect, setup.base.depth) if setup.also else ()
+        return not shows(also, setup.also) and not self.proof()
 
     def may_yet_fail_alike(self, build: Build) -> bool:
         """Of a running chain build in which some shard has failed."""

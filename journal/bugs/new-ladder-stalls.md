@@ -1,0 +1,32 @@
+# Stalls and runaways in the first ladder
+
+An independent, model-run tester, who did not write the [ladder](../ladder.md), checked it before its release. No check found a wrong verdict. They found seven ways in which the queue stopped or wasted the pool, all fixed.
+
+| What happened | Cause | Found by |
+| --- | --- | --- |
+| No leader could read the record. | A timeout that named a test opened a ladder whose time to fail was infinite, and JSON stored that as `null`. | The storm, in about 20 of its first 400 runs |
+| A suspect never got its verdict. | Its ladder was complete when main went red. Controls from before a red spell do not count, so no build could follow the cited one. A red spell now drops complete ladders too. | Reading, then a story |
+| Controls were started at every step, without end. | A second slow landing changed the diff of each new control, so none served the ladder. Such a ladder is now dropped. | Reading, then a story |
+| Rungs came hours apart. | Their spacing grew with the ladder's age, which a day without workers or a jump of the clock made huge. It now goes by the ladder's longest run. | A story, and the storm |
+| A ladder slept for as long as the clock had gone back. | Its time to wake was not worked out again. | The storm |
+| Ladders took 185 of 200 workers. | The budget counted live builds, and those opened in one pass had none yet. Each now counts for twelve workers at least. Twenty breaks in a row then took 7.0 runs, where they had taken 5.6. | A story |
+| Under `classic` and `wide`, a hang took 5.3 runs, against 4.6 in a smaller pool. | The ladder opened only after two timeouts in turn. | A story that compares the two pools |
+
+The same work found three older bugs.
+
+- A tree whose job took machines down only on a wider diff was retried for ever, with no pause, once it had passed on a narrower one. Such a pass no longer clears it.
+- The audit took a new leader's voiding of a landed candidate for a breach.
+- The audit forgot `runs_all_tests` once that record was trimmed. It now asks the gate.
+
+## What the checks are
+
+- The storm's pools had 60 workers at most, so no seed could reach a ladder. `--large` adds pools of 200 and 300, and leaves the old seeds as they were. About 60% of its runs have a verdict by a ladder, and each run is also audited.
+  Only about one in a hundred has a verdict by witnesses, so those rest on the stories.
+- Stories let time pass (`tests/stories/timed.py`). One file plays each policy through outages and upsets. The other has no policy, and withholds one thing at a time.
+- On real processes with 160 workers, a job's service went down 58 times in eleven minutes, for 0.4 to 15 s against a run of 5 s. All 250 good changes merged, all 26 broken ones failed, and the audits were clean.
+
+## What is left
+
+- A rung that will pass takes a whole run, and one that fails takes less. Nothing waits for rungs that are still running, so a change that passes one run in nine was failed while its pass was on its way.
+- The margins of witnesses and of hangs are measured by the leader's clock. A jump forward could make two starts seem further apart than they were.
+- The search for a partner can still report "fails alone too" for a probe that an outage failed. It changes no verdict.
