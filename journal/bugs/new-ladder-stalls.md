@@ -1,12 +1,13 @@
 # Stalls and runaways in the first ladder
 
-An independent, model-run tester, who did not write the [ladder](../ladder.md), checked it before its release. No check found a wrong verdict. They found seven ways in which the queue stopped or wasted the pool, all fixed.
+An independent, model-run tester, who did not write the [ladder](../ladder.md), checked it before its release. No check found a wrong verdict. They found eight ways in which the queue stopped or wasted the pool, all fixed.
 
 | What happened | Cause | Found by |
 | --- | --- | --- |
 | No leader could read the record. | A timeout that named a test opened a ladder whose time to fail was infinite, and JSON stored that as `null`. | The storm, in about 20 of its first 400 runs |
 | A suspect never got its verdict. | Its ladder was complete when main went red. Controls from before a red spell do not count, so no build could follow the cited one. A red spell now drops complete ladders too. | Reading, then a story |
 | Controls were started at every step, without end. | A second slow landing changed the diff of each new control, so none served the ladder. Such a ladder is now dropped. | Reading, then a story |
+| Hung controls piled up, three for each try. | A change ahead hung, so sentries ended each ladder, and its controls ran on. The next ladder now stops them, unless they test main. | The storm |
 | Rungs came hours apart. | Their spacing grew with the ladder's age, which a day without workers or a jump of the clock made huge. It now goes by the ladder's longest run. | A story, and the storm |
 | A ladder slept for as long as the clock had gone back. | Its time to wake was not worked out again. | The storm |
 | Ladders took 185 of 200 workers. | The budget counted live builds, and those opened in one pass had none yet. Each now counts for twelve workers at least. Twenty breaks in a row then took 7.0 runs, where they had taken 5.6. | A story |

@@ -211,6 +211,15 @@ def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin, lost):
     assert len(gate.builds("-F")) < 30
 
 
+def test_controls_that_hang_on_a_change_ahead_do_not_pile_up(begin):
+    gate = begin("hangs")
+    gate.approve("C")
+    gate.accuses("BC", HUNG)
+    gate.until(lambda: gate.ladder("C").tries)
+    opened = gate.ladder("C").opened_index
+    assert not [each for each in gate.builds("-C") if each.state == "running" and each.started_index < opened]
+
+
 def test_a_clock_that_goes_back_while_nothing_runs_does_not_put_the_next_rung_off(gate):
     ladder = gate.accuses("B")
     gate.until(lambda: seen(gate).passed_controls)

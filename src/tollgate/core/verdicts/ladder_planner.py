@@ -93,6 +93,10 @@ class LadderPlanner:
         also = debts.to_blame(state, suspect, base.depth)
         setup = Setup(base=base, also=also, only=only, firsts=firsts, priority=priority)
         self._stop(suspect.id, "its ladder has ended")
+        # If a change ahead hangs, those of each try would run for hours. Main's own must end, to show it red.
+        for control in controls.of(state, suspect) if suspect.parent != state.root_id else ():
+            if control.live and control.silent_index:
+                self._ledger.cancel(control, "it has gone silent, and a new ladder needs new controls")
         self._ledger.write(r.LadderOpened(self._ledger.now, suspect.id, setup))
         self._open[suspect.id], self._wake_at[suspect.id] = state.ladders[suspect.id], -math.inf
         if self._latest and state.runs_all_tests:
