@@ -95,6 +95,8 @@ class Day:
         yield (before := self.random.randrange(QUEUED_SECONDS))
         if chance() < LATE_COMMENT:
             pull.say("Thanks!")
+            if world.is_up:
+                world.run(world.claims.note_webhook(pull.number))
         yield QUEUED_SECONDS - before
         yield from self._until_up()
         self.asked["while queued"] += world.run(world.spells.changed_at([pull.number])) > asked_at

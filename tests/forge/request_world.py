@@ -153,6 +153,9 @@ class Queue:
     async def withdraw(self, id, note):
         self.amend(id, state="withdrawn", note=note, ended_at=self._world.now)
 
+    def hold(self, changes, outage):
+        self.held = {*changes}
+
     async def change(self, id):
         return self.all[id - 1]
 
@@ -187,10 +190,11 @@ class World:
         self.mergers, self.rules = {"ann", "rob", "owner"}, Ruling()
         self.proposals, self.parents, self.statuses, self.lost_webhooks = {}, {}, {}, []
         self.rows, self.is_busy, self.undone, self.writes = Rows(), False, set(), 0
-        self.runner = asyncio.Runner()
+        self.runner, self.dates = asyncio.Runner(), {}
 
     def start(self, settings=""):
         """A new leader, which knows only what is stored."""
+        self._settings = settings
         self._bridge = Bridge(
             parse_config(CONFIG + settings, "test"), None, None, self.queue, self, self.rows, None
         )
@@ -221,6 +225,17 @@ class World:
         yield
         self.is_busy = False
         self.tick()
+
+    def miss_a_change_of(self, *proposals):
+        self.dates |= {each.number: self.now for each in proposals}
+        self.now += 5
+        self.start(self._settings)
+
+    def may_land(self, change):
+        return self.runner.run(self._bridge.clearance.may_land([change]))
+
+    def recheck_holds(self):
+        self.runner.run(self._bridge.clearance.recheck())
 
     def require(self, **rules):
         self.rules = Ruling(**rules)
@@ -266,7 +281,7 @@ class World:
         return hints
 
     async def updated(self, since, most=None):
-        return Listing([], self.heads, self.now, {}, {})
+        return Listing([], self.heads, self.now, {}, self.dates)
 
     async def pull(self, number):
         return self.proposals[number].pull

@@ -18,6 +18,9 @@ from tollgate.forge.interface import Event, ForgeError, History, Judged, Listing
 from tollgate.forge.memory import Memory
 from tollgate.forge.stack_reader import StackReader
 
+# Longer than any story's outage, so that only a stall is late.
+SYNC_SECONDS = 300
+
 
 class Rows(dict):
     async def get(self, keys):
@@ -122,7 +125,7 @@ class World:
     def start(self):
         """A new leader, which knows only what is stored."""
         memory, no_rewinds = Memory(self.rows, "forge"), SimpleNamespace(obstacle=_nothing)
-        self.claims = claims = Claims(self, self, memory, list)
+        self.claims = claims = Claims(self, self, memory, SYNC_SECONDS, list)
         self.spells = claims.spells
         self.stacks = StackReader(self, self, self, claims, self, "main")
         self._entry = Entry(self, self, None, self, claims, self.stacks, no_rewinds, _nothing)
@@ -141,6 +144,15 @@ class World:
         self.tick()
         yield
         self.is_answering = True
+        self.tick()
+
+    @contextlib.contextmanager
+    def stalled(self):
+        """No call fails, and none is answered until the end."""
+        self.is_up = False
+        self.now += 2 * SYNC_SECONDS
+        yield
+        self.is_up = True
         self.tick()
 
     def tick(self):

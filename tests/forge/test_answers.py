@@ -59,10 +59,10 @@ def test_a_rebase_sheds_no_refusal(world, fix, fate, pushes_after, is_beneath_ap
 
 
 def test_a_push_after_an_approved_amendment_is_refused_as_it_may_be_the_refused_commit_again(world, fix):
-    fix.approve(fix.amend(fix.first))
+    fix.approve(fix.amend(world.commit(fix.first)))
     fix.push()
     fix.merge()
-    assert is_refused(world, fix.head)
+    assert is_refused(world, fix.head) and is_refused(world, fix.refused)
 
 
 def test_a_correction_that_was_dropped_is_no_answer(world, fix):

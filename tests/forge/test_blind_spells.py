@@ -136,3 +136,38 @@ def test_an_ordinary_failover_asks_nobody_again(new_team):
     ids = [change["id"], busy.queued()["id"], pushed_after.queued()["id"]]
     team.gate.release()
     assert team.api.endings(*ids) == ["merged"] * 3
+
+
+def test_nor_does_one_that_comes_between_a_comment_and_the_next_sync(new_team):
+    team = new_team
+    team.start(settings="hold_seconds = 1", sync_seconds=600, connected=True)
+    team.gate.hold()
+    chatty, marker = team.open("chatty"), team.open("marker")
+    chatty.review()
+    change = chatty.queued()
+    seconds_pass(2)
+    chatty.say("Thanks!")
+    # Its answer shows that the webhooks have come, and needs no listing.
+    for count in (1, 2):
+        marker.say("/merge", team.reader)
+        until(lambda count=count: len(marker.comments()) == count)
+    team.restart()
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["merged"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no edit or deletion moves Gitea's date")
+def test_an_older_comment_that_is_a_cancel_only_during_an_outage_lands_nothing_unasked(gitea_team):
+    team = gitea_team
+    team.start(settings="hold_seconds = 1", connected=True)
+    team.gate.hold()
+    comment = (pull := team.open("second-thoughts")).say("Hm.")
+    pull.review()
+    change = pull.queued()
+    team.lose_webhooks()
+    team.gate.kill("coordinator-1")
+    pull.reword(comment, "/cancel")
+    pull.delete(comment)
+    team.gate.cli("up")
+    team.gate.release()
+    assert team.api.endings(change["id"]) == ["withdrawn"]

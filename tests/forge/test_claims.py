@@ -8,7 +8,7 @@ from tollgate.forge import blind_spells
 from tollgate.forge.blind_spells import Spell
 
 ASKED = "while the gate could not see"
-OUTAGES = ["down", "out_of_reach"]
+OUTAGES = ["down", "out_of_reach", "stalled"]
 
 
 def claim(world, commit):
@@ -133,14 +133,38 @@ def test_an_amendment_that_the_gate_was_up_for_leaves_no_doubt(world):
 
 
 @pytest.mark.parametrize("is_since_connected", [False, True])
-def test_a_first_start_doubts_only_what_was_erased_since_the_gate_was_connected(world, is_since_connected):
+def test_a_start_with_an_empty_store_doubts_what_has_happened_since_the_gate_was_connected(
+    world, is_since_connected
+):
     with world.down():
         world.rows.clear()
         began, pull = world.now, world.open(world.commit())
         world.open(is_hidden=True).amend()
         pull.say("Thanks")
         world.standing = replace(world.standing, connected_at=began if is_since_connected else world.now)
-    assert not changed_at(world, pull) and bool(pull.ask()) == is_since_connected
+    assert bool(changed_at(world, pull)) == bool(pull.ask()) == is_since_connected
+
+
+def test_a_gate_that_was_up_when_it_was_connected_has_missed_nothing(world):
+    world.rows.clear()
+    with world.out_of_reach():
+        world.start()
+        world.standing = replace(world.standing, connected_at=world.now)
+        (pull := world.open()).say("Thanks")
+    assert not changed_at(world, pull)
+
+
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_one_that_was_opened_and_retargeted_unseen_is_a_doubt_only_if_its_log_is_hidden(world, is_hidden):
+    with world.down():
+        own = world.commit()
+        world.open(is_hidden=is_hidden).retarget()
+    assert bool(world.open(own).ask()) == is_hidden
+
+
+def test_a_date_from_after_a_commit_was_seen_does_not_free_it(world):
+    world.dates[lost := lose_a_head(world)] += 3600
+    assert ASKED in world.open(lost).ask()
 
 
 @pytest.mark.parametrize("fault", ["history", "log"])
@@ -231,3 +255,18 @@ def test_a_failover_outdates_nothing_that_the_last_leader_saw_or_wrote(world):
         fresh.say("/merge")
         fresh.date += 1
     assert [changed_at(world, each) for each in (seen, answered, fresh)] == [0, 0, asked_at]
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_only_a_webhook_from_before_an_outage_excuses_a_change(world, outage):
+    early, late, later = pulls = [world.open() for _ in range(3)]
+    for pull in (early, late):
+        pull.date = world.now
+        world.run(world.claims.note_webhook(pull.number))
+    world.now += 1
+    with getattr(world, outage)():
+        late.say_and_delete()
+        later.say_and_delete()
+        if outage != "down":
+            world.run(world.claims.note_webhook(later.number))
+    assert [bool(changed_at(world, each)) for each in pulls] == [False, True, True]

@@ -81,6 +81,16 @@ def test_an_approval_is_withdrawn_when_its_pull_request_is(team):
         assert [(each["commit"], each["state"]) for each in pull.changes()] == [(pull.commit, "withdrawn")]
 
 
+def test_reopening_does_not_bring_an_approval_back(team):
+    pull = team.open("reopened")
+    pull.edit(draft=True)
+    pull.review()
+    pull.edit(state="closed")
+    pull.edit(state="open", draft=False)
+    pull.shows("Not queued: the pull request was closed")
+    assert pull.changes() == []
+
+
 def test_a_review_of_an_older_commit_queues_nothing(team):
     pull = team.open("older")
     head = pull.push({"later": "1"}, on=pull.commit)

@@ -1,6 +1,7 @@
 """Which requests count, and what a pull request is told. The bridge is real, and the rest is in memory."""
 
 import time
+from types import SimpleNamespace
 
 import pytest
 
@@ -184,6 +185,9 @@ def test_two_reviews_make_one_attempt(world):
     world.end(pull.changes[0], "failed")
     stays_out(world, pull, "failed")
     assert [("**Failed.**" in each) for each in pull.comments] == [True]
+    is_queued_again(pull)
+    world.end(pull.changes[1], "failed")
+    assert sum("**Failed.**" in each for each in pull.comments) == 2
 
 
 def test_a_request_on_a_doomed_change_is_for_the_next_attempt(world):
@@ -385,3 +389,30 @@ def test_a_cancel_withdraws_what_a_token_queued_and_not_what_an_admin_did(world)
         pull.say("/cancel")
     assert [each.state for each in world.queue.all] == ["withdrawn", "queued"]
     assert "only `tollgate withdraw 2` ends" in free.comments[-1]
+
+
+def test_after_an_outage_a_command_on_a_twin_is_an_answer(world):
+    twin = world.open((pull := queued(world)).head)
+    twin.review()
+    world.miss_a_change_of(twin)
+    twin.say("/merge", "eve")
+    assert not world.may_land(pull.changes[0])
+    twin.say("/merge")
+    assert world.may_land(pull.changes[0])
+
+
+def test_the_queue_waits_once_for_all_that_were_asked_again(world, monkeypatch):
+    monkeypatch.setattr("tollgate.forge.clearance.time", SimpleNamespace(monotonic=lambda: world.now))
+    world.start("sync_seconds = 0.01")
+    first, quiet, answered, last = pulls = [queued(world) for _ in range(4)]
+    world.miss_a_change_of(first, answered, last)
+    world.now += 600
+    world.recheck_holds()
+    assert not world.may_land(first.changes[0])
+    world.recheck_holds()
+    assert [each.states for each in pulls] == [["queued"]] * 4
+    answered.say("/merge")
+    world.now += 600
+    world.recheck_holds()
+    assert [each.changes[0].state for each in pulls] == ["withdrawn", "queued", "queued", "withdrawn"]
+    assert world.may_land(quiet.changes[0]) and world.may_land(answered.changes[0])

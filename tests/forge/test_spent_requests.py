@@ -162,6 +162,20 @@ def test_a_readers_comment_that_the_author_edits_into_a_cancel_withdraws(team):
     assert team.api.verdict(id)["note"] == "ann cancelled it"
 
 
+def test_a_cancel_counts_for_a_twin_though_its_own_pull_request_is_closed_at_once(team):
+    first = linted(team, "closing-1")
+    second = team.open_at("closing-2", first.commit)
+    first.review()
+    change = first.queued()
+    second.review()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        first.say("/cancel")
+        first.edit(state="closed")
+    assert f"rob cancelled it on #{first.number}" in team.api.verdict(change["id"])["note"]
+    stays_out(second)
+
+
 def test_a_cancel_counts_for_a_twin_though_its_own_pull_request_is_pushed_to_at_once(team):
     first = linted(team, "moving-1")
     second = team.open_at("moving-2", first.commit)

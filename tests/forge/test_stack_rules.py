@@ -217,10 +217,13 @@ def test_one_that_moved_between_two_other_branches_holds_up_nothing(world):
     assert pull.ask() == ""
 
 
-def test_a_layer_that_goes_releases_no_top_on_an_older_request(world):
+@pytest.mark.parametrize("is_retargeted", [False, True])
+def test_a_layer_that_goes_releases_no_top_on_an_older_request(world, is_retargeted):
     layer = world.open(target="feature")
     top = world.open(layer.head)
     waits(top, layer)
+    if is_retargeted:
+        layer.retarget()
     layer.close()
     assert "was closed or moved" in top.look()
     assert top.ask() == ""

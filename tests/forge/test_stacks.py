@@ -248,6 +248,46 @@ def test_a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it(t
     assert "late-bottom" not in team.main()
 
 
+def test_a_top_on_a_middle_commit_of_a_refused_pull_request_waits(team):
+    middle = team.project.branch("middle", push=False)
+    bottom = team.open("past-middle", on=middle)
+    top = team.open("on-middle", on=middle)
+    bottom.review(event="REQUEST_CHANGES")
+    bottom.edit(state="closed")
+    top.review()
+    waits(top, bottom)
+
+
+@on_one_forge
+def test_a_middle_commit_whose_change_was_withdrawn_does_not_land_on_an_older_request(team):
+    middle = team.project.branch("taken-back", push=False)
+    bottom = team.open("taken-back", {"rest": "1"}, on=middle)
+    team.catch_up()
+    top = team.open("on-taken-back", on=middle)
+    top.edit(draft=True)
+    top.review()
+    top.shows("draft")
+    bottom.review()
+    team.gate.cli("withdraw", bottom.queued()["id"])
+    bottom.edit(state="closed")
+    top.edit(draft=False)
+    until(lambda: top.changes() or "was closed or moved" in top.status()["description"])
+    assert top.changes() == []
+
+
+def test_a_bottom_is_not_cleared_by_being_merged_into_another_branch(team):
+    bottom = team.open("moved-away")
+    bottom.edit(draft=True)
+    bottom.dismiss(bottom.review())
+    bottom.edit(base="release")
+    bottom.edit(draft=False)
+    top = team.open("on-moved-away", on=bottom.commit)
+    bottom.merge_by_hand()
+    seconds_pass()
+    top.review()
+    waits(top, bottom)
+
+
 def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(team):
     base = team.project.branch("layer-base")
     layer = team.open("layer", on=base, base="layer-base")

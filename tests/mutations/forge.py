@@ -833,6 +833,41 @@ LISTED = (
         "pass",
         f"{BLIND}a_cancel_that_comes_and_goes_while_the_gate_is_down_lands_nothing_unasked[gitea]",
     ),
+    (
+        "forge/claims.py",
+        "a late listing is a blind spell",
+        "earliest(time.time()) > due_at",
+        "earliest(time.time()) > math.inf",
+        CLAIMS,
+    ),
+    (
+        "forge/claims.py",
+        "an empty store is a blind spell",
+        "(math.inf if was_up else connected_at)",
+        "math.inf",
+        CLAIMS,
+    ),
+    (
+        "forge/claims.py",
+        "a webhook in a blind spell excuses nothing",
+        "if number and not self._is_blind():",
+        "if number:",
+        CLAIMS,
+    ),
+    (
+        "forge/blind_spells.py",
+        "a date in the future frees no commit",
+        " <= first_seen_at + SKEW_SECONDS",
+        "",
+        CLAIMS,
+    ),
+    (
+        "forge/eligibility.py",
+        "a twin's older request is no answer",
+        " and not twin.ruling.blocker",
+        "",
+        REQUESTS,
+    ),
 )
 
 MUTATIONS = {Mutation(*check): [suite] for *check, suite in LISTED}

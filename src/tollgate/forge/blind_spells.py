@@ -20,6 +20,8 @@ from tollgate.forge.memory import Memory
 from tollgate.forge.timeline import may_ask
 
 MOST_KEPT = 500
+# A commit that is dated so long after it was seen has a date that says nothing.
+SKEW_SECONDS = 60
 ASK_AGAIN = "it changed while the gate could not see it, and a /cancel may have been deleted: comment /merge"
 
 
@@ -30,7 +32,7 @@ class Spell(Struct, frozen=True):
     until: float
 
     def may_hide(self, made_at: float, first_seen_at: float) -> bool:
-        return made_at <= self.until and first_seen_at >= self.since
+        return first_seen_at >= self.since and not self.until < made_at <= first_seen_at + SKEW_SECONDS
 
 
 class _Spells(Struct, frozen=True):
@@ -38,8 +40,9 @@ class _Spells(Struct, frozen=True):
 
 
 class _Questions(Struct, frozen=True, omit_defaults=True):
-    # By the forge's clock: its last change that the gate could not see.
+    # By the forge's clock: its last unseen change, and its last webhook that came while the gate could see.
     changed_at: float = 0
+    heard_at: float = 0
     # By commit that the gate has asked about, from when a request confirms it.
     named: dict[str, float] = {}
 
@@ -93,6 +96,16 @@ class BlindSpells:
             rows = await self._read(dates)
             later = {number: at for number, at in dates.items() if at > rows[number].changed_at}
             await self._write({number: replace(rows[number], changed_at=at) for number, at in later.items()})
+
+    async def note_webhook(self, number: int) -> None:
+        async with self._lock:
+            row = (await self._read([number]))[number]
+            await self._write({number: replace(row, heard_at=self._clock.latest(time.time()))})
+
+    async def unheard(self, dates: Mapping[int, float]) -> dict[int, float]:
+        return {
+            each: dates[each] for each, row in (await self._read(dates)).items() if dates[each] > row.heard_at
+        }
 
     async def changed_at(self, numbers: Iterable[int]) -> float:
         return max(each.changed_at for each in (await self._read(numbers)).values())

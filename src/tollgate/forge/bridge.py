@@ -71,7 +71,9 @@ class Bridge:
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(forge.name, settings, branch, forge.clock)
-        self._claims = claims = Claims(forge, commits, memory, lambda each: self._add(self._due, each))
+        self._claims = claims = Claims(
+            forge, commits, memory, settings.sync_seconds, lambda each: self._add(self._due, each)
+        )
         self._requests = requests = RequestLog(forge, terms, memory)
         self._webhooks = webhooks = WebhookNotes(forge, requests, claims, memory)
         eligibility = Eligibility(forge, terms, requests, commits, claims)
@@ -112,7 +114,7 @@ class Bridge:
         self._moved: set[int] = set()
         self._has_moved = asyncio.Event()
         self._is_started, self._starting_until = False, time.monotonic() + START_NOTICE_SECONDS
-        self._syncs, self._sweep_due = 0, False
+        self._syncs, self._sweep_due, self._has_synced = 0, False, asyncio.Event()
         self._problems: list[str] = []
         # By change id, the pull requests that were queued when this leader began.
         self._inherited: dict[int, int] = {}
@@ -135,6 +137,7 @@ class Bridge:
             self._add(self._due, hint.news)
             self._moved.update(hint.moved)
             self._has_moved.set()
+        await self._claims.note_webhook(hint.subject)
         return json_response({}, 202)
 
     def now(self) -> float:
@@ -195,6 +198,7 @@ class Bridge:
                 await asyncio.sleep(self._retry_seconds)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._repeat("sync", self._sync))
+            tasks.create_task(self._repeat("upkeep", self._keep_up))
             tasks.create_task(self._retry_failed())
             tasks.create_task(self._learn_heads())
             tasks.create_task(self._repeat("main", self._follow_main))
@@ -226,9 +230,16 @@ class Bridge:
                     await self._claims.read(batch)
 
     async def _sync(self) -> float:
-        self._syncs += 1
         await self._claims.catch_up()
         await self._webhooks.catch_up()
+        self._has_synced.set()
+        return self._settings.sync_seconds
+
+    async def _keep_up(self) -> float:
+        """After each sync. It can take minutes, and a sync that waited for it would count as blind."""
+        await self._has_synced.wait()
+        self._has_synced.clear()
+        self._syncs += 1
         self._add(self._backlog, await self._ticker.late_news())
         if self._syncs in SYNCS_OF_REPEATS and self._forge.has_spare_quota:
             told = (number for id, number in self._inherited.items() if id not in self._watched.numbers)
@@ -244,7 +255,7 @@ class Bridge:
                 if self._sweep_due:
                     self._add(self._backlog, (await self._forge.updated(None)).news)
                     self._sweep_due = False
-        return self._settings.sync_seconds
+        return 0
 
     async def _retry_failed(self) -> None:
         while True:

@@ -27,6 +27,8 @@ FIRST_LEARNT = 300
 FIRST_LOG_SECONDS = 3600
 # A new leader lists again what changed in this time before the last one's end.
 SAVE_SECONDS = 120
+# A listing that comes so late may have hung on a cut network, which loses webhooks and fails no call.
+LATE_SECONDS = 10
 
 ByPull = Mapping[int, Iterable[str]]
 
@@ -69,11 +71,16 @@ class _Progress(Struct, frozen=True):
 
 class Claims:
     def __init__(
-        self, forge: Forge, commits: Commits, memory: Memory, on_news: Callable[[list[int]], None]
+        self,
+        forge: Forge,
+        commits: Commits,
+        memory: Memory,
+        sync_seconds: float,
+        on_news: Callable[[list[int]], None],
     ) -> None:
         """`on_news` takes the pull requests that a listing shows to be worth a look."""
         self._forge, self._commits, self._memory, self._on_news = forge, commits, memory, on_news
-        self.spells = BlindSpells(memory, forge.clock)
+        self.spells, self._sync_seconds = BlindSpells(memory, forge.clock), sync_seconds
         # After this leader's last listing, and as stored.
         self._progress = self._saved = _Progress()
         self._listing, self._writing = asyncio.Lock(), asyncio.Lock()
@@ -128,15 +135,14 @@ class Claims:
 
     async def _follow(self) -> None:
         began, listing = time.time(), await self._list()
-        last, clock = self._progress, self._forge.clock
-        # A first start has missed nothing that was said to it.
-        seen_until = (last.listed_at or last.since or math.inf) if self._blind_since else math.inf
+        last, clock, seen_until = self._progress, self._forge.clock, self._seen_until()
         unseen = {number: at for number, at in listing.dates.items() if at + 1 > seen_until}
         anew = {number for number, mark in listing.detours.items() if mark != self._detours.get(number)}
         pulls, unread = await self._learn(last.unread | listing.heads, anew.union(last.unread, unseen))
         spell = (seen_until, clock.latest(self._blind_since), self._forge.standing.account)
-        explained = {each: unseen_change(pulls[each], unseen[each], *spell) for each in unseen.keys() & pulls}
-        await self.spells.note_changes(unseen | explained)
+        dates = await self.spells.unheard(unseen)
+        explained = {each: unseen_change(pulls[each], dates[each], *spell) for each in dates.keys() & pulls}
+        await self.spells.note_changes(dates | explained)
         self._on_news([*unseen])
         until = max([last.unread_until, *(listing.dates.get(each, 0) for each in unread)]) if unread else 0
         progress = _Progress(listing.since, clock.earliest(began), unread, self._log_since(unread), until)
@@ -146,6 +152,26 @@ class Claims:
             await self._memory.keep("progress", {"heads": progress})
             self._saved = progress
         self._progress, self._detours = progress, listing.detours
+
+    def _is_blind(self) -> bool:
+        due_at = self._progress.listed_at + self._sync_seconds + LATE_SECONDS
+        if not self._blind_since and self._forge.clock.earliest(time.time()) > due_at:
+            self._blind_since = time.time()
+        return bool(self._blind_since)
+
+    def _seen_until(self) -> float:
+        """By the forge's clock, when the present blind spell began. Never, if there is none."""
+        if not self._is_blind():
+            return math.inf
+        # With nothing stored it began with the connection, unless this leader was up for that.
+        connected_at = self._forge.standing.connected_at
+        was_up = self._forge.clock.earliest(self._blind_since) < connected_at + 1
+        return self._progress.listed_at or self._progress.since or (math.inf if was_up else connected_at)
+
+    async def note_webhook(self, number: int) -> None:
+        """It vouches for all that came before it, in case the leader goes before its next listing."""
+        if number and not self._is_blind():
+            await self.spells.note_webhook(number)
 
     async def note_heads(self, heads: Mapping[int, str]) -> None:
         """From webhooks. Only readings tell who held a commit first, as they show those beneath it too."""

@@ -23,6 +23,7 @@ from tollgate.base.config import ForgeSettings
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.base.wording import duration
 from tollgate.forge.batches import read_each
+from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.claims import Claims
 from tollgate.forge.eligibility import Eligibility, Finding
 from tollgate.forge.interface import ForgeError, GateService, Judged
@@ -108,7 +109,11 @@ class Clearance:
         self._has_refusal.clear()
         if not (self._holds or self._outage):
             return
-        held = [await self._service.change(id) for id in {*self._holds, *self._stopped}]
+        # All that must be asked for again wait together, or each would stop the queue and restart its builds.
+        unconfirmed = self._claims.spells.unconfirmed if ASK_AGAIN in self._holds.values() else {}
+        held = [await self._service.change(id) for id in {*self._holds, *self._stopped, *unconfirmed}]
+        for id in [each.id for each in held if each.state != "queued"]:
+            unconfirmed.pop(id, None)
         began = time.monotonic()
         queued = [each for each in held if each.state == "queued"]
         # An outage must not pause the gate for changes that have ended.

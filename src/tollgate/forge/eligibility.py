@@ -115,6 +115,10 @@ class Eligibility:
 
     async def _finding(self, change: Approved, judged: Judged, refusal: str) -> Finding:
         if not refusal and (at := await self._unanswered_change(judged, self._terms.asked_at(change))):
+            # Twins share the status that asks, so either may answer.
+            for twin in await self.judge(self._twins(judged.pull.number, change.commit)):
+                if self._is_asked_for(twin) and twin.pull.head == change.commit and not twin.ruling.blocker:
+                    return await self._finding(change, twin, "")
             said = comments_by(self._forge.standing.account, judged.pull)
             is_told = any(each.at >= at and each.text.startswith(PLEASE_ASK) for each in said)
             self._claims.spells.unconfirmed.setdefault(change.id, 0 if is_told else judged.pull.number)

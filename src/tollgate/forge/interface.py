@@ -166,6 +166,8 @@ class Hint(NamedTuple):
     heads: Mapping[int, str] = {}
     # By pull request, when something happened to it that the gate could not see. Earlier requests lapse.
     unseen: Mapping[int, float] = {}
+    # The pull request that it is about, even if that is not worth a look.
+    subject: int = 0
 
 
 class Vetted(NamedTuple):

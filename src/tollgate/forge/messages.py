@@ -84,7 +84,8 @@ class Messages:
         detail = (
             f"{PLEASE_ASK} This pull request changed while the gate could not see it, and a `/cancel`"
             f" may have been deleted. If it is still to land, comment `/merge`. Meanwhile {self.name(change)}"
-            " keeps its place. Without an answer, it is withdrawn soon after its turn has come."
+            " keeps its place. Without an answer, it is withdrawn soon after the first one that was asked has"
+            " had its turn."
         )
         return CommitStatus("pending", f"{stage(change)}, but {ASK_AGAIN}", self._link(change), detail)
 

@@ -97,9 +97,8 @@ class GiteaForge:
             return Hint()
         moved = [subject.number] if delivery.action in ("opened", "synchronized") else []
         cancels = cancels_in(subject.number, delivery.comment, delivery.changes, delivery.sender)
-        return Hint(
-            [subject.number], moved, cancels, dict.fromkeys(moved, subject.head.sha) if subject.head else {}
-        )
+        heads = dict.fromkeys(moved, subject.head.sha) if subject.head else {}
+        return Hint([subject.number], moved, cancels, heads, subject=subject.number)
 
     async def missed(self, since: float) -> list[Hint]:
         """Only its web pages list lost webhooks."""

@@ -33,10 +33,14 @@ class Deliveries:
         self._arrivals: dict[int, float] = {}
         self._began_at, self._has_log = time.time(), False
 
-    def note_arrival(self, delivery: wire.Delivery) -> None:
-        subject, repository = delivery.pull_request or delivery.issue, delivery.repository
-        if subject and repository and self._api.is_own(repository.full_name):
-            self._arrivals[subject.number] = time.time()
+    def note_arrival(self, delivery: wire.Delivery) -> int:
+        """Returns the pull request that it is about, or 0."""
+        issue, repository = delivery.issue, delivery.repository
+        subject = delivery.pull_request or (issue if issue and issue.pull_request else None)
+        if not (subject and repository and self._api.is_own(repository.full_name)):
+            return 0
+        self._arrivals[subject.number] = time.time()
+        return subject.number
 
     def is_awaited(self, pull: Pull, seconds: float) -> bool:
         """Whether it has changed within that time, and no event, webhook or listed failure is as recent."""

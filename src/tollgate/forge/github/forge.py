@@ -118,8 +118,8 @@ class GitHubForge:
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         signature = headers.get("X-Hub-Signature-256", "").removeprefix("sha256=")
         require_signature(self._tokens, self.name, signature, body)
-        self._deliveries.note_arrival(delivery := msgspec.json.decode(body, type=wire.Delivery))
-        return self._news.in_webhook(delivery)
+        delivery = msgspec.json.decode(body, type=wire.Delivery)
+        return self._news.in_webhook(delivery)._replace(subject=self._deliveries.note_arrival(delivery))
 
     async def missed(self, since: float) -> list[Hint]:
         return [*map(self._news.in_webhook, await self._deliveries.failed(since))]
