@@ -8,7 +8,7 @@ each with an expected failure, and the journal said of one that [no fix was poss
 
 ## The rule
 
-A blind spell runs from the last listing of pull requests to the next one that succeeds, if a listing failed or the leader changed in between. A forge erases two things in it.
+A blind spell runs from the last listing of pull requests to the next one that succeeds, if a listing failed, came over 10 s late, or the leader changed in between. A forge erases two things in it.
 
 | What is erased | What is left | So |
 | --- | --- | --- |
@@ -63,7 +63,8 @@ The stories that depend on a forge's own ways stay in `test_stacks.py` and `test
 ## What it costs
 
 - One write to the store for each listing that shows a change, and two more reads at each look at an approved pull request.
-- After a long outage, each queued pull request that nobody answers for holds the queue for `hold_seconds`. Only those in one push wait together.
+- After a long outage, the queued pull requests that nobody answers for hold the queue for `hold_seconds`, together.
+- One write to the store for each webhook about a pull request. That, and [the holes that a tester found](bugs/new-blind-spells-missed.md), came later than the figures above.
 - The hope was for less code. The rules shrank, but asking is new work, and these files went from 2,413 lines to 2,448.
-- A commit whose date is later than the truth escapes the question. So does a `/cancel` that comes and goes in the second of a request.
+- A commit whose date is later than the truth escapes the question, unless it is seen before that date. So does a `/cancel` that comes and goes in the second of a request.
 - On GitHub only the stand-in has shown that a deleted comment moves the date.

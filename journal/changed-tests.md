@@ -228,3 +228,24 @@ An independent, model-run checker, who did not write the ladder, read each edit 
 
 The checker changed two things in the referee. It no longer holds a failure under `runs_all_tests` against a landing after that declaration was taken back, since the gate keeps no debts from then.
 It also orders a deciding build and its control by their records, since the storm moves the clock. The storm's calm now ends every pause, where it raised an error if there were two.
+
+## The forge's stories that moved into memory
+
+An independent, model-run tester, who wrote none of them, compared each story that left `tests/forge` since 0.4.0 with its successor, and read the changes to the forge's mutations.
+
+### Restored
+
+- Four stories play on both forges again, since they rest on what a forge reports: a reopened pull request's close, a `/cancel` on a twin that is closed at once, the middle commit of a closed bottom, and a dismissed approval before a change of target.
+- A middle commit whose change an admin withdrew had no successor, as the queue in memory ends nothing. It is back on the stand-in.
+- Four checks were lost on the way, and now run in memory: a layer that is retargeted before it is closed, the refused commit after an approved amendment and a push, a second failure's own comment, and a retargeted pull request whose whole log leaves no doubt.
+
+### As strict, or changed by the new rule
+
+| Change | Judgment |
+| --- | --- |
+| The other stories of stacks and requests run in memory. | They have the same outcomes. Those of stacks see the obstacle and not the withdrawal, which one real story still shows. |
+| Ten withdrawals play in one story. | The assertions are the same. |
+| Two stories answer with `/merge`, and one makes its commit 2 s later. An unreadable bottom's top gets 409. | They follow the rule that the gate asks. Nothing lands that did not before. |
+| Another person's commit, and an innocent one beside a renamed branch, are no longer asserted to be free. | Looser about needless questions, and by the rule: nothing is guessed. |
+| Three expected failures became limits. Two pin today's outcome, and the story of a `/cancel` that comes too late stands for the third. | The manual states all three. The squash by hand accepts either of two endings, as the manual does, and checks main's content. |
+| The mutations name stories in memory. | Two went with their code. The others were read, and not all run again. |
