@@ -10,9 +10,9 @@ from experiments.released_scouted.rates import RUN_HORIZON, VERDICT_HORIZON, Rat
 from tollgate.base.config import Config
 from tollgate.base.projects import projects_of
 from tollgate.core import records as r
-from tollgate.core.main_health import SEARCH
 from tollgate.core.model import Build, Candidate, Change, ShardResult
 from tollgate.core.state import State
+from tollgate.core.verdicts.main_health import SEARCH
 
 # How far behind the head a new policy looks, and how many changes that did not merge it knows of there.
 RECALLED_IDS, REMEMBERED_DROPS = 8192, 1024
