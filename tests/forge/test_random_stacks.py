@@ -15,7 +15,7 @@ import pytest
 
 from tests.cluster.harness import until
 from tests.forge.github.model import REPO
-from tests.forge.team import PullRequest
+from tests.forge.team import PullRequest, seconds_pass
 from tests.forge.test_adoption_and_faults import deliver
 
 ROUNDS, ACTS = 4, 18
@@ -151,7 +151,8 @@ class Story:
     def land(self):
         self.revive()
         self.team.gate.cli("resume")
-        until(lambda: not self.owed())
+        answered = set()
+        until(lambda: self.answer_questions(answered) or not self.owed())
         self.team.gate.cli("pause")
         self.team.catch_up()
         before, self.landed = self.landed, self.on_main()
@@ -160,6 +161,16 @@ class Story:
             assert owner.is_cleared and commit in owner.own, (
                 f"{commit} of #{owner.pull.number} was not cleared"
             )
+
+    def answer_questions(self, answered):
+        """Once each, and only for one that may land and whose parents have."""
+        landed = self.on_main()
+        for layer in [each for each in self.layers if each.is_cleared and each.below <= landed]:
+            status = layer.pull.status(layer.head)["description"]
+            if "while the gate could not see" in status and (layer.head, status) not in answered:
+                answered.add((layer.head, status))
+                seconds_pass()
+                self.merge(layer)
 
     def on_main(self):
         self.team.project.git("fetch", "origin", "main")
