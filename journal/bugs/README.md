@@ -332,6 +332,8 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 
 ## Found while making 0.5.0
 
+- [new-asked-in-vain](new-asked-in-vain.md): Asking again withdrew good pull requests, and held the queue once for each
+- [new-blind-spells-missed](new-blind-spells-missed.md): Three blind spells were not noticed
 - [new-job-moves-its-cache](new-job-moves-its-cache.md): A job that chose its own cache had its controls replayed
 - [new-ladder-stalls](new-ladder-stalls.md): Stalls and runaways in the first ladder
 - [new-other-accounts-in-and-out](new-other-accounts-in-and-out.md): A job's other account could not run git, and outsiders could read an idle checkout
