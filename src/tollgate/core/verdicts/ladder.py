@@ -33,7 +33,8 @@ FAILURES = 12
 MORE_PER_FAILED_CONTROL = 4
 # As a share of a run: how long after one start another must be, to be later whatever the noise.
 MARGIN = 0.2
-# So many failures of one test show a defect. So do as many of any kind, if they span this share of a run.
+# So many failures of one test show a defect, or twice as many of any tests. So do as many of any kind, if
+# they span this share of a run.
 ALIKE, LASTING = 3, 0.75
 
 
@@ -101,7 +102,7 @@ class Evidence:
 
 
 def is_a_defect(failed: Sequence[Build], run: float) -> bool:
-    """Whether these failures seem to have a cause in their tree: one test, a hang, or an end that lasts.
+    """Whether these failures seem to have a cause in their tree: failed tests, a hang, or an end that lasts.
 
     Nothing rests on it but time. A short outage tends to fail a few builds in a row, and name no test.
     """
@@ -109,7 +110,8 @@ def is_a_defect(failed: Sequence[Build], run: float) -> bool:
     causes[HUNG] = sum(bool(each.silent_index) for each in failed)
     starts = [each.started_at or 0 for each in failed]
     is_lasting = len(failed) >= ALIKE and max(starts) - min(starts) >= LASTING * run
-    return is_lasting or max(causes.values()) >= ALIKE
+    is_broad = sum(bool(each.named_at) for each in failed) >= 2 * ALIKE
+    return is_lasting or is_broad or max(causes.values()) >= ALIKE
 
 
 def _is_early(ladder: Ladder, witness: Witness) -> bool:
