@@ -124,7 +124,8 @@ def test_what_happens_during_the_recall_is_heard_once():
     recorder = play.policy.recorder
     assert [id for id in recorder.columns.ids if id in play.state.queue] == play.state.queue
     list(recorder.read(bool, RUN))
-    live = {build.id for build in play.state.live() if build.purpose not in ("partner", "sentry")}
+    read = (build for build in play.state.live() if build.kind == "chain" or not build.is_of_ladder)
+    live = {build.id for build in read if build.purpose != "partner"}
     open_shards = {id for id, each in recorder.observations.items() if any(map(math.isnan, each.reach))}
     assert open_shards == live
     failures = [(f.build, f.signature) for each in recorder.observations.values() for f in each.failures]

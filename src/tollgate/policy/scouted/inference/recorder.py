@@ -63,7 +63,10 @@ class Recorder:
             before = self.observations.get(id)
             # It may have ended and been archived since the last round.
             build = before.build if before else state.builds.get(id)
-            if build is None or build.job != state.job or build.purpose in ("partner", "sentry"):
+            if build is None or build.job != state.job or build.purpose == "partner":
+                continue
+            # A ladder's many quick failures would outweigh the passes that have yet to end.
+            if build.is_of_ladder and build.kind != "chain":
                 continue
             candidate = state.candidates.get(build.candidate)
             # A pass on too new a base may have skipped the test that failed.
