@@ -140,7 +140,3 @@ def test_what_landed_and_was_archived_is_still_in_main_after_a_push_from_outside
     columns = play.until(1.65).policy.recorder.columns
     known = columns.bits(landed)
     assert known and columns.holds(play.state.root) & known == known
-
-
-def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
-    assert not given_up(long_queue(FAILOVER).until(3), "land")

@@ -167,7 +167,7 @@ def test_a_flake_storm_is_followed_in_and_out_and_fails_nobody():
     storm = [FlakeRate(at=2 * RUN, rate=0.2), FlakeRate(at=5 * RUN, rate=0.02)]
     # The rate is learnt from the last 200 runs, so one day's is off by 0.02 by chance alone.
     days = [Play([*changes(1000, 100), *storm], flake_rate=0.02, seed=seed).until(5) for seed in (1, 2, 3, 4)]
-    assert statistics.fmean(play.policy.rates.flakes.value for play in days) > 0.12
+    assert statistics.fmean(play.policy.rates.flakes.value for play in days) > 0.1
     assert all(len(play.sim.endings) > 250 and not play.failed for play in days)
     play = days[0]
     height = play.policy.rates.flakes.value

@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from tests.policy import test_new_policy as failovers
 from tests.policy.test_backlogs import longest_wait
 from tests.policy.test_blame import Lab
 from tests.policy.test_scouted import day_of_short_steps
@@ -58,6 +59,11 @@ def test_the_suspicion_of_a_pair_names_the_partner():
 
 def test_no_build_is_left_on_top_of_a_failed_change():
     assert not Play(changes(8, 1000, {3: defect(0.5)})).until(0.9).live_on_top_of(3)
+
+
+def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
+    play = failovers.long_queue(failovers.FAILOVER).until(3)
+    assert not failovers.given_up(play, "land")
 
 
 def test_the_wait_holds_when_a_step_does_one_unit_of_work():
