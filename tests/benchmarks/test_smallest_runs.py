@@ -46,6 +46,14 @@ def test_backlog():
     assert int(run("backlog", "20", "--seeds=1", "--jobs=1").split()[1]) > 0
 
 
+def test_blind_spells():
+    assert int(run("benchmarks.blind_spells", "--outages=1").split()[0]) > 0
+
+
+def test_checkout_cost():
+    assert "git status" in run("benchmarks.checkout_cost", "--files=20", "--differing=2")
+
+
 def test_forecast():
     assert "| smoke, mean |" in run("forecast", "smoke", "--seeds=1", "--processes=1")
 
