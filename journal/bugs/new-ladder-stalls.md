@@ -30,4 +30,4 @@ The same work found three older bugs.
 
 - A rung that will pass takes a whole run, and one that fails takes less. Nothing waits for rungs that are still running, so a change that passes one run in nine was failed while its pass was on its way.
 - The margins of witnesses and of hangs are measured by the leader's clock. A jump forward could make two starts seem further apart than they were.
-- The search for a partner can still report "fails alone too" for a probe that an outage failed. It changes no verdict.
+- The search for a partner reported "fails alone too" after any two failed probes, even if an outage had failed them in another test. Now only failures like the verdict's count, and after three others the search ends with no finding. An outage that fails the same test, or a job that names none, can still mislead it. It changes no verdict.

@@ -139,6 +139,19 @@ def test_an_outage_that_ends_during_the_search_names_nobody():
     assert change.because_of == () and "may have been a flake" in change.finding
 
 
+@pytest.mark.parametrize("failures", [2, 20])
+def test_an_outage_that_fails_another_test_does_not_show_that_it_fails_alone(failures):
+    gate = landed()
+    gate.approve("X", effect="breaks", only_with="C")
+    change = until_the_verdict(gate)
+    for _ in range(failures):
+        if gate.workers.runs:
+            gate.shard_ends(gate.workers.runs[0], 0, "failed", "network")
+    gate.play()
+    assert change.searched and "fails alone" not in change.finding
+    assert change.because_of == ((gate.ids["C"],) if failures == 2 else ())
+
+
 @pytest.mark.parametrize("moved_at", ["CDEFG", "DFHJK"])
 def test_a_test_that_moves_to_another_shard_has_not_passed(moved_at):
     gate = landed()

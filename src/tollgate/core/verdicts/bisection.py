@@ -20,6 +20,8 @@ from tollgate.core.model import Build, Landed
 PROBES_A_ROUND, RECENT_POINTS = 7, 8
 # A test that fails half the time would give such a boundary less than once in 500 times.
 FAILURES_BEFORE_CONTROLS, CONTROLS, FAILURES_BESIDE_CONTROLS = 2, 4, 2
+# The search gives up once the commit alone has failed so often in tests that are not the verdict's.
+MOST_OTHER_FAILURES = 3
 
 
 class Wanted(NamedTuple):
@@ -77,10 +79,12 @@ class Bisection:
         return [wanted._replace(is_whole=True) for wanted in step]
 
     def _alone(self) -> list[Wanted] | Outcome:
-        """Most failed changes are simply broken, and one shard shows that."""
-        failed = [build for _, build in self._failed]
-        if len(failed) > 1 or (failed and _failed_test(self._verdict) and self._is_alike(failed[0])):
-            return Outcome("fails_alone", failed[-1])
+        """Most failed changes are simply broken, and one shard shows that. An outage may fail any test."""
+        alike = [build for _, build in self._failed if self._is_alike(build)]
+        if len(alike) > (0 if _failed_test(self._verdict) else 1):
+            return Outcome("fails_alone", alike[-1])
+        if len(self._failed) - len(alike) >= MOST_OTHER_FAILURES:
+            return Outcome("unclear")
         return [Wanted(0, is_whole=bool(self._passed))]
 
     def _between_landings(self) -> list[Wanted] | Outcome:
