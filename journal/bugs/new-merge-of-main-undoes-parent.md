@@ -23,3 +23,6 @@ A good branch that holds such a merge is refused if it also differs from git's r
 **The fix has a bug of its own.** An independent, model-run tester of it showed that a top which undoes its parent on purpose is refused, and that the advised merge drops that undoing without a conflict.
 The refusal stays, since the old bug struck random stacks with no warning. Since 0.5.0 the advice is a `git cherry-pick` of the top's own commits onto main, which keeps the undoing.
 `test_the_advice_keeps_a_mended_tops_undoing_of_its_parent` runs the command from the refusal in a clone.
+
+The oracle of `tests/coordinator/test_merges.py` did not know this refusal, and its random histories meet it only at some paces, so it failed under load. In the history that was caught, the branch's merge had kept a file that main had deleted, and the branch also undid its parent.
+The oracle now allows the refusal only if plain git shows both: a merge that differs once the squashes are grafted, and a landing that differs from a clone's.

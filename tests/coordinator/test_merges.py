@@ -44,6 +44,15 @@ def by_git(git_dir, onto: str, commits: list[str], *, squashes: bool = True) -> 
     return tree
 
 
+def has_blind_merge(git_dir, main: str, commit: str) -> bool:
+    """Whether it has a merge that would have come out otherwise, had git known of the squashes."""
+    for line in run_git(git_dir, "rev-list", "--merges", "--parents", commit, "--not", main).splitlines():
+        merge, own, merged = line.split()
+        if by_git(git_dir, merged, [own]) != run_git(git_dir, "rev-parse", f"{merge}^{{tree}}"):
+            return True
+    return False
+
+
 @pytest.fixture
 def compared(monkeypatch):
     """For each merge of a candidate that could land: its tree, and git's."""
@@ -67,7 +76,8 @@ def compared(monkeypatch):
         is_approved = (set(change.covers) - landed[change.id]).issuperset(brought)
         expected = by_git(git_dir, main.commit, commits[::-1]) if is_approved else None
         merged = await merge(self, onto, candidate)
-        if "have been undone" in candidate.note:
+        is_blind = "may have undone" in candidate.note and has_blind_merge(git_dir, main.commit, commits[0])
+        if is_blind or "have been undone" in candidate.note:
             # Then a clone, which knows nothing of squashes, must merge it differently.
             ahead = run_git(git_dir, "commit-tree", "-mm", "-p", main.commit, onto.tree)
             plain = by_git(git_dir, ahead, commits[:1], squashes=False)
