@@ -267,6 +267,7 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-pulls-switched-off](new-pulls-switched-off.md): Switching pull requests off for a while withdrew every queued one
 - [new-push-not-recorded](new-push-not-recorded.md): On Gitea a plain `/merge` was refused for good after a close, a push and a reopening
 - [new-push-while-marked-merged](new-push-while-marked-merged.md): A commit that was pushed as its pull request was marked as merged counted as cleared
+- [new-pushed-part-forced-off](new-pushed-part-forced-off.md): A failure's paths were lost when a pushed part was forced off main
 - [new-queued-revert-undoes-nothing](new-queued-revert-undoes-nothing.md): A revert that was queued behind an edit of a union file undid nothing
 - [new-rebased-head-sheds-refusal](new-rebased-head-sheds-refusal.md): A rebased copy of a refused commit landed after an approval of the commit beneath it
 - [new-reland-loses-author](new-reland-loses-author.md): Under squash, work that lands again loses its author and message

@@ -290,6 +290,18 @@ async def test_a_commit_of_a_failed_build_stays_in_the_diff_once_it_is_pushed(si
     assert jobs.diffs[(await jobs.of(change)).id] == jobs.diffs[failed.id]
 
 
+async def test_and_once_that_push_is_forced_off(site, jobs, parts):
+    await site.elect()
+    old, neighbour = site.host.main, await site.approve(parts[1])
+    change = await site.approve(site.host.commit(old, {"c/code": "edited\n"}))
+    await jobs.end(failed := await jobs.of(change), passes=False)
+    await jobs.push(parts[0])
+    await site.ask(lambda service: service.withdraw(neighbour.id))
+    await jobs.push(old)
+    await until(lambda: any(each.base == old and each.change == change.id for each in jobs.running))
+    assert jobs.diffs[(await jobs.of(change, after=failed.id)).id] == {"a/test", "b/code", "c/code"}
+
+
 @pytest.mark.parametrize("method", ["merge", "squash"])
 async def test_so_does_one_that_lands_before_a_retry(site, jobs, parts, method):
     site.configure("repo", merge_method=method)

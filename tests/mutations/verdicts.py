@@ -60,6 +60,11 @@ LISTED = {
         ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
         ("what landed before a push is shown", "state.queue[: last + 1] if spans else ()", "()"),
         ("a withdrawn change stays owed", "if not has_landed and any(", "if False and any("),
+        ("a pushed part stays owed once it is forced off", "debts.merged(*owed.values())", "()"),
+        ("so it does for a retry", "debts.merged(spans, _as_landed(state, others))", "spans"),
+    ],
+    ("coordinator/landing/lander.py", DIFFS): [
+        ("the core is told of a forced push", "forced = await self._lacks_the_last(main)", "forced = False"),
     ],
     ("core/diffs/apply_debts.py", "tests/simulation"): [
         ("a second push keeps them too", "debts.merged(debt.spans, spans)", "debts.merged(spans)"),

@@ -258,6 +258,27 @@ def test_a_second_push_adds_what_has_landed_since_the_first(gate):
     assert diff(gate, start(gate, "C")) == {"A", "B", "C"}
 
 
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_a_commit_of_a_failed_build_stays_in_the_diff_when_it_is_pushed_and_then_forced_off(
+    begin, is_retried
+):
+    gate = begin("classic", selective=True)
+    gate.write("P")
+    gate.approve("A", on="P")
+    gate.approve("B", effect="breaks", tested_with="P")
+    gate.fails("AB")
+    gate.pushes_to_main("P")
+    gate.withdraw("A")
+    if is_retried:
+        gate.withdraw("B")
+    gate.origin.line.pop()
+    gate.poll()
+    if is_retried:
+        gate.approve("B")
+    gate.play()
+    assert gate.change("B").state == "failed"
+
+
 def test_so_a_pass_on_top_of_them_does_not_land_them(gate):
     start(gate, "AB")
     gate.fails("AB")

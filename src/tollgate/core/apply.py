@@ -116,6 +116,8 @@ def apply(state: State, record: r.Record) -> None:
             from_outside = state.main and record.commit != state.recovered_landing
             state.outside_push = (record.commit, record.at) if from_outside else None
             apply_orders.end_pause_over(state, r.MAIN)
+            if record.forced:
+                apply_debts.main_forced(state)
             why = f"main was moved to {record.commit[:12]} from outside"
             _new_root(state, record.root, record.commit, record.tree, why)
             state.recovered_landing = None

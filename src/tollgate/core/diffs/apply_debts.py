@@ -102,6 +102,21 @@ def reached(state: State, change: Change) -> None:
         _depart(state, change.id, [Span(state.main, change.commit, reached=True)])
 
 
+def main_forced(state: State) -> None:
+    """Call it while main is still the old one. A `reached` span shows only what a build's base still has."""
+    owed = {id: _as_landed(state, debts.all_owed(state, state.changes[id], ())) for id in state.debts}
+    bases_lost(state, debts.merged(*owed.values()), (id for id, spans in owed.items() if spans))
+    for commit, spans in state.failed_with.items():
+        # A retry holds its own commits again.
+        others = (span for span in spans if span.new != commit)
+        state.failed_with[commit] = debts.merged(spans, _as_landed(state, others))
+
+
+def _as_landed(state: State, spans: Iterable[Span]) -> list[Span]:
+    since = (span.old for span in spans if span.reached and span.old != state.main)
+    return [Span(old, state.main, of_main=True) for old in since]
+
+
 def _depart(state: State, id: int, spans: Sequence[Span]) -> None:
     state.departed[id] = debts.merged(state.departed.get(id, ()), spans)
 
