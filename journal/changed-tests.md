@@ -249,3 +249,28 @@ An independent, model-run tester, who wrote none of them, compared each story th
 | Another person's commit, and an innocent one beside a renamed branch, are no longer asserted to be free. | Looser about needless questions, and by the rule: nothing is guessed. |
 | Three expected failures became limits. Two pin today's outcome, and the story of a `/cancel` that comes too late stands for the third. | The manual states all three. The squash by hand accepts either of two endings, as the manual does, and checks main's content. |
 | The mutations name stories in memory. | Two went with their code. The others were read, and not all run again. |
+
+## The last changes before 0.5.0
+
+An independent, model-run checker, who wrote none of these, read them against f361fab. None removes a check of lost data or of a wrong landing.
+
+| Change | Judgment |
+| --- | --- |
+| The people in the random test of stacks answer the gate's questions. | As strict about what lands, since they answer only for what was already cleared. Looser about needless questions, which used to time out. Two stories of failovers still require that nobody is asked. |
+| The rate that is learnt in a storm of flakes must pass 0.1, where it had to pass 0.12. | Looser, on tuning alone. By its author's 18 seeds, the mean fell from 0.133 to 0.124. The storm must still fail nobody. |
+| The fake job declares `runs_all_tests`. | No assertion changed, but the older tests of the bench, the real day and GitHub's benchmark no longer play a new gate's default. One small new test of the bench does. |
+| The referee keeps no debt from a time of `runs_all_tests`. | Looser only once that declaration is taken back. It follows the gate, whose manual says that a false declaration may land a broken change. |
+| The referee orders a deciding build and its control by their records. | Stricter: equal times used to pass. |
+| The storm's calm ends every pause. | As strict. Old seeds draw the same numbers. |
+| An aim about a new leader's cancellations is an expected failure again. | It is as in 0.4.0. |
+| The policy's recorder need not know a ladder's single shards. | It follows the design, and still asks for the exact set. |
+| Half of a test of an ailing cell went with the code for workers of 0.3.0. | The other half keeps its assertion. |
+| Moved modules, the number of the format, two helpers, a script outside the tree, and a second case of a pass that waits. | The assertions are the same. |
+| The oracle of merges allows the refusal of a blind merge of main. | Looser about refusals, and by the rule. Plain git must show the blind merge. |
+| Reworded mutations. | Five were run, and a test noticed each. The two about making way were only read. |
+
+It also ran the outside cases. Five can no longer tell as they are written, and each holds as a copy that changes only this:
+
+- Those of bugs 55, 57 and 61 name the pause that they end. The checker wrote the first two copies, and nobody else has read them.
+- That of a trimmed record pauses and resumes in turn. With the audit's fix removed, the copy shows the bug.
+- That of bug 99 waits for all threads of a killed node. On a busy machine they held its port for up to 50 ms after it looked dead, so the script's own `bind` failed. This copy is the checker's too.
