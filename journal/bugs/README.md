@@ -337,6 +337,7 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-blind-spells-missed](new-blind-spells-missed.md): Three blind spells were not noticed
 - [new-job-moves-its-cache](new-job-moves-its-cache.md): A job that chose its own cache had its controls replayed
 - [new-ladder-stalls](new-ladder-stalls.md): Stalls and runaways in the first ladder
+- [new-head-starved-under-classic](new-head-starved-under-classic.md): The first change could starve under `classic`
 - [new-other-accounts-in-and-out](new-other-accounts-in-and-out.md): A job's other account could not run git, and outsiders could read an idle checkout
 - [new-restore-trusts-old-declaration](new-restore-trusts-old-declaration.md): A restore went by the backup's `runs_all_tests`, and a broken change landed
 - [new-secret-from-a-file](new-secret-from-a-file.md): A secret that a job read from a file was posted

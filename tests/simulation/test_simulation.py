@@ -90,3 +90,7 @@ def test_a_new_leader_may_inherit_runs_that_took_no_time():
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_a_seed_always_plays_out_the_same_way(policy):
     assert simulate(7, policy) == simulate(7, policy)
+
+
+def test_the_first_change_is_not_starved_by_builds_that_were_planned_later():
+    assert simulate(50002, "hostile")["rejected"]

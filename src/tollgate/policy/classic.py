@@ -41,6 +41,9 @@ class Classic:
                 break
             candidate = planner.extend(tip, state.changes[id])
             builds = state.chain_builds(candidate)
+            # Its priority is its old place, which later changes may since have bettered.
+            for build in () if position else builds:
+                planner.prioritize(build, min(build.priority, 0))
             passed, failures = state.passed(candidate), planner.failures(candidate)
             if inside and not (passed or failures or any(build.live for build in builds)):
                 why = (
