@@ -274,3 +274,8 @@ It also ran the outside cases. Five can no longer tell as they are written, and 
 - Those of bugs 55, 57 and 61 name the pause that they end. The checker wrote the first two copies, and nobody else has read them.
 - That of a trimmed record pauses and resumes in turn. With the audit's fix removed, the copy shows the bug.
 - That of bug 99 waits for all threads of a killed node. On a busy machine they held its port for up to 50 ms after it looked dead, so the script's own `bind` failed. This copy is the checker's too.
+
+## Changes that nobody else has reviewed
+
+- The referee now counts a timeout on a shard that a new leader took over from another offer, as it already did for outcomes. On the large seed 91 under `scouted` it had missed the deciding build's own machine, and reported a breach that was none.
+- The masking test's two new words with a secret's assignment are repeated a quarter as often as the others, to stay within the same two seconds.

@@ -288,20 +288,25 @@ class Referee:
         runs = self._workers.history.get(build.id, [])
         return [run for run in runs if [seat.worker for seat in run.seats] == build.workers]
 
-    def _runs_like(self, build: Attempt) -> list[Run]:
-        """Those of every build of the same changes that is not void."""
-        alike = (other for other in self.builds.values() if other.path is build.path)
-        return [run for other in alike if not self._is_void(other) for run in self._runs(other)]
+    def _builds_like(self, build: Attempt) -> list[Attempt]:
+        """Every build of the same changes that is not void."""
+        return [each for each in self.builds.values() if each.path is build.path and not self._is_void(each)]
 
-    def _outcomes(self, build: Attempt) -> set[tuple[int, str]]:
+    def _runs_like(self, build: Attempt) -> list[Run]:
+        return [run for other in self._builds_like(build) for run in self._runs(other)]
+
+    def _shard_ends(self, build: Attempt) -> list[tuple[Run, int, str]]:
         """Shard by shard, since a new leader may take over shards that were begun by different offers."""
         seated = set(zip(build.shards, build.workers, strict=False))
-        own = [
+        return [
             (run, shard, result.outcome)
             for run in self._workers.history.get(build.id, [])
             for shard, result in run.results.items()
             if (shard, result.worker) in seated
         ]
+
+    def _outcomes(self, build: Attempt) -> set[tuple[int, str]]:
+        own = self._shard_ends(build)
         alike = len({(run.attempt, run.tree) for run, _, _ in own}) <= 1
         promise(4, alike, f"build {build.id} joins shards of different attempts or trees")
         return {(shard, outcome) for _, shard, outcome in own}
@@ -496,9 +501,9 @@ class Referee:
         if build.reason == "timeout":
             hangs = [
                 run.seat(shard).machine
-                for run in self._runs_like(build)
-                for shard, result in run.results.items()
-                if result.outcome == "timeout"
+                for other in self._builds_like(build)
+                for run, shard, outcome in self._shard_ends(other)
+                if outcome == "timeout"
             ]
             repeated = len(hangs) > 1 and len(set(hangs)) >= min(2, self.terms.machines)
             promise(3, repeated, f"change {change} timed out only on {hangs}")
