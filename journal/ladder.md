@@ -60,7 +60,24 @@ Days are chaotic: one seed's p99 moves by a third between two harmless variants.
 
 ## Results
 
-RESULTS
+[Performance](../docs/performance.md) has the full table. These are p99 waits as multiples of the floor, with the worst day in brackets, on seeds that nothing was tuned on. The ladder played ten days of each kind, with `runs_all_tests`, and 0.4.0 the first five of them.
+
+| Day | Release 0.4.0 | The ladder | Runs per change, before and after |
+| --- | --- | --- | --- |
+| `field` | 1.72 (2.50) | 1.13 (1.64) | 2.00, 2.34 |
+| `field`, undeclared | 1.72 (2.50) | 1.59 (2.30) | 2.00, 2.29 |
+| `peak` | 2.07 (2.40) | 1.24 (1.42) | 2.15, 2.46 |
+| `real` | 2.28 (2.84) | 1.32 (1.47) | 2.03, 2.31 |
+| `real-going` | 2.18 (2.51) | 1.12 (1.47) | 1.86, 2.11 |
+| `quiet` | 1.71 (2.55) | 1.52 (1.74) | 1.68, 2.29 |
+| `spot` | 2.54 (2.84) | 1.17 (2.63) | 2.40, 2.73 |
+| `outages` | 5.23 (7.75) | 2.07 (3.83) | 3.85, 2.98 |
+| `hard` | 1.92 (2.79) | 1.52 (1.96) | 2.19, 2.36 |
+| `field-opaque` | 3.20 (5.55) | 2.20 (3.14) | 3.25, 3.18 |
+
+A small pool is unchanged, at a p99 of 30 to 31 minutes on `small`. On real processes, three alternating runs of one 90-minute `field` day gave p99s of 121, 174 and 146 minutes with 0.4.0, and 73, 72 and 70 with the ladder.
+
+The reported days showed three more leads. None was followed, so that those seeds stay untuned: a third spare deciding build, starting deciding builds in the same round as the controls, and re-aiming a ladder that took a flake's shard, which loses a run.
 
 ## What is left
 
@@ -70,3 +87,4 @@ RESULTS
 - **Small pools** have 0.4.0's waits and its rates of wrong verdicts. Only short runs can help them.
 - **Three worlds with two causes** miss the bar under `runs_all_tests`. Refusing witnesses once a failure shows after 0.8 run closes them. Late failures are exactly those that set the p99, so that would give up most of the declaration's gain. Its wait was not measured.
 - **A landed test that fails half the time** is a little slower than before. Over 24 small days the mean p99 was 3.4 runs, against 3.0 in 0.4.0.
+- **A pool that shrinks below 100 builds** goes back to the proof in turn, which does not count a rung's pass. On the storm's large seed 91 under `scouted`, a ladder ended because a rung had passed. The pool was then at 70 builds, and two timeouts around a control failed that change. A pass of the exact tree should count in both proofs.

@@ -5,7 +5,7 @@ The problem: the [rebuilt policy](hard-days.md) finished every hard day, but its
 A day has about 2,400 changes, and 200 arrive in a run. So its p99 is set by its one worst event. For each of the slowest changes I found the build that held it, the dropout
 that had restarted that build, and every scout that could have shown the dropout's defect. Most events were not bad luck, but a fault that I could name.
 
-All figures are simulated p99s as multiples of the floor, on seeds that I tuned on. [Performance](../docs/performance.md) has those of fresh seeds.
+All figures are simulated p99s as multiples of the floor, on seeds that I tuned on. [The published figures](measurements-0.4.0.md) have those of fresh seeds.
 
 ## What the traces showed
 
