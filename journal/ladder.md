@@ -87,4 +87,4 @@ The reported days showed three more leads. None was followed, so that those seed
 - **Small pools** have 0.4.0's waits and its rates of wrong verdicts. Only short runs can help them.
 - **Three worlds with two causes** miss the bar under `runs_all_tests`. Refusing witnesses once a failure shows after 0.8 run closes them. Late failures are exactly those that set the p99, so that would give up most of the declaration's gain. Its wait was not measured.
 - **A landed test that fails half the time** is a little slower than before. Over 24 small days the mean p99 was 3.4 runs, against 3.0 in 0.4.0.
-- **A pool that shrinks below 100 builds** goes back to the proof in turn, which does not count a rung's pass. On the storm's large seed 91 under `scouted`, a ladder ended because a rung had passed. The pool was then at 70 builds, and two timeouts around a control failed that change. A pass of the exact tree should count in both proofs.
+- **A pool that shrinks below 100 builds** first went back to the proof in turn, which [could fail a tree that had passed](bugs/new-shrunk-pool-forgets-a-ladder.md). It now finishes its ladders, however slowly.

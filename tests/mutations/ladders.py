@@ -48,6 +48,9 @@ LISTED = {
     ("core/rules.py", RULES): [
         ("a large pool demands a ladder", "found or needs_ladder(state, head, capacity)", "found"),
     ],
+    ("core/rules.py", "tests/stories/test_ladders.py"): [
+        ("a pool that shrinks keeps its ladders", " or suspect.id in state.ladders", ""),
+    ],
     ("audit/ladders.py", AUDIT): [
         ("the verdict cites its ladder", "is_on_record and cited ==", "is_on_record or cited =="),
         ("its failures are beyond chance", "        self._beyond_chance()\n", ""),

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.stories.timed import HUNG_AT, LARGE, RUN, SMALL, TimedStory
+from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, SMALL, TimedStory
 from tollgate.core import records as r
 from tollgate.core.verdicts.controls import Width, width
 from tollgate.core.verdicts.ladder_planner import SHARE_IN_ALL
@@ -221,6 +221,25 @@ def test_a_ladder_does_not_starve_a_pool_that_has_shrunk_to_one_build(gate):
     gate.has_workers(2)
     gate.finish()
     gate.expect(merged="AC", failed="B")
+
+
+@pytest.mark.parametrize("workers", [SMALL, 4 * SHARDS, SHARDS])
+def test_a_pool_that_shrinks_does_not_forget_that_a_rung_has_passed(gate, workers):
+    gate.is_lucky = lambda build: build.attempt % 9 == 0 or gate.change("B").state == "merged"
+    gate.approve("B", effect="breaks")
+    gate.until(lambda: "passed" in gate.setbacks("B"))
+    gate.has_workers(workers)
+    gate.finish(runs=40)
+    gate.expect(merged="B")
+
+
+@pytest.mark.parametrize("workers", [SMALL, 4 * SHARDS, SHARDS])
+@pytest.mark.parametrize("effect", ["breaks", "hangs"])
+def test_a_ladder_goes_on_in_a_pool_that_has_shrunk(gate, workers, effect):
+    queue_a_break(gate, effect=effect)
+    gate.until_open("B")
+    gate.has_workers(workers)
+    fails_by_a_ladder(gate, runs=60)
 
 
 def test_a_suspect_gets_a_ladder_once_the_pool_has_grown(begin):

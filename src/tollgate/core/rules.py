@@ -141,8 +141,12 @@ class Verdict(NamedTuple):
 
 
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
-    """One that fails only with the files of other changes in its diff is tried in turn."""
-    return capacity >= LADDERS_FROM and not debts.passes_by_itself(state, suspect)
+    """A tree that has had one needs one in any pool, since runs in turn would overlook what it showed.
+
+    One that fails only with the files of other changes in its diff is tried in turn.
+    """
+    is_due = capacity >= LADDERS_FROM or suspect.id in state.ladders
+    return is_due and not debts.passes_by_itself(state, suspect)
 
 
 def verdict(

@@ -34,6 +34,8 @@ class LadderReferee:
     def __init__(self, builds: dict[int, Attempt]) -> None:
         self._builds = builds
         self._ladders: dict[Path, _Ladder] = {}
+        # The candidates that have had a ladder's build.
+        self._climbed = set[int]()
 
     def opened(self, path: Path, setup: Json, records: int) -> None:
         for first in setup["firsts"]:
@@ -54,6 +56,13 @@ class LadderReferee:
         is_alike = build.base == ladder.setup["base"]["commit"] and not ladder.cited
         promise(3, is_alike, f"build {build.id} is not of its ladder's base and time")
         (ladder.sentries if build.subject else ladder.with_it).append(build)
+        if not build.subject:
+            self._climbed.add(build.candidate)
+
+    def check_in_turn(self, deciding: Attempt) -> None:
+        """Runs in turn may follow a ladder only if the tree passes with fewer files in its diff."""
+        is_allowed = deciding.candidate not in self._climbed or deciding.also
+        promise(3, is_allowed, f"the verdict by build {deciding.id} overlooks a ladder")
 
     def proved(self, path: Path, cited: Json, *, runs_all_tests: bool) -> None:
         ladder, what = self._ladders[path], f"the ladder of change {path.last}"

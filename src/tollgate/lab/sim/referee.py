@@ -447,6 +447,7 @@ class Referee:
             promise(3, last.path is self._landed, f"build {last.id} is not main without change {id}")
             self.seen["proved by a ladder"] += 1
         elif build.reason in ("tests", "timeout"):
+            self._ladders.check_in_turn(build)
             self._check_control(id, build, record)
         self._check_not_paused([id])
         self.seen[f"rejected for {build.reason}"] += 1
