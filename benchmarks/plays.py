@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import click
+import msgspec
 
 from tollgate.base.config import Queue
 from tollgate.core.policy import MakePolicy
@@ -38,6 +39,8 @@ class Case(NamedTuple):
     rough: bool = False
     # The job does not declare that it runs every test.
     undeclared: bool = False
+    # Gives the workload's job `rerun_minutes`.
+    short: float | None = None
     # A directory of SEED/NAME.jsonl.gz, to play in place of the generated workloads.
     files: Path | None = None
     # Seconds of processor time after which the run is stopped.
@@ -72,7 +75,9 @@ def _stop(*_: object) -> None:
 
 def workload_of(case: Case) -> Workload:
     source = case.files / str(case.seed) / f"{case.workload}.jsonl.gz" if case.files else case.workload
-    return load_workload(source, case.seed)
+    workload = load_workload(source, case.seed)
+    minutes = case.short or workload.header.rerun_minutes
+    return Workload(msgspec.structs.replace(workload.header, rerun_minutes=minutes), workload.events)
 
 
 def with_new_leaders(workload: Workload, *minutes: float) -> Workload:

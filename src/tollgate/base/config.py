@@ -89,6 +89,13 @@ class Job(Section, frozen=True, kw_only=True):
     # made and no change owes tests. It is off since a job that does select could then land a broken change.
     # Turn it on for any job of which it is true. See journal/jobs-that-run-everything.md.
     runs_all_tests: bool = False
+    # Whether it can run only the tests that it is asked for. Unset: it can if it has `test_output`. Turn it
+    # on for any other job that reads TOLLGATE_ONLY_TESTS.
+    runs_named_tests: bool | None = None
+
+    @property
+    def can_focus(self) -> bool:
+        return bool(self.test_output) if self.runs_named_tests is None else self.runs_named_tests
 
     def __post_init__(self) -> None:
         for key in ("failure_pattern", "test_pattern"):
@@ -263,6 +270,11 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def runs_all_tests(self) -> bool:
         return all(job.runs_all_tests for job in self.jobs)
+
+    @property
+    def focusing_shards(self) -> frozenset[int]:
+        jobs = (job for job in self.jobs for _ in range(job.shards))
+        return frozenset(shard for shard, job in enumerate(jobs) if job.can_focus)
 
     @property
     def dashboard_url(self) -> str:

@@ -423,6 +423,7 @@ def _plan(state: State, record: r.Planned) -> None:
         job=record.job,
         shards=record.shards,
         only=record.only,
+        focus=record.focus or None,
         fail_fast=record.fail_fast,
         priority=record.priority,
         why=record.why,
@@ -461,7 +462,7 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
         _note_failure(state, build, result.test)
     else:
         # A job that tests only what changed has nothing to do on main.
-        if result.silence is not None and build.kind != "main":
+        if result.silence is not None and build.kind != "main" and not build.is_short:
             state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
         if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
             state.proven_at[machine] = max(state.proven_at[machine], build.started_index)
@@ -494,7 +495,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     apply_bases.note_base(state, build)
     if build.state == "passed":
         state.last_pass_index = state.index
-        if not build.only and (build.kind == "chain" or not build.is_of_ladder):
+        if not (build.only or build.focus) and (build.kind == "chain" or not build.is_of_ladder):
             apply_doubt.note_good_run(state, None)
             apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
     if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:

@@ -2,7 +2,7 @@
 
 from msgspec import Struct
 
-from tollgate.core.model import Landing
+from tollgate.core.model import Focus, Landing
 
 
 class Assemble(Struct, frozen=True):
@@ -31,6 +31,7 @@ class Dispatch(Struct, frozen=True):
     is_hint: bool = False
     # The shard that failed the last try, which should not run on a machine to `avoid`.
     failed_shard: int | None = None
+    focus: Focus | None = None
 
 
 class Release(Struct, frozen=True):

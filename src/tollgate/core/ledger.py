@@ -195,6 +195,7 @@ class Ledger:
                 prefer,
                 is_hint=build.kind == "scout" and not build.is_of_ladder,
                 failed_shard=failures[-1].shard if failures else None,
+                focus=build.focus,
             )
         )
 

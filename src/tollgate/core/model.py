@@ -45,6 +45,8 @@ Outcome = Literal["passed", "failed", "timeout"]
 
 # The most symptoms that are kept of one shard.
 MAX_SYMPTOMS = 20
+# The most tests that a job is asked for by name.
+MAX_NAMED_TESTS = 10
 # In place of a failed test's name.
 HUNG = "(a timeout)"
 # The priority of what the whole queue waits for.
@@ -270,6 +272,13 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     builds: list[int] = field(default_factory=list)
 
 
+class Focus(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Asks a job for only these tests, which makes a *short run*, or for these first. It may ignore that."""
+
+    tests: tuple[str, ...]
+    then_rest: bool = False
+
+
 class Seat(Struct, frozen=True, gc=False):
     """Where one shard runs."""
 
@@ -290,6 +299,8 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     excerpt: str = ""
     # Seconds without output: the longest stretch of a pass, or the last of a timeout by the learnt limit.
     silence: float | None = None
+    # Those of the tests that it was asked for which the job says that it ran, and saw pass.
+    confirmed: tuple[str, ...] = ()
 
     @property
     def cause(self) -> str:
@@ -320,8 +331,9 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     job: str
     # How many the job definitions have.
     shards: int
-    # The shards that it runs, in order, if it is a scout that leaves some out.
+    # The shards that it runs, in order, if it leaves any shard or test out. So a short run always has them.
     only: tuple[int, ...] = ()
+    focus: Focus | None = None
     # Whether its first failed shard stops the others.
     fail_fast: bool = True
     # A lower one is served first.
@@ -381,6 +393,14 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def is_of_ladder(self) -> bool:
         return self.purpose in ("ladder", "sentry")
+
+    @property
+    def is_short(self) -> bool:
+        return self.focus is not None and not self.focus.then_rest
+
+    def confirms(self, test: str) -> bool:
+        """Whether a test that it was asked for is known to have run, and never failed."""
+        return test not in self.named_at and any(test in result.confirmed for result in self.results)
 
     def told_of(self, cause: str) -> int:
         """The record that first told of this test's failure, of `HUNG`, or with "" of any other. Else 0."""

@@ -10,7 +10,7 @@ from tollgate.core import rules
 from tollgate.core.diffs import bases, debts
 from tollgate.core.effects import Assemble, Push, ReadMain
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Landing, Purpose
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Landing, Purpose
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
@@ -34,6 +34,8 @@ class Planner:
         self._state = ledger.state
         self.state: StateView = ledger.state
         self.shards = config.shards
+        # Those whose jobs are expected to honour a `Focus`.
+        self.focusing_shards = config.focusing_shards
         # A squashed commit holds one change, so no pass can carry another.
         self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
         self._ledger, self._pauses = ledger, pauses
@@ -128,14 +130,20 @@ class Planner:
         fail_fast: bool = True,
         only: Collection[int] = (),
         purpose: Purpose = "queue",
+        focus: Focus | None = None,
     ) -> Build:
         """A lower `priority` gets workers first. On a broken candidate the build fails at once.
 
         A scout may run `only` some shards. It holds that many workers, and its pass clears nothing else.
+        It may also have a `focus`. Its pass then speaks only for the tests that it `confirms`.
         """
         state, only = self._state, tuple(sorted(set(only)))
         rules.check_start(state, candidate, kind, only, self.shards)
-        if len(only) == self.shards:
+        if focus:
+            rules.check_focus(kind, focus)
+        if focus and not focus.then_rest:
+            only = only or tuple(range(self.shards))
+        elif len(only) == self.shards:
             only = ()
         base = (
             bases.of_chain_build(state, candidate, self.max_carry)
@@ -146,7 +154,7 @@ class Planner:
         to_land = debts.to_land_all if purpose == "fix_search" else debts.to_land
         also = to_land(state, candidate) if kind == "chain" else ()
         planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
-        return self._ledger.begin(planned)
+        return self._ledger.begin(replace(planned, focus=focus) if focus else planned)
 
     @fatal_errors
     def prioritize(self, build: Build, priority: int) -> None:

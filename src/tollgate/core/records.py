@@ -11,6 +11,7 @@ from tollgate.core.model import (
     Approval,
     BuildKind,
     Ending,
+    Focus,
     Landing,
     Pause,
     PauseKind,
@@ -266,6 +267,7 @@ class Planned(Fact, frozen=True):
     with_landed: bool = False
     # Before format 4, in place of `also`: the diff showed all that main got from this commit to `base`.
     also_since: str | UnsetType = UNSET
+    focus: Focus | UnsetType = UNSET
 
 
 class Prioritized(Fact, frozen=True):

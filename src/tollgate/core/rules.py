@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.diffs import debts
-from tollgate.core.model import Build, BuildKind, Candidate, Change, ShardResult, Step
+from tollgate.core.model import MAX_NAMED_TESTS, Build, BuildKind, Candidate, Change, Focus, ShardResult, Step
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts import lost_builds as losses
@@ -52,6 +52,12 @@ def check_start(
     require((kind == "main") == (candidate is state.root), "only a build of bare main has the kind `main`")
     require(kind == "scout" or not only, "only a scout may leave out shards")
     require(all(0 <= shard < shards for shard in only), "the jobs have no such shard")
+
+
+def check_focus(kind: BuildKind, focus: Focus) -> None:
+    """Even a mere change of order may hide a failure, or cause one."""
+    require(kind == "scout", "only a scout may ask for named tests")
+    require(0 < len(focus.tests) <= MAX_NAMED_TESTS, f"it takes 1 to {MAX_NAMED_TESTS} named tests")
 
 
 def result_counts(state: State, build: Build, result: ShardResult) -> bool:

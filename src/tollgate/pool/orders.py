@@ -32,6 +32,7 @@ class Orders:
             job_shard=job_shard,
             ticket=request.ticket,
             patience=dispatch.patience,
+            focus=dispatch.focus,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
         )

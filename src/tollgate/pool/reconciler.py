@@ -266,6 +266,7 @@ class WorkerReconciler:
             test=ending.test,
             excerpt=ending.excerpt,
             silence=ending.silence,
+            confirmed=ending.confirmed,
         )
         self._listener.shard_ended(build, result)
         if self._orders.relearn_limit(shard):

@@ -12,7 +12,7 @@ from typing import Literal
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
-from tollgate.core.model import Outcome, Symptom
+from tollgate.core.model import Focus, Outcome, Symptom
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 
@@ -44,6 +44,7 @@ class Ending(Message, frozen=True, kw_only=True):
     test: str | None = None
     excerpt: str = ""
     silence: float | None = None
+    confirmed: tuple[str, ...] = ()
 
 
 class Held(Message, frozen=True, kw_only=True):
@@ -105,6 +106,8 @@ class Start(Message, frozen=True, kw_only=True):
     prepare_seconds: float
     log_bytes: int
     patience: int = 1
+    # A worker that does not know this field confirms no test, like a job that ignores it.
+    focus: Focus | None = None
 
 
 class Stop(Message, frozen=True, kw_only=True):

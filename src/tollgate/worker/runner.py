@@ -14,6 +14,7 @@ from importlib.metadata import entry_points
 from msgspec import Struct
 
 from tollgate.base.config import Job
+from tollgate.core.model import Focus
 from tollgate.packs.faults import MachineFault
 from tollgate.packs.ticket import Supply
 from tollgate.worker.checkout.workspace import Workspace
@@ -36,12 +37,15 @@ class Assignment(Struct, frozen=True, kw_only=True):
     # A job outlives a frozen worker by no more than this.
     lease_seconds: float = 10.0
     machine: str = ""
+    focus: Focus | None = None
 
 
 class Verdict(Struct, frozen=True):
     passed: bool
     # The test that failed, if the job says.
     test: str | None = None
+    # Those of the tests in `Assignment.focus` that are known to have run and passed.
+    confirmed: tuple[str, ...] = ()
 
 
 class Disturbed(Exception):

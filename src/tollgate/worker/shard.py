@@ -27,7 +27,7 @@ from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.job_log import JobLog
 from tollgate.worker.masking import Mask
 from tollgate.worker.run_log import RunLog
-from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, runner_named
+from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, Verdict, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.uplink import Uplink
@@ -118,7 +118,7 @@ class Shard:
         runner.report_failure = self._note_symptom
         self.watchdog.begin()
         try:
-            outcome, test, silence = await self._run_undisturbed(runner)
+            outcome, verdict, silence = await self._run_undisturbed(runner)
             logged = outcome
         except asyncio.CancelledError:
             logged = "cancelled"
@@ -134,9 +134,10 @@ class Shard:
             tree=held.tree,
             outcome=outcome,
             seconds=seconds,
-            test=short_name(self._mask.name(test)),
+            test=short_name(self._mask.name(verdict.test)),
             excerpt="" if outcome == "passed" else redact(self.log.excerpt()),
             silence=silence,
+            confirmed=verdict.confirmed,
         )
 
     def _stop_waiting(self) -> None:
@@ -190,6 +191,7 @@ class Shard:
             shard=order.job_shard,
             lease_seconds=self._uplink.lease_seconds,
             machine=host.machine,
+            focus=order.focus,
         )
         return runner_named(order.job.runner)(assignment, self._workspace, host.sandbox)
 
@@ -288,7 +290,7 @@ class Shard:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 
-    async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
+    async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
         for _ in range(MOST_RUNS):
             try:
                 async with contextlib.AsyncExitStack() as turn:
@@ -309,8 +311,8 @@ class Shard:
         except TimeoutError:
             raise MachineFault(f"other jobs on this machine kept the job waiting for {seconds:g} s") from None
 
-    async def _run_job(self, runner: Runner) -> tuple[Outcome, str | None, float | None]:
-        """Returns the outcome, the failed test, and the silence as `ShardResult` defines it."""
+    async def _run_job(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
+        """The last is the silence, as `ShardResult` defines it."""
         watchdog, hung_after = self.watchdog, None
 
         def print_output(data: bytes) -> None:
@@ -344,7 +346,7 @@ class Shard:
             if hung_after is not None:
                 why = HUNG.format(seconds=watchdog.seconds, silence=hung_after)
             self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
-            return "timeout", None, hung_after
+            return "timeout", Verdict(False), hung_after
         if verdict.passed:
-            return "passed", None, round(watchdog.longest_silence, 3)
-        return "failed", verdict.test, None
+            return "passed", verdict, round(watchdog.longest_silence, 3)
+        return "failed", verdict, None

@@ -125,7 +125,9 @@ class LadderPlanner:
 
     def _is_witness(self, build: Build) -> bool:
         """A control is none, since it may reach the test system at another time than the queue's builds."""
-        is_whole_pass = build.state == "passed" and not build.only and build.purpose == "queue"
+        is_whole_pass = (
+            build.state == "passed" and not (build.only or build.focus) and build.purpose == "queue"
+        )
         return self._state.runs_all_tests and is_whole_pass and build.job == self._state.job
 
     def _offer(self, witness: Witness, candidates: Iterable[int]) -> None:

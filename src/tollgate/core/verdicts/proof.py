@@ -65,7 +65,7 @@ def signs(state: State, suspect: Candidate) -> list[Sign]:
         each
         for each in state.builds_of(state.changes[suspect.change or 0])
         if (each.named_at or each.failure) and not each.excused and each.job == state.job
-        if each.kind == "scout" or each.candidate == suspect.id
+        if (each.kind == "scout" or each.candidate == suspect.id) and not each.focus
         if debts.may_blame(state, suspect, each.also)
         if not controls.was_only_slow(state, each) and prefix.holds_all_ahead_in(each)
     ]

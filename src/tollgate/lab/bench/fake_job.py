@@ -100,7 +100,9 @@ class Oracle:
         """Of a shard that starts now."""
         now = (time.time() - self._script.began_at) * self.speed
         sickness = sickness_of(self._script.spells, given.machine, now)
-        return self.truth.shard_fate(changes, given.tree, given.attempt, given.shard, now, sickness)
+        return self.truth.shard_fate(
+            changes, given.tree, given.attempt, given.shard, now, sickness, given.focus
+        )
 
 
 async def _load(location: str) -> Oracle:
@@ -160,4 +162,4 @@ class FakeRunner(Runner):
             await asyncio.Event().wait()
         if not fate.passed and not fate.named:
             log(f"\nFAILED {fate.test or ''}\n".encode())
-        return Verdict(fate.passed, fate.test)
+        return Verdict(fate.passed, fate.test, fate.confirmed)

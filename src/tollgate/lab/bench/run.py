@@ -240,6 +240,7 @@ def fake_job(header: Header, script: str, speed: float, *, runs_all_tests: bool 
         timeout_seconds=header.timeout_seconds,
         hang_after_seconds=HANG_AFTER_SECONDS / speed,
         runs_all_tests=runs_all_tests,
+        runs_named_tests=bool(header.rerun_minutes) or None,
     )
 
 

@@ -78,10 +78,12 @@ class WorkloadJobs:
             self._at(began, partial(self._workers.prepare, job, False))
         delay = self._delay(job.run)
         if self._meets_outage(job, began + delay, fate):
-            fate = Fate(False, self._truth.header.run_seconds * self._suite.service_at, self._service_test)
+            fate = Fate(False, self._needs_service_after(job), self._service_test)
         if delay:
             named = tuple((delay + seconds, test) for seconds, test in fate.named)
-            fate = Fate(fate.passed, delay + fate.seconds, fate.test, named, delay + fate.silent_from)
+            fate = fate._replace(
+                seconds=delay + fate.seconds, named=named, silent_from=delay + fate.silent_from
+            )
         if not fate.passed:
             course = _Course(job, fate, began, Symptoms(job.shard))
             for seconds, test in fate.named:
@@ -93,17 +95,24 @@ class WorkloadJobs:
         if fate.seconds > limit:
             ending = partial(self._end, job, "timeout", limit)
         elif fate.passed:
-            ending = partial(self._end, job, "passed", fate.seconds, silence=self._truth.output_seconds)
+            ending = partial(
+                self._end, job, "passed", fate.seconds, None, self._truth.output_seconds, fate.confirmed
+            )
         else:
-            ending = partial(self._end, job, "failed", fate.seconds, fate.test)
+            ending = partial(self._end, job, "failed", fate.seconds, fate.test, None, fate.confirmed)
         self._at(began + min(fate.seconds, limit), ending)
 
     def _delay(self, run: Run) -> float:
         is_slow = any(name in self._world.referee.diff(run.build, run.tree) for name in self._suite.slow)
         return self._suite.slow_seconds if is_slow else 0.0
 
+    def _needs_service_after(self, job: Job) -> float:
+        header, focus = self._truth.header, job.run.focus
+        short_minutes = header.rerun_minutes if focus and not focus.then_rest else None
+        return 60 * (short_minutes or header.run_minutes) * self._suite.service_at
+
     def _meets_outage(self, job: Job, began: float, fate: Fate) -> bool:
-        seconds = self._truth.header.run_seconds * self._suite.service_at
+        seconds = self._needs_service_after(job)
         is_down = any(start <= began + seconds < end for start, end in self._suite.outages)
         if not is_down or fate.seconds < seconds:
             return False
@@ -137,7 +146,7 @@ class WorkloadJobs:
                 firing = self._origin.selected(firing, self._world.referee.diff(run.build, run.tree))
             self._latest = (
                 run,
-                self._truth.build_fates(firing, run.tree, run.attempt, run.started_at, sickness),
+                self._truth.build_fates(firing, run.tree, run.attempt, run.started_at, sickness, run.focus),
             )
         return self._latest[1]
 
@@ -152,9 +161,10 @@ class WorkloadJobs:
         seconds: float,
         test: str | None = None,
         silence: float | None = None,
+        confirmed: tuple[str, ...] = (),
     ) -> None:
         if job.running:
-            self._workers.end(job, outcome, seconds, test, silence)
+            self._workers.end(job, outcome, seconds, test, silence, confirmed)
 
     def strike(self, fault: Fault, back_at: float) -> None:
         units: dict[str, list[Node]] = defaultdict(list)

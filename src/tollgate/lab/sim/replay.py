@@ -76,6 +76,7 @@ def sim_config(
                 shards=workload.header.shards,
                 timeout_seconds=workload.header.timeout_seconds,
                 runs_all_tests=runs_all_tests,
+                runs_named_tests=bool(workload.header.rerun_minutes) or None,
             ),
         ),
         queue=queue or Queue(),

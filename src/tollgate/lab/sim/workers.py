@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from tollgate.core.model import Outcome, Seat, ShardResult, Symptom
+from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 
 
@@ -26,6 +26,9 @@ class Run:
     started_at: float
     results: dict[int, ShardResult] = field(default_factory=dict)
     aborted_on: set[str] = field(default_factory=set)
+    focus: Focus | None = None
+    # The tests that its jobs confirmed.
+    confirmed: tuple[str, ...] = ()
 
     @property
     def unfinished(self) -> list[int]:
@@ -141,7 +144,9 @@ class Workers:
             if all(run.seat(shard) == seat for shard, seat in offer.items()):
                 return run
         seats = tuple(offer[shard] for shard in shards)
-        runs.append(Run(held.build, held.tree, order.attempt, shards, seats, self._clock()))
+        runs.append(
+            Run(held.build, held.tree, order.attempt, shards, seats, self._clock(), focus=order.focus)
+        )
         return runs[-1]
 
     def _start(self, node: Node, order: Start, run: Run) -> None:
@@ -181,9 +186,18 @@ class Workers:
         seconds: float,
         test: str | None = None,
         silence: float | None = None,
+        confirmed: tuple[str, ...] = (),
     ) -> None:
         job.run.end(job.shard, outcome, seconds, test)
-        ending = Ending(tree=job.run.tree, outcome=outcome, seconds=seconds, test=test, silence=silence)
+        job.run.confirmed += confirmed
+        ending = Ending(
+            tree=job.run.tree,
+            outcome=outcome,
+            seconds=seconds,
+            test=test,
+            silence=silence,
+            confirmed=confirmed,
+        )
         self._hold(job.node, replace(job.held, ending=ending))
 
     def err(self, job: Job, error: str, *, aborted: bool = False) -> None:

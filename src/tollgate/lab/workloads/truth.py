@@ -9,6 +9,7 @@ from collections.abc import Collection, Container, Iterable, Mapping
 from typing import NamedTuple
 
 from tollgate.base.errors import TollgateError
+from tollgate.core.model import Focus
 from tollgate.lab.workloads.workload import Defect, FlakeRate, Sickness, Workload
 from tollgate.lab.workloads.zipf import Zipf
 
@@ -33,6 +34,8 @@ class Fate(NamedTuple):
     named: tuple[tuple[float, str], ...] = ()
     # When a hung shard printed its last.
     silent_from: float = math.inf
+    # The tests that it was asked for, and saw pass.
+    confirmed: tuple[str, ...] = ()
 
 
 class OwnedDefect(NamedTuple):
@@ -89,21 +92,82 @@ class Truth:
         shard: int,
         started_at: float,
         sickness: Collection[Sickness] = (),
+        focus: Focus | None = None,
     ) -> Fate:
-        return self.build_fates(self.firing(changes), tree, attempt, started_at, {shard: sickness})[shard]
+        firing = self.firing(changes)
+        return self.build_fates(firing, tree, attempt, started_at, {shard: sickness}, focus)[shard]
 
     def build_fates(
+        self,
+        firing: Collection[OwnedDefect],
+        tree: str,
+        attempt: int,
+        started_at: float,
+        sickness: Mapping[int, Collection[Sickness]] | None = None,
+        focus: Focus | None = None,
+    ) -> list[Fate]:
+        """The fate of each shard of one attempt.
+
+        `started_at` only picks the flake rate. `sickness` is that of each shard's machine.
+        A job with no `rerun_minutes` ignores the `focus`.
+        """
+        sickness = sickness or {}
+        if not (focus and self.header.rerun_minutes):
+            return self._whole_fates(firing, tree, attempt, started_at, sickness)
+        shards = range(self.header.shards)
+        if not focus.then_rest:
+            return [self._short(firing, tree, attempt, focus.tests, sickness.get(n, ())) for n in shards]
+        fates = self._whole_fates(firing, tree, attempt, started_at, sickness)
+        for shard in shards:
+            if own := [test for test in focus.tests if self.shard_of(test, tree) == shard]:
+                first = self._short(firing, tree, attempt, own, sickness.get(shard, ()))
+                fates[shard] = self._in_turn(first, fates[shard])
+        return fates
+
+    def _short(
+        self,
+        firing: Collection[OwnedDefect],
+        tree: str,
+        attempt: int,
+        tests: Collection[str],
+        sick: Collection[Sickness],
+    ) -> Fate:
+        seconds, failed = self.rerun(firing, tree, attempt, tests)
+        if "sour" in sick:
+            return Fate(False, min(seconds, self.header.run_seconds * SOUR_AT))
+        seconds *= SLOWNESS if "slow" in sick else 1
+        kinds = {defect.kind for _, defect in firing if defect.test in failed}
+        if "hang" in kinds:
+            return Fate(False, math.inf, silent_from=seconds)
+        passed = () if "build" in kinds else tuple(test for test in tests if test not in failed)
+        names = failed if self.header.test_names else []
+        named = tuple((seconds, test) for test in names)
+        return Fate(not failed, seconds, next(iter(names), None), named, confirmed=passed)
+
+    def _in_turn(self, first: Fate, whole: Fate) -> Fate:
+        """Of a shard that begins with the named tests. The others keep their moments."""
+        if whole.seconds <= first.seconds < math.inf and not whole.passed:
+            return whole
+        if first.passed:
+            return whole._replace(confirmed=first.confirmed)
+        if not (self.header.keep_going and first.named):
+            return first
+        return whole._replace(
+            passed=False,
+            seconds=max(whole.seconds, first.seconds),
+            test=first.test,
+            named=tuple(sorted((*first.named, *whole.named))),
+            confirmed=first.confirmed,
+        )
+
+    def _whole_fates(
         self,
         firing: Iterable[OwnedDefect],
         tree: str,
         attempt: int,
         started_at: float,
-        sickness: Mapping[int, Collection[Sickness]] | None = None,
+        sickness: Mapping[int, Collection[Sickness]],
     ) -> list[Fate]:
-        """The fate of each shard of one attempt.
-
-        `started_at` only picks the flake rate. `sickness` is that of each shard's machine.
-        """
         header, shards = self.header, self.header.shards
         flakes, where, when, which, *draws = self._draws(f"{tree} {attempt}", 4 + 3 * shards)
         troubles: list[list[_Trouble]] = [[] for _ in range(shards)]
@@ -119,7 +183,7 @@ class Truth:
         for shard, found in enumerate(troubles):
             length, straggles, how_far = draws[shard::shards]
             seconds = header.run_seconds * (1 + header.run_spread * (2 * length - 1))
-            sick = sickness.get(shard, ()) if sickness else ()
+            sick = sickness.get(shard, ())
             if "sour" in sick:
                 fates.append(Fate(False, seconds * SOUR_AT))
                 continue

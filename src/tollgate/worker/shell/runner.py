@@ -21,7 +21,7 @@ from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
-from tollgate.worker.shell import reaper
+from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import switches
@@ -249,6 +249,7 @@ class ShellRunner(Runner):
             "TOLLGATE_SHARDS": str(given.job.shards),
             "TOLLGATE_CHECKOUT": str(checkout),
             MARK: str(self.workspace.folder),
+            **focus.variables(given.focus),
         }
 
 
