@@ -110,6 +110,11 @@ def test_selective():
     assert "slow runs lost" in run("benchmarks.selective", "--seeds=1", "--jobs=1", "--policy=wide")
 
 
+def test_sim_speed():
+    figures = json.loads(run("benchmarks.sim_speed", "smoke", "--policy=foresight"))
+    assert (figures["unfinished"], figures["violations"]) == (0, [])
+
+
 def test_store_busy():
     assert "records a second" in run("store_busy", "--store=sqlite", "--seconds=1")
 

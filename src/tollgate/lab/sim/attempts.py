@@ -1,5 +1,6 @@
 """How the referee knows a build, and how it says that a promise is broken."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any
@@ -19,12 +20,20 @@ def promise(number: int, holds: object, otherwise: str) -> None:
 class Path:
     """A list of changes. Equal lists from one start are one object, so that long ones cost little."""
 
-    __slots__ = ("_longer", "before", "last", "length")
+    __slots__ = ("_first", "_others", "before", "last", "length")
 
     def __init__(self, before: "Path | None" = None, last: int = 0) -> None:
         self.before, self.last = before, last
         self.length: int = before.length + 1 if before else 0
-        self._longer: dict[int, Path] = {}
+        # Those that are one change longer. Most paths have one, and a day has a million paths.
+        self._first: Path | None = None
+        self._others: dict[int, Path] | None = None
+
+    def __contains__(self, change: int) -> bool:
+        path = self
+        while path.before and path.last != change:
+            path = path.before
+        return path.before is not None
 
     def __iter__(self) -> Iterator[int]:
         path, changes = self, []
@@ -33,11 +42,80 @@ class Path:
             path = path.before
         return reversed(changes)
 
+    @property
+    def longer(self) -> Iterable["Path"]:
+        return (self._first, *(self._others or {}).values()) if self._first else ()
+
     def plus(self, changes: Iterable[int]) -> "Path":
         path = self
         for change in changes:
-            path = path._longer.get(change) or path._longer.setdefault(change, Path(path, change))
+            path = path._followed_by(change)
         return path
+
+    def _followed_by(self, change: int) -> "Path":
+        self._first = self._first or Path(self, change)
+        if self._first.last == change:
+            return self._first
+        self._others = others = self._others or {}
+        return others.get(change) or others.setdefault(change, Path(self, change))
+
+
+class Prospects:
+    """Tells whether a path can still land: it adds queued changes, in their order, to what has landed."""
+
+    def __init__(self) -> None:
+        # What the gate has landed since main last moved from outside.
+        self.landed = Path()
+        self._places: dict[int, int] = {}
+        # Those that were found able, so that each is checked once. With one, all that lead to it are here.
+        self._able: dict[int, set[Path]] = defaultdict(set)
+
+    def can_land(self, path: Path) -> bool:
+        unchecked = []
+        while path is not self.landed and path not in self._able.get(path.last, ()):
+            if path.before is None or path.length <= self.landed.length:
+                return False
+            unchecked.append(path)
+            path = path.before
+        last = None if path is self.landed else self._places[path.last]
+        for path in reversed(unchecked):
+            place = self._places.get(path.last)
+            if place is None or (last is not None and place <= last):
+                return False
+            self._able[path.last].add(path)
+            last = place
+        return True
+
+    def queued(self, change: int) -> None:
+        self._places[change] = change
+
+    def promoted(self, front: list[int]) -> None:
+        first = min(self._places.values()) - len(front)
+        self._places |= {change: place for place, change in enumerate(front, first)}
+        self._able.clear()
+
+    def ended(self, change: int) -> None:
+        del self._places[change]
+        self._doubt(self._able[change])
+        del self._able[change]
+
+    def land(self, change: int) -> None:
+        """Call it before `ended`."""
+        before, self.landed = self.landed, self.landed.plus([change])
+        self._able[change].discard(self.landed)
+        self._doubt(before.longer)
+
+    def start_anew(self) -> Path:
+        self._able.clear()
+        self.landed = Path()
+        return self.landed
+
+    def _doubt(self, paths: Iterable[Path]) -> None:
+        doubted = list(paths)
+        while doubted:
+            if (path := doubted.pop()) in self._able.get(path.last, ()):
+                self._able[path.last].remove(path)
+                doubted += path.longer
 
 
 @dataclass(slots=True)

@@ -10,6 +10,7 @@ from typing import Generic, TypeVar
 from tollgate.core.model import Landing
 
 RECENT_LANDINGS = 8
+MOST_ADDED = 12
 
 
 @dataclass
@@ -56,7 +57,10 @@ class Content(Set[str]):
         return isinstance(name, str) and bool(self._bits & self._numbering.bits.get(name, 0))
 
     def __iter__(self) -> Iterator[str]:
-        return self._names(self._bits)
+        bits = self._bits
+        while bits:
+            yield self._numbering.names[top := bits.bit_length() - 1]
+            bits ^= 1 << top
 
     def __len__(self) -> int:
         return self._bits.bit_count()
@@ -67,21 +71,37 @@ class Content(Set[str]):
         return hashlib.sha1(self._bits.to_bytes(size)).hexdigest()
 
     def plus(self, names: Iterable[str]) -> "Content":
-        bits = self._bits
+        bits, known = self._bits, self._numbering.bits
         for name in names:
-            bits |= self._numbering.bit(name)
+            bits |= known.get(name) or self._numbering.bit(name)
         return Content(self._numbering, bits)
 
     def minus(self, other: "Content") -> "Content":
         return Content(self._numbering, self._bits & ~other._bits)
 
-    def shared_with(self, other: "Content") -> Iterator[str]:
-        return self._names(self._bits & other._bits)
+    def shared_with(self, other: "Content") -> "Content":
+        return Content(self._numbering, self._bits & other._bits)
 
-    def _names(self, bits: int) -> Iterator[str]:
-        while bits:
-            yield self._numbering.names[top := bits.bit_length() - 1]
-            bits ^= 1 << top
+
+class Trees:
+    """By hash. A day has a million, so most are kept as a few patches on top of another's content."""
+
+    def __init__(self) -> None:
+        self._parts: dict[str, tuple[Content, tuple[str, ...]]] = {}
+
+    def __getitem__(self, tree: str) -> Content:
+        below, added = self._parts[tree]
+        return below.plus(added)
+
+    def add(self, content: Content) -> str:
+        self._parts[tree := content.tree] = content, ()
+        return tree
+
+    def add_to(self, tree: str, names: Sequence[str]) -> str:
+        below, added = self._parts[tree]
+        content = below.plus(added := (*added, *names))
+        self._parts[grown := content.tree] = (below, added) if len(added) <= MOST_ADDED else (content, ())
+        return grown
 
 
 @dataclass
@@ -101,7 +121,7 @@ class Origin(ABC, Generic[AnyPatch]):
         """A tree of only these `names` has the same hash in every run, so its builds draw the same fates."""
         self.empty = Content(_Numbering(names))
         self.patches: dict[str, AnyPatch] = {}
-        self.trees: dict[str, Content] = {}
+        self.trees = Trees()
         # Every commit that main has pointed at, with its tree.
         self.commits: dict[str, str] = {}
         # Main's first-parent line.
@@ -134,9 +154,7 @@ class Origin(ABC, Generic[AnyPatch]):
         return self.trees[self.commits[commit or self.main]]
 
     def tree(self, patches: Iterable[str]) -> str:
-        content = patches if isinstance(patches, Content) else self.empty.plus(patches)
-        self.trees[tree := content.tree] = content
-        return tree
+        return self.trees.add(patches if isinstance(patches, Content) else self.empty.plus(patches))
 
     def commit(self, tree: str) -> str:
         commit = f"main-{len(self.commits)}"
@@ -183,10 +201,6 @@ class Origin(ABC, Generic[AnyPatch]):
             if patch in self._conflicts and patch not in content:
                 found.update(*(paths for other, paths in self._conflicts[patch].items() if other in content))
         return sorted(found)
-
-    def merge(self, content: Content, name: str) -> Content | None:
-        """None for a conflict."""
-        return None if self.conflicts(content, name) else content.plus(self.ancestry(name))
 
     def push_from_outside(self, name: str) -> None:
         self.commit(self.tree(self.content().plus(self.ancestry(name))))

@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec import json
 
-from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
+from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.ladder_referee import LadderReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
@@ -46,7 +46,8 @@ class Referee:
         self._covered_by: dict[str, set[int]] = defaultdict(set)
         self._parents: dict[int, set[int]] = {}
         self._paths: dict[int, Path] = {}
-        self._extensions: dict[int, list[int]] = defaultdict(list)
+        self._extends: dict[int, int] = {}
+        self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
         # By candidate: those that put a failed change on an earlier main.
         self._probes: dict[int, Json] = {}
         self._main = ""
@@ -58,22 +59,23 @@ class Referee:
         # The jobs declare it, so what a diff shows makes no difference.
         self._runs_all_tests = False
         self._records = 0
-        # What the gate has landed since main last moved from outside.
-        self._landed = Path()
-        # The paths that were found able to land since the queue last lost a change or was reordered, each
-        # with how much of the queue it spans.
-        self._reach: dict[Path, int] = {}
+        self._prospects = Prospects()
         self._intent: Json | None = None
         self._pushed: dict[str, tuple[str, ...]] = {}
         self._urgent: set[int] = set()
         # The change whose builds each pause is over: 0 for bare main, and None for an admin's.
         self._pauses: Counter[int | None] = Counter()
+        self._checks = {name[4:]: getattr(self, name) for name in dir(self) if name.startswith("_on_")}
+
+    @property
+    def _landed(self) -> Path:
+        return self._prospects.landed
 
     def stored(self, data: bytes) -> None:
         record = json.decode(data)
         self.seen[record["type"]] += 1
         self._records += 1
-        if check := getattr(self, f"_on_{record['type']}", None):
+        if check := self._checks.get(record["type"]):
             check(record)
 
     def acknowledged(self, change: int, commit: str) -> None:
@@ -129,6 +131,7 @@ class Referee:
         self._changes_of[commit].add(id)
         self._cover(id, covers)
         self.queue.append(id)
+        self._prospects.queued(id)
 
     def _is_doomed(self, change: int) -> bool:
         return any(
@@ -153,7 +156,7 @@ class Referee:
     def _end(self, change: int, ending: str) -> None:
         promise(2, change in self.queue, f"change {change} ended twice")
         self.queue.remove(change)
-        self._reach.clear()
+        self._prospects.ended(change)
         self.endings[change] = ending
         if ending == "merged":
             # If main then loses them, no approval from before brings them back.
@@ -173,9 +176,11 @@ class Referee:
         promise(2, not self._intent, "the queue was reordered under a landing")
         front = record["changes"]
         self.queue = [*front, *(id for id in self.queue if id not in front)]
-        self._reach.clear()
-        for position, id in enumerate(self.queue):
-            promise(2, not self._parents[id] & set(self.queue[position:]), f"{id} is ahead of its parent")
+        self._prospects.promoted(front)
+        behind = set(self.queue)
+        for id in self.queue:
+            promise(2, not self._parents[id] & behind, f"{id} is ahead of its parent")
+            behind.remove(id)
         self._urgent |= set(front) if record["urgent"] else set()
         for build in self.builds.values():
             build.displaced = self._is_void(build)
@@ -214,21 +219,23 @@ class Referee:
         self._runs_all_tests = record.get("runs_all_tests", self._runs_all_tests)
         if self._runs_all_tests:
             self._failures.clear()
-        self._landed = self._paths[record["root"]] = Path()
+        self._paths[record["root"]] = self._prospects.start_anew()
         self._bases, self._main_has_failed = {self._main}, False
-        self._reach.clear()
 
     def _on_extended(self, record: Json) -> None:
         self._paths[record["candidate"]] = self._paths[record["parent"]].plus([record["change"]])
-        self._extensions[record["parent"]].append(record["candidate"])
+        self._extends[record["candidate"]] = record["parent"]
         if record["probe"]:
             self._probes[record["candidate"]] = record["probe"]
 
     def _on_voided(self, record: Json) -> None:
         # What has landed stays, however a new leader would have merged it.
-        voided = [record["candidate"]] * (self._paths[record["candidate"]].length > self._landed.length)
-        for candidate in voided:
-            voided += self._extensions[candidate]
+        if self._paths[record["candidate"]].length <= self._landed.length:
+            return
+        voided = {record["candidate"]}
+        for candidate, parent in self._extends.items():
+            if parent in voided:
+                voided.add(candidate)
         for build in self.builds.values():
             build.displaced |= build.candidate in voided
 
@@ -254,26 +261,12 @@ class Referee:
             not record.get("only"),
         )
         build.planned = self._records
+        self._builds_of[path].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         self._ladders.planned(build)
 
     def _is_void(self, build: Attempt) -> bool:
-        if build.displaced:
-            return True
-        path, unchecked, reach = build.path, [], self._reach
-        reach.setdefault(self._landed, 0)
-        while path not in reach:
-            if path.before is None or path.length <= self._landed.length:
-                return True
-            unchecked.append(path)
-            path = path.before
-        passed = reach[path]
-        for path in reversed(unchecked):
-            try:
-                passed = reach[path] = self.queue.index(path.last, passed) + 1
-            except ValueError:
-                return True
-        return False
+        return build.displaced or not self._prospects.can_land(build.path)
 
     def _on_started(self, record: Json) -> None:
         build = self.builds[record["build"]]
@@ -290,7 +283,7 @@ class Referee:
 
     def _builds_like(self, build: Attempt) -> list[Attempt]:
         """Every build of the same changes that is not void."""
-        return [each for each in self.builds.values() if each.path is build.path and not self._is_void(each)]
+        return [each for each in self._builds_of[build.path] if not self._is_void(each)]
 
     def _runs_like(self, build: Attempt) -> list[Run]:
         return [run for other in self._builds_like(build) for run in self._runs(other)]
@@ -411,8 +404,8 @@ class Referee:
         promise(2, self._pushed.get(record["landing"]) == tuple(record["commits"]), "that never was pushed")
         assert self._intent
         for step in self._intent["steps"]:
-            self._landed = self._landed.plus(step["changes"])
             for id in step["changes"]:
+                self._prospects.land(id)
                 self._end(id, "merged")
         self._bases.update(record["commits"])
         self._main, self._intent, self._main_has_failed = record["commits"][-1], None, False

@@ -235,6 +235,7 @@ class Simulation:
         if self._wake_at > self.now and state.index - self._archived_at > RECORDS_BETWEEN_ARCHIVES:
             self._archived_at = state.index
             world.archive_ended(CHANGES_PER_ARCHIVE)
+            world.trim_log()
         if world.serve_pool():
             self._wake_at = self.now
 

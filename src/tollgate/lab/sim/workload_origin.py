@@ -30,6 +30,7 @@ class WorkloadOrigin(Origin[Patch]):
         for owned in truth.defects:
             self._defects[owned.owner].append(owned)
         self._named = self.empty.plus([*truth.named_changes, *self._reverts])
+        self._owners, self._reverting = self.empty.plus(self._defects), self.empty.plus(self._reverts)
 
     def markers(self, content: Content) -> set[str]:
         """The `.change` files in that tree on which some defect depends."""
@@ -37,8 +38,8 @@ class WorkloadOrigin(Origin[Patch]):
         return present - {reverted for name, reverted in self._reverts.items() if name in present}
 
     def firing(self, content: Content) -> list[OwnedDefect]:
-        markers = self.markers(content)
-        owners = sorted(markers & self._defects.keys())
+        markers = self.markers(content) if content.shared_with(self._reverting) else content
+        owners = sorted(content.shared_with(self._owners))
         return [owned for owner in owners for owned in self._defects[owner] if owned.fires_in(markers)]
 
     def selected(self, firing: list[OwnedDefect], diff: Content) -> list[OwnedDefect]:

@@ -27,6 +27,8 @@ from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import Order
 
 CELL = "cell"
+# A long queue is compared with the referee's whenever either changes, and otherwise so many ids a step.
+IDS_COMPARED_PER_STEP = 100
 NO_TICKET = Ticket("", "", "", 0, "")
 state_decoder = msgspec.json.Decoder(State)
 
@@ -145,6 +147,8 @@ class World:
         # Called with each record as it is stored.
         self.on_record: Callable[[Record], None] = lambda record: None
         self.log: list[bytes] = []
+        self._trimmed = 0
+        self._uncompared, self._queue_changes = 0, 0
         self.archive: dict[int, Change] = {}
         self._archived_keys: dict[str, Change] = {}
         self._snapshot = msgspec.json.encode(State())
@@ -168,13 +172,19 @@ class World:
 
     def recover(self) -> State:
         state = state_decoder.decode(self._snapshot)
-        for data in self.log[state.index :]:
+        assert state.index >= self._trimmed
+        for data in self.log[state.index - self._trimmed :]:
             apply(state, record_decoder.decode(data))
         return state
 
     def save_snapshot(self) -> None:
         """Call it just after `step`."""
         self._snapshot = msgspec.json.encode(self.state)
+
+    def trim_log(self) -> None:
+        """A snapshot must be saved before the next election."""
+        self._trimmed += len(self.log)
+        self.log.clear()
 
     def elect(self) -> None:
         """A new leader takes over from what is stored. It has yet to hear from the workers."""
@@ -204,7 +214,7 @@ class World:
         if keep:
             self.elect()
             return
-        promise(2, self.state.queue == self.referee.queue, "the queue is not what the record says")
+        self._compare_queues()
         leader.wake_at = None if ready.wake_at is None else ready.wake_at - self.clock_offset
         while leader.replies:
             leader.replies.pop(0)()
@@ -215,6 +225,18 @@ class World:
             id, leader.wake_at = leader.to_list.pop(), self.time
             self.gate.landed_listed(self.now, id, self._landed_since_fork(self.change(id)))
         leader.send_orders()
+
+    def _compare_queues(self) -> None:
+        queue, referee = self.state.queue, self.referee
+        changes = referee.seen["approved"] + referee.seen["promoted"] + len(referee.endings)
+        self._uncompared += IDS_COMPARED_PER_STEP
+        if (
+            changes != self._queue_changes
+            or self._uncompared >= len(queue)
+            or len(queue) != len(referee.queue)
+        ):
+            self._uncompared, self._queue_changes = 0, changes
+            promise(2, queue == referee.queue, "the queue is not what the record says")
 
     def archive_ended(self, limit: int) -> None:
         """Call it just after `step`."""
@@ -310,17 +332,18 @@ class World:
                 break
             tried += 1
             change = self.change(candidate.change)
-            onto, commit = origin.trees[parent.tree], change.commit
+            tree, commit = parent.tree, change.commit
             if probe := candidate.probe:
-                onto = origin.content(probe.onto).plus(
-                    name for each in probe.carried for name in origin.ancestry(each)
-                )
-            merged = origin.merge(onto, commit)
+                carried = [name for each in probe.carried for name in origin.ancestry(each)]
+                tree = origin.trees.add_to(origin.commits[probe.onto], carried)
+            conflicts = origin.conflicts(onto := origin.trees[tree], commit)
             covers = [each for each in change.covers if self.state.may_bring(change, each)]
-            if merged is None or (not probe and origin.brings_back(onto, commit, covers)):
-                self.gate.conflicted(self.now, candidate.id, origin.conflicts(onto, commit))
+            if conflicts or (not probe and origin.brings_back(onto, commit, covers)):
+                self.gate.conflicted(self.now, candidate.id, conflicts)
             else:
-                self.gate.assembled(self.now, candidate.id, origin.tree(merged))
+                self.gate.assembled(
+                    self.now, candidate.id, origin.trees.add_to(tree, origin.ancestry(commit))
+                )
         return tried
 
     def push(self, leader: Leader) -> None:
