@@ -92,3 +92,16 @@ async def test_a_coordinator_that_is_not_listed_does_not_take_the_cell(cell):
     with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
         await dial("cluster", epoch=2, url="http://a-copy-of-the-gate:1")
     assert (hub.led, hub.leader_url) == (True, LEADER)
+
+
+async def test_a_cell_passes_on_fields_and_skips_messages_of_a_later_release(cell):
+    _, dial = cell
+    worker, leader = await dial("worker", worker="a", boot="1"), await dial("cluster", epoch=1, url=LEADER)
+    known = msgspec.to_builtins(Report(worker="a", machine="m", boot="1", serial=1))
+    await worker.send_bytes(msgspec.msgpack.encode([known | {"novelty": 1}]))
+    while b"novelty" not in await leader.receive_bytes(timeout=10):
+        pass
+    batch = [{"type": "Novelty"}, {"type": "Forward", "worker": "a", "order": "the order"}]
+    await leader.send_bytes(msgspec.msgpack.encode(batch))
+    while b"the order" not in await worker.receive_bytes(timeout=10):
+        pass

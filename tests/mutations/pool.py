@@ -17,6 +17,7 @@ LISTED = {
             "if dispatch.build not in self.reconciler.placements.by_build:",
             "if True:",
         ),
+        ("a waiting build keeps its machines", "reserved.update(stock.racks)", "pass"),
         ("a released build leaves the queue", "        self._queued.pop(build, None)\n", ""),
     ),
     "pool/choice.py": (
@@ -72,7 +73,7 @@ LISTED = {
             "seats.values())):\n",
         ),
         ("an unwanted shard is stopped", "self._send(cell, name, Stop(build=held.build))", "pass"),
-        ("an inherited offer has this tree and job", "self._orders.would_start(request, held)", "True"),
+        ("an inherited offer has this tree and job", "self.orders.would_start(request, held)", "True"),
         ("an inherited offer is whole", "sorted(holders) == list(request.shards):", "bool(holders):"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen or", "if False or"),
         ("a worker that gave notice blames nothing", "if shard in placement.leaving:\n", "if False:\n"),
@@ -110,6 +111,9 @@ LISTED = {
         ("a namesake waits for a worker that moves", "worker.is_moving or ", ""),
         ("a detached worker is not free", "if busy or worker.cell is None:", "if busy:"),
         ("a drained machine gets nothing", "machine.name not in self._drained and ", ""),
+        ("a build gets only workers that understand it", "needs <= rack.abilities and ", ""),
+        ("an outdated machine is not live", " and self.required <= machine.rack.abilities", ""),
+        ("a mixed machine can do what all can", "Abilities.intersection(", "Abilities.union("),
         ("three quarters stay in service", "return room and ", "return "),
         ("enough workers stay in service", " and self.live - machine.counted_live >= least_workers", ""),
         (

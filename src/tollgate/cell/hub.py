@@ -23,8 +23,8 @@ from tollgate.protocol.messages import Ailing, Forward, Gone, Report, Synced, We
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
-_reports = msgspec.msgpack.Decoder(list[Report])
-_orders = msgspec.msgpack.Decoder(list[Forward])
+_reports = msgspec.msgpack.Decoder(Report)
+_orders = msgspec.msgpack.Decoder(Forward)
 
 MAX_REPORT_BYTES = 2**20
 
@@ -45,6 +45,8 @@ class Attachment:
     authorization: str
     boot: str = ""
     report: Report | None = None
+    # As it came, with any fields that this release does not know.
+    encoded: msgspec.Raw | None = None
 
 
 class Hub:
@@ -109,15 +111,16 @@ class Hub:
         if earlier:
             earlier.link.drop()
 
-        def receive(report: Report) -> None:
+        def receive(encoded: msgspec.Raw) -> None:
+            report = _reports.decode(encoded)
             if (report.worker, report.boot) != (query.worker, query.boot):
                 raise msgspec.ValidationError(f"it reported as {report.worker}")
-            worker.report = report
-            self._tell_leader(report)
+            worker.report, worker.encoded = report, encoded
+            self._tell_leader(encoded)
 
         try:
             await socket.send_bytes(msgspec.msgpack.encode(Welcome(lease_seconds=self._lease)))
-            await worker.link.run(_reports, receive)
+            await worker.link.run(msgspec.Raw.copy, receive)
         except LINK_ERRORS as error:
             log.warning("dropped a worker", worker=query.worker, error=describe(error))
         finally:
@@ -139,11 +142,11 @@ class Hub:
         if self._leader:
             self._leader.link.drop()
         self._leader, self.epoch, self.leader_url = leader, query.epoch, query.url
-        for message in (*self.reports(), Synced()):
+        for message in (*(each.encoded for each in self._workers.values() if each.report), Synced()):
             leader.link.send(message)
         log.info("a leader connected", epoch=query.epoch, url=query.url)
         try:
-            await leader.link.run(_orders, self._forward)
+            await leader.link.run(_orders.decode, self._forward)
         except LINK_ERRORS as error:
             log.warning("dropped the leader", error=describe(error))
         finally:
@@ -163,7 +166,7 @@ class Hub:
         elif time.monotonic() < self._unlisted_from:
             raise Conflict(f"{url} is not in this cell's cluster.coordinators: it serves another gate")
 
-    def _tell_leader(self, news: Report | Gone) -> None:
+    def _tell_leader(self, news: msgspec.Raw | Gone) -> None:
         if self._leader:
             self._leader.link.send(news)
 

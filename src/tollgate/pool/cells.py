@@ -47,7 +47,7 @@ class LogReply(NamedTuple):
 
 
 News = Report | Gone | Synced | LinkEnded
-_decoder = msgspec.msgpack.Decoder(list[Report | Gone | Synced])
+_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced)
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
@@ -108,7 +108,7 @@ class Cells:
         link = self._links[cell] = Connection(socket, lease)
         log.info("connected to a cell", cell=cell)
         try:
-            await link.run(_decoder, partial(heard, cell))
+            await link.run(_decoder.decode, partial(heard, cell))
             log.warning("lost a cell", cell=cell, silent=link.silent)
         finally:
             del self._links[cell]

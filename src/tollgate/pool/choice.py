@@ -1,6 +1,6 @@
 """Chooses a build's workers. These functions change nothing.
 
-`copies` are the placements that already run the same tree.
+`stock` holds the machines that can run it, and `copies` are the placements that already run the same tree.
 """
 
 from collections.abc import Sequence, Set
@@ -9,10 +9,11 @@ from itertools import chain, islice, zip_longest
 from tollgate.core.effects import Dispatch
 from tollgate.pool.machine_health import doubtful_machines
 from tollgate.pool.placement import Placement, Request
-from tollgate.pool.roster import Roster, Worker
+from tollgate.pool.roster import Roster
+from tollgate.pool.stock import Stock, Worker
 
 
-def waits_for_another_machine(request: Request, roster: Roster, copies: Sequence[Placement]) -> bool:
+def waits_for_another_machine(request: Request, stock: Stock, copies: Sequence[Placement]) -> bool:
     """Two copies that hang on one machine blame nobody, so a second one there would be wasted."""
     dispatch, count = request.dispatch, len(request.shards)
     if not copies or dispatch.is_hint or dispatch.prefer:
@@ -20,29 +21,31 @@ def waits_for_another_machine(request: Request, roster: Roster, copies: Sequence
     used = {seat.machine for copy in copies if not copy.is_hint for seat in copy.seats.values()}
     if len(used) != 1:
         return False
-    live, free = roster.outside(used)
-    return free < count <= live and roster.free >= count
+    live, free = stock.outside(used)
+    return free < count <= live and stock.free >= count
 
 
-def choose_workers(request: Request, roster: Roster, copies: Sequence[Placement]) -> list[Worker] | None:
+def choose_workers(
+    request: Request, roster: Roster, stock: Stock, copies: Sequence[Placement]
+) -> list[Worker] | None:
     """A worker for each shard in turn, or None if the build has to wait.
 
     It waits for room outside the machines that are barred to it, unless the rest could never hold it. It
     keeps off sick machines, and off those of its copies, only while there is room elsewhere.
     """
     dispatch, count = request.dispatch, len(request.shards)
-    if roster.free < count:
+    if stock.free < count:
         return None
     barred = _barred(dispatch, roster, copies)
-    live, free = roster.outside(barred)
+    live, free = stock.outside(barred)
     if free < count <= live:
         return None
     prefer = dispatch.prefer or _machine_to_try(dispatch, roster)
     sick = {machine.name for machine, _ in roster.sick()}
     used = {seat.machine for copy in copies for seat in copy.seats.values()}
     wishes = (barred | disliked.difference(prefer) for disliked in (sick | used, sick))
-    avoid = next((names for names in wishes if roster.outside(names)[1] >= count), barred)
-    return _arrange(request, _gather(count, roster, prefer, avoid), copies)
+    avoid = next((names for names in wishes if stock.outside(names)[1] >= count), barred)
+    return _arrange(request, _gather(count, stock, prefer, avoid), copies)
 
 
 def _barred(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> set[str]:
@@ -59,15 +62,15 @@ def _machine_to_try(dispatch: Dispatch, roster: Roster) -> list[str]:
     return [machine.name for machine, sickness in sick if sickness.awaits_trial and machine.counted_free][:1]
 
 
-def _gather(count: int, roster: Roster, prefer: Sequence[str], avoid: Set[str]) -> list[Worker]:
+def _gather(count: int, stock: Stock, prefer: Sequence[str], avoid: Set[str]) -> list[Worker]:
     """Free workers on as few machines as may be. The machines in `prefer` come first, and take turns."""
-    preferred = [roster.machines[name] for name in prefer if name in roster.machines]
+    preferred = list(filter(None, map(stock.machine, prefer)))
     in_turn = zip_longest(*(machine.free.values() for machine in preferred if machine.counted_free))
     workers = list(islice(filter(None, chain.from_iterable(in_turn)), count))
     emptied = set(preferred)
     while needed := count - len(workers):
-        outside = (machine for machine in roster.best_fits(needed) if machine.name not in avoid)
-        machine = next(each for each in chain(outside, roster.best_fits(needed)) if each not in emptied)
+        outside = (machine for machine in stock.best_fits(needed) if machine.name not in avoid)
+        machine = next(each for each in chain(outside, stock.best_fits(needed)) if each not in emptied)
         emptied.add(machine)
         workers += islice(machine.free.values(), needed)
     return workers

@@ -13,7 +13,8 @@ import structlog
 
 from tollgate.pool.diagnosis import RECENT_BUILDS, ChangesIn, Diagnosis, Finding, being_slow, failing_like
 from tollgate.pool.machine_status import FailureKind, MachineRun, MachineStatus, Sickness
-from tollgate.pool.roster import Machine, Roster
+from tollgate.pool.roster import Roster
+from tollgate.pool.stock import Machine
 
 log = structlog.get_logger()
 

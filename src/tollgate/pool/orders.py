@@ -2,17 +2,31 @@
 
 from collections.abc import Callable
 
-from tollgate.base.config import Config
+from msgspec.structs import fields
+
+from tollgate.base.config import Config, Job
+from tollgate.core.effects import Dispatch
 from tollgate.core.verdicts.hangs import HangLimit
+from tollgate.packs.ticket import Ticket
 from tollgate.pool.placement import Request
+from tollgate.protocol.abilities import Abilities, needs_of
 from tollgate.protocol.messages import Held, Limit, Start
+
+# Workers are not sent these keys of a job, so they need not know them.
+LEADERS_KEYS = {"runs_all_tests"}
+
+
+def _for_workers(job: Job) -> Job:
+    """A key that spells its default out is left out too: the encoder omits only the default object itself."""
+    given = (key.name for key in fields(job) if getattr(job, key.name) != key.default)
+    return Job(**{name: getattr(job, name) for name in given if name not in LEADERS_KEYS})
 
 
 class Orders:
     def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
         self._job_digest = config.job_digest
-        self._jobs = [(job, shard) for job in config.jobs for shard in range(job.shards)]
+        self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
 
     def start(self, request: Request, shard: int) -> Start:
@@ -36,6 +50,14 @@ class Orders:
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
         )
+
+    def needs(self, request: Request) -> Abilities:
+        return Abilities().union(*(needs_of(self.start(request, shard)) for shard in request.shards))
+
+    def common_needs(self) -> Abilities:
+        """What the configuration makes every build need."""
+        blank = Ticket(tree="", root="", stream="", length=0, base="", checkout=self._config.checkout)
+        return self.needs(Request(Dispatch(0, "", self._config.shards, attempt=1, priority=0), blank))
 
     def would_start(self, request: Request, held: Held) -> bool:
         """Whether a shard that some leader started is one that this leader would start for the request."""

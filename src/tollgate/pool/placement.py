@@ -7,12 +7,15 @@ from enum import Enum, auto
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Seat
 from tollgate.packs.ticket import Ticket
+from tollgate.protocol.abilities import Abilities
 
 
 @dataclass(slots=True, eq=False)
 class Request:
     dispatch: Dispatch
     ticket: Ticket
+    # Of each of its workers.
+    needs: Abilities = field(default_factory=Abilities)
 
     @property
     def shards(self) -> Sequence[int]:

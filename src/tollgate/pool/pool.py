@@ -87,9 +87,15 @@ class Pool:
         )
         notices = [f"cell {cell} is down, or out of the leader's reach" for cell in down]
         notices += [f"cell {cell} {problem}" for cell, problem in self._cells.problems.items() if problem]
-        sick = self._roster.sick()
+        if unmet := sorted(self._scheduler.unmet_needs()):
+            notices.append(
+                f"builds wait for workers that understand {', '.join(unmet)}: upgrade more of them"
+            )
+        sick, machines = self._roster.sick(), self._roster.machines.values()
+        outdated = [(machine.name, why) for machine in machines if (why := self._roster.outdated(machine))]
         for is_out, what in ((True, "out of service"), (False, "avoided")):
             found = [(machine.name, each.why) for machine, each in sick if each.out_of_service == is_out]
+            found += outdated if is_out else []
             notices += [f"machine {name} is {what}: {why}" for name, why in found[:MOST_NAMED]]
             if found[MOST_NAMED:]:
                 notices.append(f"so are {len(found) - MOST_NAMED} more: see `tollgate machines`")

@@ -14,7 +14,8 @@ from tollgate.pool.interface import PoolListener
 from tollgate.pool.machine_health import MachineHealth
 from tollgate.pool.orders import Orders
 from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
-from tollgate.pool.roster import Roster, Worker
+from tollgate.pool.roster import Roster
+from tollgate.pool.stock import Worker
 from tollgate.protocol.connection import silence_seconds
 from tollgate.protocol.messages import Ending, Held, Order, Report, Stop
 
@@ -37,10 +38,10 @@ class WorkerReconciler:
     ) -> None:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send, self._requeue = listener, send, requeue
-        self.roster = Roster(config.shards)
+        self.orders = Orders(config, epoch, listener.hang_limit)
+        self.roster = Roster(config.shards, self.orders.common_needs())
         self.placements = Placements()
         self.handover = Handover(epoch, self._lease)
-        self._orders = Orders(config, epoch, listener.hang_limit)
         least_workers = max(config.queue.min_workers or 0, config.shards)
         self._health = MachineHealth(self.roster, listener.changes_in, least_workers)
         self._now = 0.0
@@ -74,7 +75,8 @@ class WorkerReconciler:
         }
         placement = Placement(dispatch.build, Stage.OFFERED, seats, request)
         self.placements.set_tree(placement, dispatch.tree)
-        self.roster.mark_used(machines)
+        for machine in machines:
+            machine.rack.mark_used(machine)
         self._health.started(dispatch.build, machines, whole=not dispatch.only)
         self._seat(placement, self._lease * ACCEPT_SHARE)
         self._settle()
@@ -89,7 +91,7 @@ class WorkerReconciler:
             if worker
             and worker.cell
             and (held := worker.report.held)
-            and self._orders.would_start(request, held)
+            and self.orders.would_start(request, held)
         }
         if is_whole := sorted(holders) == list(request.shards):
             self.offer(request, [holders[shard] for shard in request.shards])
@@ -171,7 +173,7 @@ class WorkerReconciler:
         if wanted and is_leaving:
             wanted[0].leaving.add(wanted[1])
         if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
-            if order := self._orders.new_limit(held):
+            if order := self.orders.new_limit(held):
                 self._send(cell, name, order)
             self._follow(wanted[0], held)
         elif cell:
@@ -191,7 +193,7 @@ class WorkerReconciler:
             self._unseen_until[placement] = min(self._unseen_until[placement], soon)
         elif placement.request and worker.report.held is None:
             worker.awaited = True
-            self._send(cell, worker.name, self._orders.start(placement.request, shard))
+            self._send(cell, worker.name, self.orders.start(placement.request, shard))
 
     def _follow(self, placement: Placement, held: Held) -> None:
         if placement.tree is None:
@@ -269,7 +271,7 @@ class WorkerReconciler:
             confirmed=ending.confirmed,
         )
         self._listener.shard_ended(build, result)
-        if self._orders.relearn_limit(shard):
+        if self.orders.relearn_limit(shard):
             self._to_compare += (
                 name for name, (_, held) in self.placements.by_worker.items() if held == shard
             )

@@ -4,12 +4,13 @@ The counts are kept as things change, so that placing a build never scans the wo
 """
 
 from collections import OrderedDict
-from collections.abc import Iterable, Iterator, Set
-from dataclasses import dataclass, field
+from collections.abc import Container
 
 from msgspec import Struct
 
 from tollgate.pool.machine_status import MachineStatus, Sickness
+from tollgate.pool.stock import Machine, Rack, Stock, Worker
+from tollgate.protocol.abilities import Abilities
 from tollgate.protocol.messages import Report
 
 # A machine that keeps crashing must not come back with a clean record each time.
@@ -29,46 +30,15 @@ class MachineSummary(Struct, frozen=True, kw_only=True):
     slow: str | None = None
 
 
-@dataclass(slots=True, eq=False)
-class Machine:
-    name: str
-    workers: dict[str, "Worker"] = field(default_factory=dict)
-    free: dict[str, "Worker"] = field(default_factory=dict)
-    status: MachineStatus = field(default_factory=MachineStatus)
-    # Its part in the roster's totals. Both are 0 unless it is in service.
-    counted_live: int = 0
-    counted_free: int = 0
-
-    @property
-    def out_of_service(self) -> bool:
-        sickness = self.status.sickness
-        return sickness is not None and sickness.out_of_service
-
-
-@dataclass(slots=True, eq=False)
-class Worker:
-    name: str
-    machine: Machine
-    report: Report
-    # The cell through which `report` came. None: it is between cells, or dead.
-    cell: str | None
-    # What other cells say of it. One that was paused tells of the past for a moment.
-    hearsay: dict[str, Report] = field(default_factory=dict)
-    # A Start is on its way, so `report` is out of date.
-    awaited: bool = False
-    # Its cell went away under a shard, so no namesake takes its place while it looks for another.
-    is_moving: bool = False
-
-
 class Roster:
-    def __init__(self, shards: int) -> None:
+    def __init__(self, shards: int, required: Abilities = frozenset()) -> None:
+        # A machine that lacks any of these is not in service.
+        self.required = required
         self.workers: dict[str, Worker] = {}
         # With those that lost their last worker a short while ago.
         self.machines: dict[str, Machine] = {}
         self.busy: set[str] = set()
-        # Of the machines in service: their workers, the free ones among them, and the machines themselves.
-        self.live = 0
-        self.free = 0
+        # Those in service.
         self.live_machines = 0
         self._now = 0.0
         self._drained: set[str] = set()
@@ -76,14 +46,21 @@ class Roster:
         # When each machine that has no workers is forgotten, soonest first.
         self._vacant_until: OrderedDict[Machine, float] = OrderedDict()
         self._shards = shards
-        # Machines in service by their free workers, up to a build's worth. The longest unused come first.
-        self._shelves: list[OrderedDict[str, Machine]] = [OrderedDict() for _ in range(shards + 1)]
+        self._racks: dict[Abilities, Rack] = {}
+
+    @property
+    def live(self) -> int:
+        """The workers of the machines in service."""
+        return sum(rack.live for rack in self._racks.values())
+
+    @property
+    def free(self) -> int:
+        return sum(rack.free for rack in self._racks.values())
 
     @property
     def busy_in_service(self) -> int:
         """Never more than `live`: a drained or quarantined machine may still be finishing its work."""
-        drained = (self.machines[name] for name in self._drained & self.machines.keys())
-        out = (machine for machine in {*drained, *self._sick} if not machine.counted_live)
+        out = (machine for machine in self.machines.values() if not machine.counted_live)
         return len(self.busy) - sum(name in self.busy for machine in out for name in machine.workers)
 
     @property
@@ -102,7 +79,7 @@ class Roster:
             if not same_boot:
                 worker.hearsay[cell] = report
             return None
-        if report.machine != worker.machine.name:
+        if report.machine != worker.machine.name or report.abilities != worker.report.abilities:
             self.forget(worker)
             return self._enrol(cell, report)
         if worker.hearsay:
@@ -114,6 +91,7 @@ class Roster:
         machine = worker.machine
         del self.workers[worker.name], machine.workers[worker.name]
         machine.free.pop(worker.name, None)
+        machine.abilities[worker.report.abilities] -= 1
         self.busy.discard(worker.name)
         self._recount(machine)
         if not machine.workers:
@@ -139,24 +117,16 @@ class Roster:
             machine.free[name] = worker
             self._recount_free(machine)
 
-    def mark_used(self, machines: Iterable[Machine]) -> None:
-        """Sends them to the back, so that the next build goes elsewhere."""
-        for machine in machines:
-            if machine.counted_free >= self._shards:
-                self._shelves[-1].move_to_end(machine.name)
+    def stock(self, needs: Abilities, reserved: Container[Rack] = ()) -> Stock:
+        able = [rack for rack in self._racks.values() if needs <= rack.abilities and rack not in reserved]
+        return Stock(able, self.machines)
 
-    def best_fits(self, needed: int) -> Iterator[Machine]:
-        """Machines with free workers: first those that have just enough, last those that have fewest."""
-        for shelf in self._shelves[needed:] + self._shelves[needed - 1 : 0 : -1]:
-            yield from shelf.values()
-
-    def outside(self, names: Set[str]) -> tuple[int, int]:
-        """The live workers and the free ones, on all but those machines."""
-        live, free = self.live, self.free
-        for name in names:
-            if machine := self.machines.get(name):
-                live, free = live - machine.counted_live, free - machine.counted_free
-        return live, free
+    def outdated(self, machine: Machine) -> str | None:
+        """Why it can run no build, if its workers are of too early a release."""
+        lacking = self.required - machine.rack.abilities
+        if not lacking or not machine.workers:
+            return None
+        return f"upgrade its workers, which don't understand {', '.join(sorted(lacking))}"
 
     def set_drained(self, names: set[str]) -> None:
         """Undraining a sick machine is an admin's word that it is repaired."""
@@ -186,7 +156,7 @@ class Roster:
 
     def summary(self) -> list[MachineSummary]:
         names = {name for name, machine in self.machines.items() if machine.workers} | self._drained
-        return [self._summarise(self.machines.get(name) or Machine(name)) for name in sorted(names)]
+        return [self._summarise(self.machines.get(name) or self._new_machine(name)) for name in sorted(names)]
 
     def _summarise(self, machine: Machine) -> MachineSummary:
         sickness = machine.status.sickness
@@ -197,34 +167,43 @@ class Roster:
             workers=len(machine.workers),
             busy=sum(name in self.busy for name in machine.workers),
             drained=machine.name in self._drained,
-            quarantined=why if machine.out_of_service else None,
+            quarantined=why if machine.out_of_service else self.outdated(machine),
             slow=None if machine.out_of_service else why,
         )
+
+    def _new_machine(self, name: str) -> Machine:
+        return Machine(name, self._rack(Abilities()))
 
     def _enrol(self, cell: str, report: Report) -> Worker:
         machine = self.machines.get(report.machine)
         if machine is None:
-            machine = self.machines[report.machine] = Machine(report.machine)
+            machine = self.machines[report.machine] = self._new_machine(report.machine)
         self._vacant_until.pop(machine, None)
         worker = Worker(report.worker, machine, report, cell)
         self.workers[worker.name] = machine.workers[worker.name] = worker
+        machine.abilities[report.abilities] += 1
         self._recount(machine)
         return worker
 
+    def _rack(self, abilities: Abilities) -> Rack:
+        if abilities not in self._racks:
+            self._racks[abilities] = Rack(abilities, self._shards)
+        return self._racks[abilities]
+
     def _recount(self, machine: Machine) -> None:
+        was_live = machine.counted_live > 0
+        # While its workers differ, as in the middle of an upgrade, it can do only what they all can.
+        kinds = [abilities for abilities, workers in machine.abilities.items() if workers]
+        if kinds and (rack := self._rack(Abilities.intersection(*kinds))) is not machine.rack:
+            machine.rack.count(machine, 0, 0)
+            machine.rack = rack
         serving = machine.name not in self._drained and not machine.out_of_service
-        live = len(machine.workers) if serving else 0
-        self.live += live - machine.counted_live
-        self.live_machines += bool(live) - bool(machine.counted_live)
-        machine.counted_live = live
-        self._recount_free(machine)
+        if serving and self.required <= machine.rack.abilities:
+            machine.rack.count(machine, len(machine.workers), len(machine.free))
+        else:
+            machine.rack.count(machine, 0, 0)
+        self.live_machines += (machine.counted_live > 0) - was_live
 
     def _recount_free(self, machine: Machine) -> None:
-        before, free = machine.counted_free, len(machine.free) if machine.counted_live else 0
-        machine.counted_free = free
-        self.free += free - before
-        full = self._shards
-        if before != free and (before < full or free < full):
-            self._shelves[min(before, full)].pop(machine.name, None)
-            if free:
-                self._shelves[min(free, full)][machine.name] = machine
+        if machine.counted_live:
+            machine.rack.count(machine, machine.counted_live, len(machine.free))

@@ -9,8 +9,13 @@ from tollgate.pool.choice import choose_workers, waits_for_another_machine
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
+from tollgate.pool.stock import Rack
+from tollgate.protocol.abilities import Abilities
 
 BUILDS_PER_CALL = 200
+
+# A heap of (priority, build). An entry that no longer matches its request is skipped.
+Line = list[tuple[int, int]]
 
 
 class Scheduler:
@@ -18,51 +23,69 @@ class Scheduler:
         self.reconciler = WorkerReconciler(config, epoch, listener, send, requeue=self._enqueue)
         self.roster = self.reconciler.roster
         self._queued: dict[int, Request] = {}
-        # (priority, build). An entry that no longer matches `_queued` is skipped.
-        self._order: list[tuple[int, int]] = []
+        # By what their builds need.
+        self._lines: dict[Abilities, Line] = {}
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         if dispatch.build not in self.reconciler.placements.by_build:
-            self._enqueue(Request(dispatch, ticket))
+            request = Request(dispatch, ticket)
+            request.needs = self.reconciler.orders.needs(request)
+            self._enqueue(request)
 
     def release(self, build: int) -> None:
         self._queued.pop(build, None)
         self.reconciler.release(build)
 
+    def unmet_needs(self) -> Abilities:
+        """What some queued build needs, beyond what all do, and too few workers have."""
+        fronts = (self._queued.get(line[0][1]) for line in self._lines.values() if line)
+        stuck = (each for each in fronts if each and self.roster.stock(each.needs).live < len(each.shards))
+        return Abilities().union(*(each.needs for each in stuck)) - self.roster.required
+
     def place(self) -> bool:
         """Serves the queue in order, so that its front never starves. True: call again for more.
 
-        Only a copy that waits for another machine is passed over, and only while its twin runs.
+        A build that has to wait keeps all later ones off the machines that it could use. Only a copy that
+        waits for another machine is passed over, and only while its twin runs.
         """
-        if not self._order:
+        if not self._queued:
+            self._lines.clear()
             return False
         reconciler = self.reconciler
         for build in reconciler.handover.inherited.keys() & self._queued.keys():
             if not reconciler.take_over(request := self._queued.pop(build)):
                 self._queued[build] = request
-        passed_over, served = [], 0
-        while self._order and served < BUILDS_PER_CALL:
-            priority, build = self._order[0]
+        lines, served = dict(self._lines), 0
+        passed_over: list[Request] = []
+        reserved: set[Rack] = set()
+        while served < BUILDS_PER_CALL and (waiting := [needs for needs, line in lines.items() if line]):
+            line = lines[needs := min(waiting, key=lambda each: lines[each][0])]
+            priority, build = line[0]
             queued = self._queued.get(build)
-            if queued is None or queued.dispatch.priority != priority:
-                heapq.heappop(self._order)
+            if queued is None or (queued.dispatch.priority, queued.needs) != (priority, needs):
+                heapq.heappop(line)
                 served += 1
                 continue
+            stock = self.roster.stock(needs, reserved)
             copies = reconciler.placements.of_tree(queued.dispatch.tree)
-            if waits_for_another_machine(queued, self.roster, copies):
-                passed_over.append(heapq.heappop(self._order))
-            elif workers := choose_workers(queued, self.roster, copies):
-                heapq.heappop(self._order)
+            if waits_for_another_machine(queued, stock, copies):
+                heapq.heappop(line)
+                passed_over.append(queued)
+            elif workers := choose_workers(queued, self.roster, stock, copies):
+                heapq.heappop(line)
                 reconciler.offer(self._queued.pop(build), workers)
                 served += 1
             else:
-                break
-        for entry in passed_over:
-            heapq.heappush(self._order, entry)
+                reserved.update(stock.racks)
+                del lines[needs]
+        for request in passed_over:
+            self._enqueue(request)
         return served == BUILDS_PER_CALL
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request
-        heapq.heappush(self._order, (request.dispatch.priority, request.dispatch.build))
-        if len(self._order) > 2 * len(self._queued) + 1000:
-            self._order = sorted((queued.dispatch.priority, build) for build, queued in self._queued.items())
+        line = self._lines.setdefault(request.needs, [])
+        heapq.heappush(line, (request.dispatch.priority, request.dispatch.build))
+        if len(line) > 2 * len(self._queued) + 1000:
+            alike = (each.dispatch for each in self._queued.values() if each.needs == request.needs)
+            line[:] = sorted((dispatch.priority, dispatch.build) for dispatch in alike)

@@ -8,9 +8,13 @@ from typing import TypeVar
 
 import aiohttp
 import msgspec
+import structlog
 from aiohttp import web
 
 from tollgate.runtime.tasks import race
+
+log = structlog.get_logger()
+_batches = msgspec.msgpack.Decoder(list[msgspec.Raw])
 
 T = TypeVar("T")
 Socket = web.WebSocketResponse | aiohttp.ClientWebSocketResponse
@@ -80,6 +84,7 @@ class Connection:
         self._due = asyncio.Event()
         self._dropped = asyncio.Event()
         self._missed_beats = 0
+        self._last_skipped = ""
         self._timer: asyncio.TimerHandle | None = None
 
     @property
@@ -98,11 +103,11 @@ class Connection:
     async def ended(self) -> None:
         await self._dropped.wait()
 
-    async def run(self, decoder: msgspec.msgpack.Decoder[list[T]], receive: Callable[[T], None]) -> None:
+    async def run(self, decode: Callable[[msgspec.Raw], T], receive: Callable[[T], None]) -> None:
         """Passes each message to `receive`, until either side drops the link. The caller hangs up."""
         self._beat()
         try:
-            await race(self._read(decoder, receive), self._write(), self.ended())
+            await race(self._read(decode, receive), self._write(), self.ended())
         finally:
             self.drop()
             if self._timer:
@@ -116,13 +121,23 @@ class Connection:
         else:
             self._timer = asyncio.get_running_loop().call_later(self._beat_seconds, self._beat)
 
-    async def _read(self, decoder: msgspec.msgpack.Decoder[list[T]], receive: Callable[[T], None]) -> None:
+    async def _read(self, decode: Callable[[msgspec.Raw], T], receive: Callable[[T], None]) -> None:
         while (frame := await self._socket.receive()).type == aiohttp.WSMsgType.BINARY:
             if self._dropped.is_set():
                 return
             self._missed_beats = 0
-            for message in decoder.decode(frame.data):
-                receive(message)
+            for encoded in _batches.decode(frame.data):
+                try:
+                    message = decode(encoded)
+                except msgspec.ValidationError as error:
+                    self._skip(describe(error))
+                else:
+                    receive(message)
+
+    def _skip(self, why: str) -> None:
+        if why != self._last_skipped:
+            self._last_skipped = why
+            log.warning("skipped a message, perhaps of a later release", error=why)
 
     async def _write(self) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):

@@ -5,6 +5,10 @@ closer to what it wants. So a message may be lost or repeated: the next report p
 
     worker ──Report──> cell ──Report, Gone, Synced──> leader
     worker <──Order, Ailing── cell <──Forward── leader
+
+Releases may be mixed. A new field has a default, a cell passes on fields that it does not know, and any
+node skips a message that it can't read. `abilities.py` keeps a `Start` from workers that would misread it.
+A worker may put a new kind of value in an old field only if its order asked for that.
 """
 
 from typing import Literal
@@ -84,6 +88,8 @@ class Report(Message, frozen=True, kw_only=True):
     held: Held | None = None
     # It has been told to stop. It takes no new shard, and its going says nothing of the one that it holds.
     leaving: bool = False
+    # See `abilities.py`.
+    abilities: frozenset[str] = frozenset()
 
 
 class Gone(Message, frozen=True, kw_only=True):

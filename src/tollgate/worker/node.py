@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
+from tollgate.protocol import abilities
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 from tollgate.runtime.tasks import race
@@ -93,6 +94,7 @@ class Node:
             serial=self._serial,
             held=self._held,
             leaving=self._leaving.is_set(),
+            abilities=abilities.OWN,
         )
 
     def obey(self, order: Order) -> None:

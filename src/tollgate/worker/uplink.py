@@ -31,7 +31,7 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
-_orders = msgspec.msgpack.Decoder(list[Order | Ailing])
+_orders = msgspec.msgpack.Decoder(Order | Ailing)
 
 # Until a cell has said what it is.
 FIRST_LEASE_SECONDS = 10.0
@@ -205,7 +205,7 @@ class Uplink:
         self._attached.set()
         link.send(self._owner.report())
         try:
-            await link.run(_orders, self._receive)
+            await link.run(_orders.decode, self._receive)
         except LINK_ERRORS as error:
             log.warning("dropped a cell", cell=cell, error=describe(error))
         finally:
