@@ -27,6 +27,8 @@ _BASIC = {
     "ticket.checkout.": "lfs submodules history local_folders",
 }
 BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in names.split())
+# Fields that only save time. A worker that ignores them still gives a right result.
+OPTIONAL = {"focus"}
 TRUE_BASE = "ticket.true_base"
 _START = inspect.type_info(Start)
 
@@ -51,8 +53,9 @@ def _used(value: object, kind: inspect.Type, path: str = "") -> Iterator[str]:
         case inspect.StructType() if isinstance(value, kind.cls):
             for field in kind.fields:
                 default = field.default if field.default_factory is NODEFAULT else field.default_factory()
-                if (given := getattr(value, field.name)) != default:
-                    yield (word := f"{path}.{field.name}".lstrip("."))
+                word, given = f"{path}.{field.name}".lstrip("."), getattr(value, field.name)
+                if given != default and word not in OPTIONAL:
+                    yield word
                     yield from _used(given, field.type, word)
         case inspect.UnionType():
             for member in kind.types:
