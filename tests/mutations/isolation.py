@@ -37,7 +37,7 @@ LISTED = {
         (CLUSTER, "tests/forge/test_pull_requests.py"),
         ("a job's own secrets are masked", "self._mask.cover(order.job, os.environ)", "pass"),
         ("a log is masked", "JobLog(order.log_bytes, self._mask)", "JobLog(order.log_bytes)"),
-        ("a test's name is masked", "short_name(self._mask.name(test))", "short_name(test)"),
+        ("a test's name is masked", "self._mask.name(verdict.test)", "verdict.test"),
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),
     ),
     "worker/sandbox/sandbox.py": (

@@ -35,7 +35,7 @@ LISTED = {
         ("a first failure held the suspect", " and state.holds(each.build, suspect)", ""),
         ("a first failure is one", "if build.told_of(cause) and ", "if "),
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
-        ("a witness ran every shard", " and not build.only and build.purpose", " and build.purpose"),
+        ("a witness ran every shard", "not (build.only or build.focus)", "True"),
         ("a clock that went back puts no rung off", "went_back or ", ""),
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [

@@ -57,7 +57,7 @@ def check_start(
 def check_focus(kind: BuildKind, focus: Focus) -> None:
     """Even a mere change of order may hide a failure, or cause one."""
     require(kind == "scout", "only a scout may ask for named tests")
-    require(0 < len(focus.tests) <= MAX_NAMED_TESTS, f"it takes 1 to {MAX_NAMED_TESTS} named tests")
+    require(0 < len(focus.tests) <= MAX_NAMED_TESTS, "it names no test, or too many")
 
 
 def result_counts(state: State, build: Build, result: ShardResult) -> bool:
