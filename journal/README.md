@@ -68,6 +68,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [futures](futures.md): The cost of many speculative merges
 - [attributes](attributes.md): Merging by `.gitattributes`
 - [squash](squash.md): Writing squashed commits
+- [signing](signing.md): Signing what lands, and refusing commits that the host would not verify
 - [merging-across-squashes](merging-across-squashes.md): Merge bases after a squash
 - [undone-work](undone-work.md): Telling by likeness whether main still has the squashed work that a branch is built on
 - [squash-by-git](squash-by-git.md): Letting git decide that instead

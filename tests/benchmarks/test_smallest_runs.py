@@ -141,3 +141,7 @@ def test_stacks():
 
 def test_wrong_verdicts():
     assert run("wrong_verdicts", "--worlds=^flapping$", "--suspects=3", "--jobs=1").count("/3") == 3
+
+
+def test_signing():
+    assert run("signing", COMMITS=1, KINDS=["ed25519"]).startswith("ed25519: ")

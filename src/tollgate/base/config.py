@@ -52,6 +52,10 @@ class Repo(Section, frozen=True, kw_only=True):
     pushes_per_minute: Annotated[float, Meta(ge=1, le=10**6)] | None = None
     committer_name: Identity = "Tollgate"
     committer_email: Identity = "tollgate@localhost"
+    # Signs what the gate lands, its reverts and its trial pushes.
+    signing_key: (
+        Annotated[str, form(r"^(?!.*-----BEGIN)[^\n\x00]+\Z", "the path of an SSH private key")] | None
+    ) = None
 
     def __post_init__(self) -> None:
         # Git would take the user for the host and the password for a port, and quote both in its complaint.
@@ -337,9 +341,10 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
     }
     for name in ("hide_from_jobs", "show_to_jobs"):
         files[name] = tuple(_located(path, folder) for path in getattr(config.security, name))
+    key = config.repo.signing_key and _located(config.repo.signing_key, folder)
     return msgspec.structs.replace(
         config,
-        repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder)),
+        repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder), signing_key=key),
         checkout=msgspec.structs.replace(
             config.checkout,
             local_folders=tuple(_located(each, folder) for each in config.checkout.local_folders),

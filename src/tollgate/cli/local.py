@@ -129,6 +129,7 @@ def up(
     async def bring_up(report: Report) -> LocalCluster:
         await preflight.check_jobs(config)
         await preflight.check_certificates(config)
+        await preflight.check_signing_key(config)
         if not exists and not starter:
             report("checking what the origin allows")
             await preflight.check_origin(config)

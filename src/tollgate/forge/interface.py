@@ -29,6 +29,10 @@ def own_contexts(branch: str) -> tuple[str, str]:
     return CONTEXT, f"{CONTEXT}/{branch}"
 
 
+def unverified(commit: str) -> str:
+    return f"the branch requires signed commits, and {commit[:12]} has no verified signature"
+
+
 class ForgeError(Unavailable):
     """The forge is down or has refused. Nothing may be concluded from it about a pull request."""
 

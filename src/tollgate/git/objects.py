@@ -16,6 +16,7 @@ from pygit2.enums import RepositoryOpenFlag
 from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, read_loose, write_loose
 from tollgate.git.reader import ObjectReader, WrongContent
+from tollgate.git.signing import Signer
 
 MOST_TEXT = 200
 CACHED_OBJECTS = 1000
@@ -71,6 +72,7 @@ class Objects:
     def __init__(self, git_dir: Path, repo: Repo) -> None:
         self._git_dir = git_dir
         self._committer = repo.committer_name, repo.committer_email
+        self._signer = Signer(repo.signing_key) if repo.signing_key else None
         self._reader = ObjectReader(git_dir)
         # It only reads refs. `reader.py` says why it must open no pack.
         self._refs: pygit2.Repository | None = None
@@ -178,6 +180,14 @@ class Objects:
         """A copy of one of the gate's own commits, with another message."""
         old = self.commit(commit)
         return self._write_commit(old.tree, old.parents, old.author, old.committer, message)
+
+    def signed(self, commit: str) -> str:
+        """A signed copy of a commit that the gate has just written. Without a key, the commit itself."""
+        if not self._signer:
+            return commit
+        oid = bytes.fromhex(commit)
+        content = read_loose(self._git_dir, "commit", oid) or self.read(oid)
+        return write_loose(self._git_dir, "commit", self._signer.sign(content))
 
     def write_speculative(self, tree: str, parents: Sequence[str]) -> str:
         """A commit that never leaves this mirror. Nothing that it names is looked up."""

@@ -21,6 +21,7 @@ from tollgate.forge.registry import git_credentials, open_forge, settings_of
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin
+from tollgate.git.signing import Signer
 from tollgate.local.certificate_names import names_host
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import read_logins
@@ -126,6 +127,12 @@ async def check_certificates(config: Config) -> str:
     )
 
 
+async def check_signing_key(config: Config) -> str:
+    if not (key := config.repo.signing_key):
+        return "not in use"
+    return f"{key} signs for {config.repo.committer_email}, with the fingerprint {Signer(key).fingerprint}"
+
+
 async def check_origin(config: Config) -> str:
     repo = config.repo
     if (Path(repo.url) / ".git").exists():
@@ -165,6 +172,8 @@ async def check_all(config: Config) -> list[Finding]:
         "tls": check_certificates,
         "origin": check_origin,
     }
+    if config.repo.signing_key:
+        checks["signing"] = check_signing_key
     if config.forge:
         checks["forge"] = check_forge
     findings = [await _finding(name, functools.partial(check, config)) for name, check in checks.items()]

@@ -26,6 +26,7 @@ def gate_paths(config_file: Path, config: Config) -> list[Path]:
     origin = unquote(url.removeprefix("file://")) if url.startswith("file://") else url
     # Git also finds a repository by its name without `.git`.
     names = [security.tokens_dir, security.tls_key, origin, f"{origin}.git", *security.hide_from_jobs]
+    names.append(config.repo.signing_key)
     if not config.cluster.stores:
         names += [config.cluster.sqlite_file + suffix for suffix in ("", "-wal", "-shm")]
     # A whole folder stays hidden while its files are replaced, but another's files must stay in sight.

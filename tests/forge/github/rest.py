@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import Any, NamedTuple
 
+from tests.cluster.harness import run as run_program
 from tests.forge.github.model import APP, APP_ID, PUBLIC_APPS, PullRequest, Repository, as_rest
 
 REPO_PATH = "/repos/{owner}/{repo}"
@@ -177,6 +178,17 @@ def create_pull(repo: Repository, body: dict) -> dict:
     return {
         "number": repo.open(APP, body["head"], body["base"], title=body["title"], body=body["body"]).number
     }
+
+
+@endpoint("GET ~/pulls/{pull_number}/commits", "pull_requests:read")
+def pull_commits(repo: Repository, _: None, pull_number: str) -> list:
+    """The keys that GitHub knows are the repository's allowed signers."""
+
+    def verification(commit: str) -> dict:
+        return {"verified": not run_program(["git", "verify-commit", commit], repo.path, None).returncode}
+
+    commits = _found(repo.issues.get(int(pull_number))).commits[::-1][:250]
+    return [{"sha": each, "commit": {"verification": verification(each)}} for each in commits]
 
 
 @endpoint("PATCH ~/pulls/{pull_number}", "pull_requests:write")

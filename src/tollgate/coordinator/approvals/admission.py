@@ -10,6 +10,7 @@ import msgspec
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
@@ -109,10 +110,11 @@ class Admission:
         assembler: Assembler,
         pins: QueuePins,
         lander: Lander,
+        signatures: SignatureRule,
     ) -> None:
         self._engine, self._state = engine, engine.state
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
-        self._pins, self._lander = pins, lander
+        self._pins, self._lander, self._signatures = pins, lander, signatures
         self._to_fetch, self._to_admit = _Line(), _Line()
         self._aside = Background()
         # In order of arrival.
@@ -196,7 +198,22 @@ class Admission:
             ]
             for applicant in ready:
                 del self._fetching[applicant]
+            await self._check_signatures(ready)
             self._to_admit.join(ready)
+
+    async def _check_signatures(self, batch: list[_Applicant]) -> None:
+        """The forge has judged those of a pull request."""
+        new = [
+            each for each in batch if not (each.obstacle or each.pull or self._is_queued(each.request.commit))
+        ]
+        commits = [each.request.commit for each in new]
+        try:
+            with self._engine.faults.contained("the check of signatures"):
+                refusals = await self._signatures.refusals(commits)
+        except TollgateError as error:
+            refusals = dict.fromkeys(commits, error)
+        for applicant in new:
+            applicant.obstacle = applicant.obstacle or refusals.get(applicant.request.commit)
 
     def _require_known_main(self) -> None:
         if pause := self._engine.view.pauses.find(*MAIN_IN_DOUBT):

@@ -11,6 +11,7 @@ from typing import assert_never
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
+from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.dry_run import DryRunOutbox, DryRunPins
@@ -97,7 +98,9 @@ class Leader:
             self.publisher.added,
             self._may_land if config.forge else None,
         )
-        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander)
+        host_check = HostCheck(mirror, origin)
+        signatures = SignatureRule(mirror, host_check, self._assembler.require_main)
+        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention)
         self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
@@ -114,7 +117,7 @@ class Leader:
             self._takeover.lost_merges,
             self._standbys,
             lambda: self.bridge.notices if self.bridge else (),
-            HostCheck(mirror, origin),
+            host_check,
         )
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)

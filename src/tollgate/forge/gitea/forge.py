@@ -29,6 +29,7 @@ from tollgate.forge.interface import (
     Ruling,
     Setup,
     context_of,
+    unverified,
 )
 from tollgate.forge.timeline import Timeline
 from tollgate.forge.webhooks import Comment, cancels_in, require_signature
@@ -67,6 +68,7 @@ class GiteaForge:
     ) -> None:
         self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
+        self._landing = config.repo
         self._commits, self.clock = commits, self._api.clock
         self.heads: dict[int, str] = {}
         self._judging, self._reading = asyncio.Semaphore(JUDGED_AT_ONCE), asyncio.Semaphore(self.at_once)
@@ -83,7 +85,7 @@ class GiteaForge:
         await settings.connect(self._api, self._branch, gate_url, secret)
 
     async def check(self) -> Setup:
-        self.standing = await settings.read_standing(self._api, self._settings, self._branch)
+        self.standing = await settings.read_standing(self._api, self._settings, self._landing)
         return self.standing
 
     async def recount_gates(self) -> None:
@@ -182,6 +184,7 @@ class GiteaForge:
             or failed
             or await self._open_dependency(pull.number)
             or await self._guarded_file(pull, rule)
+            or await self._unverified_commit(pull, rule)
         )
         return Ruling(
             mergers=frozenset([each for each in people if await rights.may_merge(self._api, each, rule)]),
@@ -314,6 +317,16 @@ class GiteaForge:
         if path := await asyncio.to_thread(rules.first_protected, rule, paths):
             return f"it changes {path}, which is a protected file"
         return await code_owners.blocker(self._api, pull, rule, pull.reading.reviews, paths)
+
+    async def _unverified_commit(self, pull: Pull, rule: wire.Protection) -> str:
+        """Gitea would refuse the gate's push. A squash lands none of the author's commits."""
+        if not rule.require_signed_commits or self._landing.merge_method != "merge":
+            return ""
+        path = f"{self._repo}/commits?sha={pull.head}&not={segment(f'refs/heads/{self._branch}')}"
+        async for each in self._api.paged(f"{path}&stat=false&files=false", list[wire.VerifiedCommit], list):
+            if not each.commit.verification.verified:
+                return unverified(each.sha)
+        return ""
 
     async def _open_dependency(self, number: int) -> str:
         path = f"{self._repo}/issues/{number}/dependencies"

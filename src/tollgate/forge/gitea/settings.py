@@ -5,7 +5,7 @@ from urllib.parse import quote
 
 from yarl import URL
 
-from tollgate.base.config import Gitea
+from tollgate.base.config import Gitea, Repo
 from tollgate.forge.gitea import rights, rules, wire
 from tollgate.forge.gitea.api import GiteaApi, segment
 from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup, context_of
@@ -13,8 +13,8 @@ from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup, 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 
 
-async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
-    account, repository = await require_admin(api)
+async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo) -> Setup:
+    (account, repository), branch = await require_admin(api), repo.branch
     every = await _hooks(api)
     hooks = every.get(branch) or every.get("")
     if not hooks:
@@ -28,7 +28,9 @@ async def read_standing(api: GiteaApi, settings: Gitea, branch: str) -> Setup:
         "allow the merge style 'Manually merged'": repository.allow_manual_merge,
         f"add {account} to those who may push to {branch}": main.user_can_push,
         f"add {account} to those who may merge into {branch}": main.user_can_merge,
-        "stop requiring signed commits: the gate's are not signed": not rule.require_signed_commits,
+        "stop requiring signed commits, or give the gate a `repo.signing_key`": (
+            repo.signing_key or not rule.require_signed_commits
+        ),
         f"require the status check `{context_of(branch, gated)}` on {branch}, and not any gate's": (
             not rules.opened_by_other_gates(rule, branch, gated)
         ),

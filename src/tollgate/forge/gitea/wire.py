@@ -89,6 +89,18 @@ class Commit(Struct):
     sha: str
 
 
+class Verification(Struct):
+    verified: bool = False
+
+
+class CommitDetails(Struct):
+    verification: Verification
+
+
+class VerifiedCommit(Commit):
+    commit: CommitDetails
+
+
 class Ref(Struct):
     object: Commit
 

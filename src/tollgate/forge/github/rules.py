@@ -26,7 +26,7 @@ _IGNORED = (
 _REMEDIES = {
     "allowed_merge_methods": "allow the gate's `repo.merge_method`, or change that",
     "required_linear_history": 'switch it off, or set `repo.merge_method` to "squash"',
-    "required_signatures": "switch it off, since the gate's commits are not signed",
+    "required_signatures": "switch it off, or give the gate a `repo.signing_key`",
     "merge_queue": "switch it off, since the gate takes its place",
     "lock_branch": "unlock the branch",
     "update": "switch it off, and require the check `tollgate` to keep people off the branch",
@@ -49,6 +49,8 @@ class Rules(Struct):
     # Whether GitHub's review decision must be a yes.
     reviewed: bool = False
     threads_resolved: bool = False
+    # Whether each of a pull request's commits needs a verified signature.
+    signed: bool = False
     # Those that others report, and whether the gate's own is required too.
     checks: set[RequiredCheck] = field(default_factory=set)
     needs_gate: bool = False
@@ -94,11 +96,14 @@ async def read_rules(api: GitHubApi, repo: Repo, protection: wire.Protection | N
                 _add_parameter(rules, rule.parameters or {}, name, repo)
         elif rule.type == "required_linear_history" and repo.merge_method == "squash":
             pass
-        elif rule.type.endswith(_AT_PUSH):
+        elif rule.type.endswith(_AT_PUSH) or (rule.type == "required_signatures" and repo.signing_key):
+            rules.signed |= rule.type == "required_signatures"
             if await bypass(api, rule.ruleset_id) != "never":
                 rules.beyond[rule.type] = "move it to a ruleset that the App may not bypass"
         elif rule.type not in _HARMLESS:
             rules.add_beyond(rule.type)
+    # A squash lands none of the author's commits.
+    rules.signed &= repo.merge_method == "merge"
     names = {name.casefold() for name in own_contexts(repo.branch)}
     own = {each for each in rules.checks if each.name.casefold() in names}
     rules.checks, rules.needs_gate = rules.checks - own, bool(own)
@@ -129,8 +134,9 @@ def _add_classic(rules: Rules, rule: wire.Protection, repo: Repo) -> None:
         rules.merging_teams = [each.slug for each in pushers.teams if each]
         # A list of Apps alone is there to keep people off the merge button, and says nothing of who may ask.
         rules.restricted = rule.push_allowances.total_count > len(pushers.apps)
+    rules.signed = rule.requires_commit_signatures and bool(repo.signing_key)
     unmet = {
-        "required_signatures": rule.requires_commit_signatures,
+        "required_signatures": rule.requires_commit_signatures and not repo.signing_key,
         "required_linear_history": rule.requires_linear_history and repo.merge_method != "squash",
         "required_deployments": rule.requires_deployments,
         "lock_branch": rule.lock_branch,

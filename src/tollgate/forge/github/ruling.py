@@ -7,9 +7,11 @@ from tollgate.forge.github import queries, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.checks import Unmet, unprovable
 from tollgate.forge.github.rules import Rules, beyond_judging
-from tollgate.forge.interface import Pull, Ruling
+from tollgate.forge.interface import ForgeError, Pull, Ruling, unverified
 from tollgate.runtime.tasks import all_of
 
+# GitHub lists no more of a pull request's commits.
+MOST_LISTED = 250
 WRITE = ("write", "admin")
 # GraphQL and REST name it differently.
 COPILOT = ("copilot-swe-agent[bot]", "copilot[bot]")
@@ -23,6 +25,7 @@ async def rule_on(api: GitHubApi, pull: Pull, people: Set[str], rules: Rules, un
         _refusal(pull, rules, writers)
         or _first_check(unmet.failed)
         or (await _rejected_twin(api, reading) if rules.needs_pull_request else "")
+        or (await _unverified_commit(api, pull) if rules.signed else "")
     )
     pending = _unanswered(reading, rules) or next(
         map(unprovable, unmet.unprovable), _first_check(unmet.pending)
@@ -38,6 +41,15 @@ async def rule_on(api: GitHubApi, pull: Pull, people: Set[str], rules: Rules, un
 
 def _first_check(names: list[str]) -> str:
     return f"the required check {names[0]} has not passed" if names else ""
+
+
+async def _unverified_commit(api: GitHubApi, pull: Pull) -> str:
+    commits = await api.all(f"{api.repo}/pulls/{pull.number}/commits", list[wire.VerifiedCommit])
+    if len(commits) >= MOST_LISTED:
+        return f"GitHub shows the signatures of only {MOST_LISTED} commits: squash them, or split it"
+    if commits and all(each.sha != pull.head for each in commits):
+        raise ForgeError("a pull request changed while the gate was reading it")
+    return next((unverified(each.sha) for each in commits if not each.commit.verification.verified), "")
 
 
 async def permission_of(api: GitHubApi, login: str) -> str:

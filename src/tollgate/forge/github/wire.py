@@ -95,6 +95,19 @@ class Ref(Struct):
     ref: str
 
 
+class Verification(Struct):
+    verified: bool = False
+
+
+class CommitDetails(Struct):
+    verification: Verification = field(default_factory=Verification)
+
+
+class VerifiedCommit(Struct):
+    sha: str
+    commit: CommitDetails
+
+
 class Activity(Struct):
     before: str
     after: str

@@ -49,7 +49,7 @@ async def write_revert(
         f'Revert "{one_line(change.title) or change.commit}"\n\n'
         f"This reverts commit {change.commit},\nwhich landed as change {change.id} in {landing}.\n"
     )
-    commit = objects.write_commit(tree, [main.commit], message)
+    commit = objects.signed(objects.write_commit(tree, [main.commit], message))
     await mirror.adopt(commit, main)
     return commit
 

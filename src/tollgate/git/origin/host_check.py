@@ -1,10 +1,12 @@
 """Finds out whether the host would take the gate's pushes, with pushes that change no branch."""
 
 import contextlib
+import re
 import secrets
-from collections.abc import Mapping, Sequence, Set
+from collections.abc import Callable, Mapping, Sequence
 
-from tollgate.git.mirror.mirror import Mirror
+from tollgate.base.errors import Unavailable
+from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.push import PushRefused, push
@@ -12,6 +14,7 @@ from tollgate.git.origin.replicas import until_shown
 
 CHECK_TRIES = 3
 _PROBE = "Tollgate's check of the host\n"
+_ABOUT_SIGNATURES = re.compile(r"(?i)\b(un)?(signed|verified)\b|signature")
 # One for each process, so that no more can stay behind, and no branch has its name.
 _KEY_CHECK_REF = f"refs/tollgate/check/{secrets.token_hex(8)}"
 
@@ -57,40 +60,66 @@ class HostCheck:
         return f"refs/tollgate/check/{secrets.token_hex(8)}", self._objects.write_commit(None, [], _PROBE)
 
     async def check_landing(self) -> None:
-        """The part of `check` that makes no ref, so that a crash can leave none behind.
+        """The part of `check` that makes no ref, so that a crash can leave none behind."""
+        repo = self._mirror.repo
+        if not repo.dry_run and (refusal := await self._try_landing()):
+            advice = ""
+            if _ABOUT_SIGNATURES.search(str(refusal)):
+                advice = (
+                    f". The host must trust repo.signing_key for the committer, {repo.committer_email}"
+                    if repo.signing_key
+                    else ". To sign the gate's commits, set repo.signing_key"
+                ) + ": see docs/git.md#signed-commits"
+            raise PushRefused(f"the gate may not push to {repo.branch}: {refusal}{advice}")
+
+    async def requires_signatures(self) -> bool:
+        """Raises PushRefused if the host would take no landing, signed or not."""
+        if not await self._try_landing(signed=False):
+            return False
+        await self.check_landing()
+        return True
+
+    async def refusal_to_merge(self, commits: Sequence[str]) -> PushRefused | None:
+        """What the host would say to a landing that has these as parents, whatever their files."""
+        return await self._try_landing(commits)
+
+    async def _try_landing(self, merging: Sequence[str] = (), *, signed: bool = True) -> PushRefused | None:
+        """None if the host would take it.
 
         Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
         then fails as a whole.
         """
-        if self._mirror.repo.dry_run:
-            return
-        name, probe = self._probe()
+        (name, probe), branch = self._probe(), self._mirror.branch
         clash = [f"{probe}:{name}-b", f"{probe}:{name}-b/c"]
-        refusal = await self._doomed_push([f"{probe}:{name}", *clash], {})
-        if refusal is None or "ok" in refusal.states:
+        usual = await self._doomed_push([f"{probe}:{name}", *clash], {})
+        if usual is None or "ok" in usual.states:
             with contextlib.suppress(PushRefused):
                 await push(self._mirror, [f":{name}", f":{name}-b"])
             raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
-        await self._check_main(clash, refusal.states)
-
-    async def _check_main(self, clash: Sequence[str], usual: Set[str]) -> None:
-        branch = self._mirror.branch
         for _ in range(CHECK_TRIES):
             main = await self._origin.read_main()
-            # The host may have rules for authors' titles, which the latest on main has met.
-            (latest,) = await self._mirror.ancestry.between([main.commit], [], "--no-merges", limit=1)
-            message = f"{self._objects.title_of(latest)}\n\n{_PROBE}"
-            child = self._objects.write_commit(main.tree, [main.commit], message)
-            if self._mirror.repo.merge_method == "merge":
-                # It may also require linear history. An old commit as second parent needs no message.
-                second = self._objects.parents_of(main.commit) or [child]
-                child = self._objects.write_commit(main.tree, [main.commit, second[0]], message)
+            child = await self._trial_commit(main, merging, self._objects.signed if signed else str)
             refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
-            if not refusal or refusal.states <= usual:
-                return
+            if not refusal or refusal.states <= usual.states:
+                return None
             # A landing that got in between explains any refusal.
             if (await self._origin.read_main()).commit == main.commit:
-                raise PushRefused(f"the gate may not push to {self._mirror.repo.branch}: {refusal}")
+                return refusal
+        if merging or not signed:
+            raise Unavailable(f"{self._mirror.repo.branch} moved during each trial of the host: try again")
+        return None
+
+    async def _trial_commit(self, main: Main, merging: Sequence[str], sign: Callable[[str], str]) -> str:
+        """It has main's own tree, so that the gate signs nothing untested."""
+        # The host may have rules for authors' titles, which the latest on main has met.
+        (latest,) = await self._mirror.ancestry.between([main.commit], [], "--no-merges", limit=1)
+        message = f"{self._objects.title_of(latest)}\n\n{_PROBE}"
+        child = sign(self._objects.write_commit(main.tree, [main.commit], message))
+        if self._mirror.repo.merge_method != "merge":
+            return child
+        # It may also require linear history. An old commit as second parent needs no message.
+        others = merging or self._objects.parents_of(main.commit)[:1] or [child]
+        return sign(self._objects.write_commit(main.tree, [main.commit, *others], message))
 
     async def _doomed_push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> PushRefused | None:
         try:

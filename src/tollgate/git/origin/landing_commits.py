@@ -1,5 +1,6 @@
 """Writes the commits that one push puts on main."""
 
+import asyncio
 from collections.abc import Sequence, Set
 
 from tollgate.base.errors import TollgateError
@@ -9,6 +10,9 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.objects import Objects
 from tollgate.git.origin.skip_tags import skipped_by, without_tags
 from tollgate.git.origin.squash import write_squash
+
+# With an RSA key, signing a whole push would hold the event loop for about as long as a lease.
+WRITTEN_AT_ONCE = 50
 
 
 async def write_landing(
@@ -32,7 +36,7 @@ async def _write(
     commits, objects = [], mirror.objects
     for step in steps:
         if mirror.repo.merge_method == "merge":
-            commit = against = _not_skipping(objects, write_merge(objects, main.commit, step), needed)
+            commit = against = _finished(objects, write_merge(objects, main.commit, step), needed)
             if main.history != main.commit:
                 against = history.extend(objects, main.history, commit)
         else:
@@ -40,14 +44,17 @@ async def _write(
             covers = await mirror.covers(main, approved)
             if not set(parents).issubset(covers):
                 raise TollgateError("a squashed commit holds one change, with at most its parents")
-            commit = _not_skipping(objects, await write_squash(mirror, main, step, covers), needed)
+            commit = _finished(objects, await write_squash(mirror, main, step, covers), needed)
             against = history.extend(objects, main.history, commit, approved)
         commits.append(commit)
         main = Main(commit, step.tree, against)
+        if len(commits) % WRITTEN_AT_ONCE == 0:
+            await asyncio.sleep(0)
     return tuple(commits), main
 
 
-def _not_skipping(objects: Objects, commit: str, services: Set[bytes]) -> str:
-    if not services:
-        return commit
-    return objects.reword(commit, without_tags(objects.commit(commit).message, services))
+def _finished(objects: Objects, commit: str, services: Set[bytes]) -> str:
+    """Signed, and without the tags that would make these services skip the push."""
+    if services:
+        commit = objects.reword(commit, without_tags(objects.commit(commit).message, services))
+    return objects.signed(commit)
