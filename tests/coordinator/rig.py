@@ -26,6 +26,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.git.merge.merger import Merger
@@ -203,10 +204,12 @@ class Farm:
 
 class FakePool:
     live, busy, notices, knows_all_machines = 20, 0, (), True
+    start = WorkerExecutor.start
 
     def __init__(self, farm: Farm, mirror: Mirror, checkpoints: Checkpoints, *arguments: Any) -> None:
         self._farm, self._mirror, self._checkpoints = farm, mirror, checkpoints
-        *_, self._epoch, _, self._listener = arguments
+        *_, term, self._listener, self._publisher, self._require_main = arguments
+        self._epoch = term.epoch
         self._orders: dict[int, str] = {}
 
     def adopt(self, builds: Iterable[Any]) -> None:
@@ -342,7 +345,7 @@ class Site:
             DiskWatch(self.folder),
         )
         state = await load_state(store)
-        with mock.patch("tollgate.coordinator.leadership.leader.Pool") as pool:
+        with mock.patch("tollgate.coordinator.leadership.leader.WorkerExecutor") as pool:
             pool.side_effect = lambda *arguments: FakePool(self.farm, mirror, checkpoints, *arguments)
             leader = Leader(context, term, state)
         checkpoints.watch(leader)

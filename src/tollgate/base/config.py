@@ -118,6 +118,36 @@ def _is_glob_of_files(pattern: str) -> bool:
     return not (names_folders or is_outside or any("**" in part and part != "**" for part in parts))
 
 
+class Ci(Section, frozen=True, kw_only=True):
+    """Builds run on a team's own CI, in place of jobs on workers."""
+
+    checks: Annotated[
+        tuple[Annotated[str, form(r"^\S([^\n]{0,253}\S)?\Z", "a check's name, on one line")], ...],
+        Meta(min_length=1, max_length=100),
+    ]
+    max_builds: Annotated[int, Meta(ge=1, le=10**5)] = 10
+    # Whose statuses and check runs on the forge count. Unset: only `POST /v1/checks` does.
+    account: Annotated[str, form(r"^\S+\Z", "a login on the forge")] | None = None
+    # From the push. Unset, since a CI may say nothing until it has ended.
+    start_seconds: Seconds | None = None
+    timeout_seconds: Seconds = 7200.0
+    # For Jenkins, whose failed builds have the status `error`. Without it, each is retried six times. It is
+    # off since other systems use that status for their own troubles.
+    error_is_failure: bool = False
+    # Runs on the leader, for each build that is no longer wanted.
+    cancel_command: Annotated[str, form(r"\S", "a shell command")] | None = None
+    # A host may start no runs for the branches past a limit of its own.
+    branches_per_push: Annotated[int, Meta(ge=1, le=1000)] = 20
+
+    def __post_init__(self) -> None:
+        if len(set(self.checks)) < len(self.checks):
+            raise ValueError("checks names one check twice")
+        if own := [name for name in self.checks if name.partition("/")[0] == "tollgate"]:
+            raise ValueError(f"{own[0]} is the gate's own check: name those of your CI")
+        if self.start_seconds and self.start_seconds > self.timeout_seconds:
+            raise ValueError("start_seconds is above timeout_seconds, and both count from the push")
+
+
 class Checkout(Section, frozen=True, kw_only=True):
     """What a job's checkout holds, beyond the tree and the commit of main that it is on."""
 
@@ -238,7 +268,8 @@ class GitHub(ForgeSettings, frozen=True, kw_only=True):
 
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
-    jobs: Annotated[tuple[Job, ...], Meta(min_length=1)]
+    jobs: tuple[Job, ...] = ()
+    ci: Ci | None = None
     checkout: Checkout = Checkout()
     queue: Queue = Queue()
     cluster: Cluster = field(default_factory=Cluster)
@@ -248,6 +279,10 @@ class Config(Section, frozen=True, kw_only=True):
     github: GitHub | None = None
 
     def __post_init__(self) -> None:
+        if not (self.jobs or self.ci):
+            raise ValueError("nothing tests a change: add [[jobs]] with a command, or [ci]")
+        if self.ci:
+            self._check_ci(self.ci)
         if len({job.name for job in self.jobs}) < len(self.jobs):
             raise ValueError("two jobs have the same name")
         # Not in `Job`, which a worker also gets from a leader of an earlier release.
@@ -262,14 +297,22 @@ class Config(Section, frozen=True, kw_only=True):
             paced = msgspec.structs.replace(self.repo, pushes_per_minute=GITHUB_PUSHES_PER_MINUTE)
             msgspec.structs.force_setattr(self, "repo", paced)
 
+    def _check_ci(self, ci: Ci) -> None:
+        if self.jobs:
+            raise ValueError("[ci] takes the place of [[jobs]]: keep one of them")
+        if ci.account and not self.forge:
+            raise ValueError("ci.account is a login on the forge, so it needs [gitea] or [github]")
+        if (self.queue.min_workers or 0) > ci.max_builds:
+            raise ValueError("queue.min_workers is above ci.max_builds, so nothing could merge: remove it")
+
     @property
     def forge(self) -> ForgeSettings | None:
         return self.gitea or self.github
 
     @property
     def shards(self) -> int:
-        """Workers that one build holds."""
-        return sum(job.shards for job in self.jobs)
+        """Workers that one build holds. On a CI it holds one of `max_builds`, whatever its checks."""
+        return 1 if self.ci else sum(job.shards for job in self.jobs)
 
     @property
     def runs_all_tests(self) -> bool:
@@ -290,7 +333,9 @@ class Config(Section, frozen=True, kw_only=True):
     def job_digest(self) -> str:
         """Names the job definitions. A build counts only under the digest that it ran with."""
         contents = msgspec.structs.replace(self.checkout, local_folders=())
-        definition = self.jobs if contents == Checkout() else (self.jobs, contents)
+        definition: object = self.jobs if contents == Checkout() else (self.jobs, contents)
+        if self.ci:
+            definition = (sorted(self.ci.checks), self.ci.account, self.ci.error_is_failure)
         return hashlib.sha256(msgspec.json.encode(definition, order="sorted")).hexdigest()[:16]
 
 
@@ -313,6 +358,10 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
         if isinstance(tables.get("jobs"), dict):
             raise TollgateError(f"{source}: start each job with [[jobs]], in two brackets")
         for name, values in (overrides or {}).items():
+            if name == "jobs" and "ci" in tables:
+                if values:
+                    raise TollgateError(f"{source} has [ci], so there is no job to take {', '.join(values)}")
+                continue
             table = tables.setdefault(name, [{}] if name == "jobs" else {})
             if values and isinstance(table, list):
                 if len(table) != 1:

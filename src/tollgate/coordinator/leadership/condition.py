@@ -16,7 +16,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin, PushRefused
-from tollgate.pool.pool import Pool
+from tollgate.pool.executor import Executor
 from tollgate.runtime.disk_watch import DiskWatch
 
 log = structlog.get_logger()
@@ -29,7 +29,7 @@ HOST_RECHECK_SECONDS = 60.0
 @dataclass
 class Condition:
     _engine: Engine
-    _pool: Pool
+    _pool: Executor
     _mirror: Mirror
     _disk: DiskWatch
     _origin: Origin

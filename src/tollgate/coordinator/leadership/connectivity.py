@@ -47,7 +47,7 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
         return "can't use the store"
     if not (fetches and pushes):
         return f"can't {'push to' if fetches else 'fetch from'} the origin"
-    return None if any(reached) else "has no cell that it reaches and that reaches it"
+    return None if context.config.ci or any(reached) else "has no cell that it reaches and that reaches it"
 
 
 async def _reaches_cell(context: CoordinatorContext, name: str, url: str) -> bool:

@@ -1,6 +1,6 @@
 """One term as leader: wires the gate to the store, git and the pool, until the term is lost.
 
-request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Pool ─> results ─> Engine
+request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Executor ─> results ─> Engine
                                                 └─> Lander ─> origin
 """
 
@@ -25,6 +25,7 @@ from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.pool_reports import PoolReports
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
@@ -46,13 +47,14 @@ from tollgate.core.records import Drained, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
+from tollgate.git.mirror.mirror import Main
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin
 from tollgate.packs.publish.fork_lfs import ForkLfs
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
-from tollgate.pool.pool import Pool
+from tollgate.pool.executor import Executor
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
 
@@ -65,9 +67,6 @@ class Leader:
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch)
         self.engine = engine = Engine(store, term, gate, last_index, now)
-        self.pool = Pool(config, context.tokens, context.session, term.epoch, term.url, PoolReports(engine))
-        self.pool.adopt(state.builds[id] for id in state.live_builds)
-        self.pool.set_drained(set(state.drained))
         self.publisher = Publisher(
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
@@ -79,7 +78,10 @@ class Leader:
             identity,
             RestoreNotes(context.folder, dry_run=config.repo.dry_run),
         )
-        self._assembler = Assembler(engine, archive, mirror, context.merger, self.publisher, self.pool, kept)
+        self.pool = self._make_executor(context, term)
+        self.pool.adopt(state.builds[id] for id in state.live_builds)
+        self.pool.set_drained(set(state.drained))
+        self._assembler = Assembler(engine, archive, mirror, context.merger, self.pool, kept)
         make_outbox, make_pins = (DryRunOutbox, DryRunPins) if config.repo.dry_run else (Outbox, QueuePins)
         self._outbox = make_outbox(engine, archive, mirror, origin, lander_is_due)
         self._pins = pins = make_pins(engine, origin, self._outbox, kept)
@@ -125,6 +127,21 @@ class Leader:
         self.service.approvals.bridge = self.bridge
         clearance = self.bridge.clearance if self.bridge else None
         self._notes = Notes(store, term, state, self.publisher, clearance)
+
+    def _make_executor(self, context: CoordinatorContext, term: Term) -> Executor:
+        config, reports = context.config, PoolReports(self.engine)
+        return WorkerExecutor(
+            config,
+            context.tokens,
+            context.session,
+            term,
+            reports,
+            self.publisher,
+            self._require_main,
+        )
+
+    def _require_main(self) -> Main:
+        return self._assembler.require_main()
 
     def _make_service(self, context: CoordinatorContext, term: Term, archive: Archive) -> GateService:
         config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover

@@ -1,4 +1,4 @@
-"""Turns candidates into real merges, and builds into tickets for the pool."""
+"""Turns candidates into real merges, and hands the builds that are ready to the executor."""
 
 import asyncio
 import functools
@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from weakref import WeakValueDictionary
 
 import structlog
-from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
@@ -26,9 +25,8 @@ from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.packs.publish.publisher import Publisher
-from tollgate.pool.pool import Pool
-from tollgate.runtime.tasks import all_of, race
+from tollgate.pool.executor import Executor, ReadyBuild
+from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns
 
 log = structlog.get_logger()
@@ -54,13 +52,12 @@ class Assembler:
         archive: Archive,
         mirror: Mirror,
         merger: Merger,
-        publisher: Publisher,
-        pool: Pool,
+        executor: Executor,
         kept: KeptCommits,
     ) -> None:
         self._kept = kept
         self._engine, self._state = engine, engine.state
-        self._mirror, self._merger, self._publisher, self._pool = mirror, merger, publisher, pool
+        self._mirror, self._merger, self._executor = mirror, merger, executor
         # Why merging or packing fails, while it does.
         self.trouble: str | None = None
         self.merges = 0
@@ -277,8 +274,7 @@ class Assembler:
         return f"the builds for change {change}" if change else "the builds of main"
 
     async def _dispatch(self, batch: list[Dispatch]) -> None:
-        """The whole batch is packed at once, since each pack costs two runs of git."""
-        state, ready = self._state, list[tuple[Dispatch, Build, tuple[str, ...]]]()
+        state, ready = self._state, list[ReadyBuild]()
         pairs, seen = list[tuple[int, str, str]](), set[int]()
         has_commit = functools.cache(self._mirror.has)
         for dispatch in batch:
@@ -292,16 +288,9 @@ class Assembler:
             elif build.live:
                 pairs += self._differences_to(candidate, dispatch.tree, seen)
                 base = await self._base_for_job(build, dispatch.tree)
-                ready.append((dispatch, build, self._bases.with_true_base(build, base)))
+                ready.append(ReadyBuild(dispatch, build, self._bases.with_true_base(build, base)))
             await self._turns.take()
-        main, publish = self.require_main(), self._publisher.publish
-        with_bases = (publish(main, [(main.tree, dispatch.tree)], *bases) for dispatch, _, bases in ready)
-        await all_of([publish(main, [pair[1:] for pair in sorted(pairs)]), *with_bases])
-        for dispatch, build, bases in ready:
-            main, at = self.require_main(), build.planned_at
-            ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
-            if build.live:
-                self._pool.dispatch(dispatch, replace(ticket, kind=build.kind))
+        await self._executor.start(ready, [pair[1:] for pair in sorted(pairs)])
 
     async def _base_for_job(self, build: Build, tree: str) -> str:
         """The commit that the job compares its tree with."""

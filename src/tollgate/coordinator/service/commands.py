@@ -16,7 +16,7 @@ from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
-from tollgate.pool.pool import Pool
+from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller
 
 # A withdrawal or a promotion waits this long for a push under way, and is then refused.
@@ -33,7 +33,7 @@ class Commands:
     _lander: Lander
     _takeover: Takeover
     _pins: QueuePins
-    _pool: Pool
+    _pool: Executor
 
     async def withdraw(
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE

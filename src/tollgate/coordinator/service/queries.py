@@ -28,7 +28,8 @@ from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
 from tollgate.core.requests import not_doomed
-from tollgate.pool.pool import LogChunk, Pool
+from tollgate.pool.executor import Executor
+from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
 
 STORY_BUILDS = 100
@@ -44,7 +45,7 @@ class Queries:
     _views: Views
     _archive: Archive
     _history: HistoryQueries
-    _pool: Pool
+    _pool: Executor
 
     async def status(self) -> Status:
         async with self._guard.confirmed(caught_up=False):

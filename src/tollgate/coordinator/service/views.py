@@ -21,7 +21,7 @@ from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change, Pause
 from tollgate.core.verdicts.main_health import likely_fix
-from tollgate.pool.pool import Pool
+from tollgate.pool.executor import Executor
 from tollgate.store.interface import Term
 
 
@@ -30,7 +30,7 @@ class Views:
     _config: Config
     _term: Term
     _engine: Engine
-    _pool: Pool
+    _pool: Executor
     _takeover: Takeover
     _forecast: Forecast
     _notices: Callable[[], list[str]]

@@ -1,0 +1,42 @@
+"""Runs builds on the gate's own workers: packs their trees, and gives the pool a ticket for each."""
+
+from collections.abc import Callable, Sequence
+
+import aiohttp
+from msgspec.structs import replace
+
+from tollgate.base.config import Config
+from tollgate.git.mirror.mirror import Main
+from tollgate.packs.publish.publisher import Publisher
+from tollgate.pool.executor import ReadyBuild
+from tollgate.pool.interface import PoolListener
+from tollgate.pool.pool import Pool
+from tollgate.runtime.tasks import all_of
+from tollgate.runtime.tokens import Tokens
+from tollgate.store.interface import Term
+
+
+class WorkerExecutor(Pool):
+    def __init__(
+        self,
+        config: Config,
+        tokens: Tokens,
+        session: aiohttp.ClientSession,
+        term: Term,
+        listener: PoolListener,
+        publisher: Publisher,
+        require_main: Callable[[], Main],
+    ) -> None:
+        super().__init__(config, tokens, session, term.epoch, term.url, listener)
+        self._publisher, self._require_main = publisher, require_main
+
+    async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
+        """All are packed at once, since each pack costs two runs of git."""
+        main, publish = self._require_main(), self._publisher.publish
+        with_bases = (publish(main, [(main.tree, dispatch.tree)], *bases) for dispatch, _, bases in builds)
+        await all_of([publish(main, steps), *with_bases])
+        for dispatch, build, bases in builds:
+            main, at = self._require_main(), build.planned_at
+            ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
+            if build.live:
+                self.dispatch(dispatch, replace(ticket, kind=build.kind))
