@@ -103,6 +103,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [forge](forge.md): Keeping pull requests and the queue in agreement
 - [requests-without-io](requests-without-io.md): Deciding about requests apart from the I/O
 - [forge-rules](forge-rules.md): Applying the forge's rules for merging
+- [checks-from-the-forge](checks-from-the-forge.md): Reading a CI's results from statuses and check runs
 - [github](github.md): Supporting GitHub without access to it
 - [clearance](clearance.md): Asking the forge just before a push
 - [whose-commit](whose-commit.md): What the bridge remembers

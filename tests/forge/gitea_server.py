@@ -43,7 +43,7 @@ DELIVER_TIMEOUT = 120
 ; Small pages, so that every list is paged.
 MAX_RESPONSE_ITEMS = 5
 [actions]
-ENABLED = false
+ENABLED = {actions}
 [cron.update_checker]
 ENABLED = false
 [log]
@@ -77,13 +77,13 @@ class Account:
 
 
 class GiteaServer:
-    def __init__(self, folder: Path, program: str) -> None:
+    def __init__(self, folder: Path, program: str, *, actions: bool = False) -> None:
         port = reserve_ports()
         self.url, self._folder = f"http://127.0.0.1:{port}", folder
         self._identity: dict[str, Any] = {}
         self._accounts: set[str] = set()
         self._process: subprocess.Popen | None = None
-        (folder / "app.ini").write_text(SETTINGS.format(folder=folder, port=port))
+        (folder / "app.ini").write_text(SETTINGS.format(folder=folder, port=port, actions=actions))
         if os.geteuid() == 0:
             # Gitea does not run as root, and another account may not be able to reach the clone.
             nobody = pwd.getpwnam("nobody")
@@ -142,9 +142,9 @@ class GiteaServer:
 
 
 @contextlib.contextmanager
-def running_gitea(program: str) -> Iterator[GiteaServer]:
+def running_gitea(program: str, *, actions: bool = False) -> Iterator[GiteaServer]:
     with tempfile.TemporaryDirectory(prefix="gitea-") as folder:
-        server = GiteaServer(Path(folder), program)
+        server = GiteaServer(Path(folder), program, actions=actions)
         try:
             server.start()
             yield server

@@ -23,7 +23,7 @@ from tollgate.forge.interface import Commits, CopyLfs, Deferred, ForgeError, Gat
 from tollgate.forge.memory import Memory, Rows
 from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
-from tollgate.forge.registry import open_forge, settings_of
+from tollgate.forge.registry import checks_on, open_forge, settings_of
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
@@ -68,6 +68,7 @@ class Bridge:
     ) -> None:
         self._forge = forge = open_forge(config, tokens, session, commits)
         settings, branch, memory = settings_of(config), config.repo.branch, Memory(rows, forge.name)
+        self.checks = checks_on(forge, config)
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(forge.name, settings, branch, forge.clock)
@@ -124,6 +125,7 @@ class Bridge:
     def notices(self) -> list[str]:
         return (
             self._troubles.notices
+            + (self.checks.notices if self.checks else [])
             + self._problems
             + [READING_FORGE] * (time.monotonic() < self._starting_until)
         )
@@ -131,7 +133,9 @@ class Bridge:
     async def handle(self, request: web.Request) -> web.Response:
         if request.match_info["forge"] != self._forge.name:
             raise NotFound(f"this gate takes webhooks from {self._forge.name} only")
-        hint = self._forge.notified(request.headers, await request.read())
+        hint = self._forge.notified(request.headers, body := await request.read())
+        if self.checks:
+            self.checks.notified(body)
         await self._webhooks.note(hint)
         if len(self._due) + len(self._moved) < MOST_DUE:
             self._add(self._due, hint.news)
@@ -182,7 +186,7 @@ class Bridge:
             )
 
     async def run(self) -> None:
-        await race(self._follow_forge(), self._recheck_holds())
+        await race(self._follow_forge(), self._recheck_holds(), *([self.checks.run()] if self.checks else []))
 
     async def _recheck_holds(self) -> None:
         while True:

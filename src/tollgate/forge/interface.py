@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from tollgate.api.schemas import ApprovalRequest, ChangePage, ChangeView, Status, Story
 from tollgate.base.errors import Unavailable
+from tollgate.forge.ci_reports import CheckSource
 from tollgate.forge.clock import ForgeClock
 
 # The name of the gate's own status or check run, in a repository with one gate.
@@ -229,6 +230,8 @@ class Forge(Protocol):
     # As `check` last found it.
     standing: Setup
     clock: ForgeClock
+    # Set if a team's CI reports its builds to the forge.
+    ci_source: CheckSource | None
 
     @property
     def has_spare_quota(self) -> bool:

@@ -4,6 +4,7 @@ import aiohttp
 
 from tollgate.base.config import Config, ForgeSettings
 from tollgate.base.errors import TollgateError
+from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.gitea.forge import GiteaForge
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.app import App
@@ -27,6 +28,17 @@ def open_forge(
         return GitHubForge(config, config.github, tokens, GitHubApi(config.github, config.security, session))
     assert config.gitea
     return GiteaForge(config, config.gitea, tokens, session, commits)
+
+
+def checks_on(forge: Forge, config: Config) -> ForgeChecks | None:
+    """None unless a team's CI reports its builds to the forge."""
+    if not (config.ci and forge.ci_source):
+        return None
+    return ForgeChecks(forge.ci_source, config.ci, settings_of(config).sync_seconds)
+
+
+def open_checks(config: Config, tokens: Tokens, session: aiohttp.ClientSession) -> ForgeChecks | None:
+    return checks_on(open_forge(config, tokens, session), config) if config.forge else None
 
 
 def git_credentials(config: Config) -> Credentials | None:

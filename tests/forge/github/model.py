@@ -19,8 +19,9 @@ from tests.cluster.harness import run
 from tollgate.forge.github.settings import EVENTS, PERMISSIONS
 
 REPO, APP_ID, APP = "acme/shop", 7, "gate[bot]"
+ACTIONS = 15368
 # By id. GitHub shows a private App to no other App.
-PUBLIC_APPS = {APP_ID: "gate", 15: "actions", 16: "linter"}
+PUBLIC_APPS = {APP_ID: "gate", 15: "actions", 16: "linter", ACTIONS: "github-actions"}
 PRIVATE_APPS = {90: "jenkins", 91: "deployer"}
 APPS = PUBLIC_APPS | PRIVATE_APPS
 NOTHING = "0" * 40
@@ -92,6 +93,7 @@ class Repository:
         self._numbers = itertools.count(1)
         self.labels: dict[str, str] = {}
         self.runs: dict[int, dict] = {}
+        self.workflow_runs: dict[int, dict] = {}
         # By commit, oldest first.
         self.statuses: dict[str, list[dict]] = {}
         # By branch, oldest first.
@@ -265,17 +267,30 @@ class Repository:
         """An App has one suite on a commit, except that Actions has one for each run of a workflow."""
         with self.lock:
             id = id or next(self.ids)
-            new = {"id": id, "app": {"id": app}, "check_suite": {"id": suite or app}, "conclusion": None}
+            maker = {"id": app, "slug": APPS[app]}
+            new = {"id": id, "app": maker, "check_suite": {"id": suite or app}, "conclusion": None}
             check = self.runs.setdefault(id, new)
             # A conclusion stays, whatever the status is set to afterwards.
             check |= facts
-            news = {key: check[key] for key in ("id", "name", "head_sha", "conclusion")}
+            news = {key: check[key] for key in ("id", "name", "head_sha", "conclusion", "app")}
             self._tell(
                 "check_run",
                 APP,
                 {"action": "completed" if check["conclusion"] else "created", "check_run": news},
             )
             return check
+
+    def start_workflow(self, commit: str, branch: str, event: str = "push") -> dict:
+        with self.lock:
+            id, suite = next(self.ids), next(self.ids)
+            facts = {"head_sha": commit, "head_branch": branch, "event": event, "status": "in_progress"}
+            return self.workflow_runs.setdefault(
+                id, facts | {"id": id, "check_suite_id": suite, "run_attempt": 1}
+            )
+
+    def save_job(self, workflow: dict, name: str, conclusion: str | None, id: int | None = None) -> dict:
+        facts = {"name": name, "head_sha": workflow["head_sha"], "conclusion": conclusion}
+        return self.save_run(facts, id, ACTIONS, workflow["check_suite_id"])
 
     def opinions(self, pull: PullRequest) -> dict[str, str]:
         """The latest of each reviewer who may write."""

@@ -124,16 +124,32 @@ def activity(repo: Repository, _: None, ref: str) -> list:
 
 
 @endpoint("GET ~/commits/{ref}/check-runs", "checks:read")
-def check_runs(repo: Repository, _: None, ref: str, check_name: str = "", app_id: str = "") -> dict:
-    """The latest of each name in each suite."""
+def check_runs(
+    repo: Repository, _: None, ref: str, check_name: str = "", app_id: str = "", filter: str = "latest"
+) -> dict:
+    """By default, the latest of each name in each suite."""
     latest = {
-        (run["name"], run["check_suite"]["id"]): run
+        (run["name"], run["check_suite"]["id"], filter == "all" and run["id"]): run
         for run in repo.runs.values()
         if run["head_sha"] == ref
         and check_name in ("", run["name"])
         and app_id in ("", str(run["app"]["id"]))
     }
     return {"total_count": len(latest), "check_runs": [*latest.values()]}
+
+
+@endpoint("GET ~/actions/runs", "actions:read")
+def workflow_runs(repo: Repository, _: None, head_sha: str) -> dict:
+    found = [each for each in repo.workflow_runs.values() if each["head_sha"] == head_sha]
+    return {"total_count": len(found), "workflow_runs": found}
+
+
+@endpoint("POST ~/actions/runs/{run_id}/cancel", "actions:write")
+def cancel_workflow_run(repo: Repository, _: None, run_id: str) -> dict:
+    if (run := _found(repo.workflow_runs.get(int(run_id))))["status"] == "completed":
+        raise Refusal(409, "Cannot cancel a workflow run that is completed.")
+    run |= {"status": "completed", "conclusion": "cancelled"}
+    return {}
 
 
 @endpoint("POST ~/check-runs", "checks:write")

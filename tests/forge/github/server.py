@@ -196,17 +196,18 @@ class GitHubServer:
         self._admit(request, "core", template, needs)
         paging = "cursor" if template == "/app/hook/deliveries" else "page"
         page, size = int(asked.pop(paging, 1)), min(int(asked.pop("per_page", 30)), self._page_size)
-        status, headers = 201 if method == "POST" else 200, {}
+        status, headers = 202 if template.endswith("/cancel") else 201 if method == "POST" else 200, {}
         try:
             if "repo" in asked and f"{asked.pop('owner')}/{asked.pop('repo')}" != REPO:
                 raise Refusal(404, "Not Found")
             with self.repo.lock:
                 reply = answer(self.repo, body, **asked)
-                if isinstance(items := reply if isinstance(reply, list) else reply.get("check_runs"), list):
+                under = "workflow_runs" if "workflow_runs" in reply else "check_runs"
+                if isinstance(items := reply if isinstance(reply, list) else reply.get(under), list):
                     if len(items) > page * size:
                         headers["Link"] = f'<{request.url.update_query({paging: page + 1})}>; rel="next"'
                     items = items[(page - 1) * size : page * size]
-                    reply = items if isinstance(reply, list) else reply | {"check_runs": items}
+                    reply = items if isinstance(reply, list) else reply | {under: items}
                 text = json.dumps(
                     schemas.operation(schemas.CLOUD, method, template).reply(status, reply), sort_keys=True
                 )

@@ -12,8 +12,10 @@ from msgspec.structs import replace
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.forge.ci_reports import CheckSource
 from tollgate.forge.gitea import activity, code_owners, issues, rights, rules, settings, timeline, wire
 from tollgate.forge.gitea.api import PAGE, GiteaApi, segment
+from tollgate.forge.gitea.ci_source import GiteaSource
 from tollgate.forge.interface import (
     CONTEXT,
     Commits,
@@ -68,7 +70,8 @@ class GiteaForge:
     ) -> None:
         self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
-        self._landing = config.repo
+        self._landing, ci = config.repo, config.ci
+        self.ci_source: CheckSource | None = GiteaSource(self._api, gitea, ci) if ci and ci.account else None
         self._commits, self.clock = commits, self._api.clock
         self.heads: dict[int, str] = {}
         self._judging, self._reading = asyncio.Semaphore(JUDGED_AT_ONCE), asyncio.Semaphore(self.at_once)
@@ -82,10 +85,12 @@ class GiteaForge:
         await settings.require_scopes(self._api)
 
     async def connect(self, gate_url: str, secret: str) -> None:
-        await settings.connect(self._api, self._branch, gate_url, secret)
+        await settings.connect(self._api, self._branch, gate_url, secret, has_ci=bool(self.ci_source))
 
     async def check(self) -> Setup:
-        self.standing = await settings.read_standing(self._api, self._settings, self._landing)
+        self.standing = await settings.read_standing(
+            self._api, self._settings, self._landing, has_ci=bool(self.ci_source)
+        )
         return self.standing
 
     async def recount_gates(self) -> None:

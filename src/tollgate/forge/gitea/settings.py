@@ -13,7 +13,7 @@ from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup, 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 
 
-async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo) -> Setup:
+async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: bool) -> Setup:
     (account, repository), branch = await require_admin(api), repo.branch
     every = await _hooks(api)
     hooks = every.get(branch) or every.get("")
@@ -36,6 +36,8 @@ async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo) -> Setup:
         ),
     }
     problems = [f"In the Gitea repository's settings, {need}." for need, met in needs.items() if not met]
+    if has_ci and not any("status" in (hook.events or ()) for hook in hooks):
+        problems.append("Run `tollgate gitea connect` again, so that the webhook tells of the CI's results.")
     if hidden := await rights.hidden_teams(api, rule):
         teams = ", ".join(hidden)
         problems.append(
@@ -54,7 +56,7 @@ def _gated(own: str, named_by_hooks: Iterable[str]) -> frozenset[str]:
     return frozenset({own, *filter(None, named_by_hooks)})
 
 
-async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> None:
+async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str, *, has_ci: bool) -> None:
     """Lets pull requests be marked as merged, and gives the gate its webhook. Safe to repeat."""
     # Unless Gitea detects a merge by itself, it may first recompute the diff, against a main that has it.
     styles = {"has_pull_requests": True, "allow_manual_merge": True, "autodetect_manual_merge": True}
@@ -66,7 +68,8 @@ async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str) -> Non
     if counted := every.get(branch) or earlier:
         url += f"&since={min(map(_connected_at, counted))}"
     target = {"url": url, "content_type": "json", "secret": secret}
-    hook = {"type": "gitea", "active": True, "events": ["pull_request"], "config": target}
+    events = ["pull_request", "status"] if has_ci else ["pull_request"]
+    hook = {"type": "gitea", "active": True, "events": events, "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
     for each in earlier:
         await api.send("DELETE", f"{api.repo}/hooks/{each.id}")

@@ -41,6 +41,7 @@ class Hook(Struct):
     active: bool
     config: dict[str, str]
     created_at: datetime
+    events: list[str] | None = None
 
 
 class Branch(Struct):

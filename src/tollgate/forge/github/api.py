@@ -74,7 +74,9 @@ class GitHubApi:
     async def all(self, path: str, kind: type[list[T]], under: str | None = None) -> list[T]:
         """`under` names the list, where the reply is an object."""
         async with self._calling(f"GET {path}", "core"):
-            items = self.client.getiter(f"{path}?per_page=100", iterable_key=under)
+            items = self.client.getiter(
+                f"{path}{'&' if '?' in path else '?'}per_page=100", iterable_key=under
+            )
             return msgspec.convert([each async for each in items], kind)
 
     async def send(
@@ -83,6 +85,11 @@ class GitHubApi:
         """Every POST counts as a created item, since GitHub does not say which of them do."""
         async with self._calling(f"{method} {path}", "core", need, writes=True, creates=method == "POST"):
             return await (self.client.post if method == "POST" else self.client.patch)(path, data=body)
+
+    async def order(self, path: str) -> None:
+        """A POST that takes no body and creates nothing."""
+        async with self._calling(f"POST {path}", "core", Need.PROGRESS, writes=True):
+            await self.client.post(path, data=b"")
 
     async def as_app(self, path: str, kind: type[T], change: object = None) -> T:
         with self.client.explaining(path):

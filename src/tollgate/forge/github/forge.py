@@ -11,8 +11,10 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, GitHub
+from tollgate.forge.ci_reports import CheckSource
 from tollgate.forge.github import checks, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
+from tollgate.forge.github.ci_source import GitHubSource
 from tollgate.forge.github.client import for_landing
 from tollgate.forge.github.deliveries import Deliveries
 from tollgate.forge.github.events import last_pushes, listed_events, pushes_to, read_events
@@ -69,6 +71,8 @@ class GitHubForge:
         self._api, self._repo, self._settings, self._tokens = api, config.repo, github, tokens
         self._news, self._deliveries = News(api, github, config.repo.branch), Deliveries(api)
         self.heads, self.clock = self._news.heads, api.clock
+        self._ci = GitHubSource(api, config.ci) if config.ci and config.ci.account else None
+        self.ci_source: CheckSource | None = self._ci
         self._context = CONTEXT
         # By commit, the gate's check run, or None if it is known to have none.
         self._runs: dict[str, wire.Run | None] = {}
@@ -94,6 +98,7 @@ class GitHubForge:
         standing.problems.extend(
             f"Pull requests wait, as {checks.unprovable(name)}." for name in sorted(self._unprovable)
         )
+        standing.problems.extend(await self._ci.problems() if self._ci else ())
         self._stand(standing)
         return standing
 

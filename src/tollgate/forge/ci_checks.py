@@ -1,0 +1,130 @@
+"""Follows the named checks of the builds that a team's CI runs, by webhook and with polling behind it.
+
+A webhook can start or fail a check. It passes only by a reading of the commit's whole history, which also
+shows the failures that the gate never heard of. See journal/checks-from-the-forge.md.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from tollgate.base.config import Ci
+from tollgate.forge.ci_reports import CheckResult, CheckSource, is_by, outcome
+from tollgate.forge.troubles import Troubles
+from tollgate.runtime.tasks import race
+
+READ_AT_ONCE = 4
+MOST_STRAYS = 5
+
+
+@dataclass
+class _Watch:
+    tell: Callable[[list[CheckResult]], None]
+    results: dict[str, CheckResult] = field(default_factory=dict)
+    # The checks that have passed, by a webhook or a reading.
+    said_to_pass: set[str] = field(default_factory=set)
+
+
+class ForgeChecks:
+    def __init__(self, source: CheckSource, ci: Ci, poll_seconds: float) -> None:
+        assert ci.account
+        self._source, self._names, self._account = source, ci.checks, ci.account
+        self._poll_seconds = poll_seconds
+        self._watched: dict[str, _Watch] = {}
+        self._due = asyncio.Queue[str]()
+        self._troubles = Troubles()
+
+    @property
+    def notices(self) -> list[str]:
+        return self._troubles.notices if self._watched else []
+
+    def watch(self, commit: str, on_results: Callable[[list[CheckResult]], None]) -> None:
+        """`on_results` gets one result for each named check that has shown itself, whenever they change."""
+        self._watched.setdefault(commit, _Watch(on_results))
+
+    def forget(self, commit: str) -> None:
+        self._watched.pop(commit, None)
+        self._source.forget(commit)
+
+    async def cancel(self, commit: str) -> None:
+        await self._source.cancel(commit)
+
+    async def read(self, commit: str) -> list[CheckResult]:
+        """Asks the forge now. Whoever watches the commit is told too."""
+        return self._note(commit, await self._ask(commit))
+
+    async def strays(self, commit: str) -> list[str]:
+        """Why some of what was reported on the commit does not count."""
+        history = await self._source.history(commit)
+        by_others = [
+            f"`{each.name}` comes from {each.by or 'a deleted account'}, and ci.account is {self._account}"
+            for each in history
+            if each.name in self._names and not is_by(each, self._account)
+        ]
+        unnamed = [
+            f"{each.by} reported `{each.name}`, which is not in ci.checks"
+            for each in history
+            if each.name not in self._names
+        ]
+        return [*dict.fromkeys(by_others + unnamed)][:MOST_STRAYS]
+
+    def notified(self, body: bytes) -> None:
+        """Takes a webhook whose signature has been checked."""
+        if not (news := self._source.in_webhook(body)):
+            return
+        commit, result = news
+        watch = self._watched.get(commit)
+        if not (watch and result.name in self._names and is_by(result, self._account)):
+            return
+        if result.state == "passed":
+            watch.said_to_pass.add(result.name)
+            if watch.said_to_pass.issuperset(self._names):
+                self._due.put_nowait(commit)
+            result = replace(result, state="running")
+        # Webhooks come in any order.
+        if result.rules_out_a_pass or result.name not in watch.results:
+            self._note(commit, [result])
+
+    async def run(self) -> None:
+        await race(self._poll(), *(self._serve_due() for _ in range(READ_AT_ONCE)))
+
+    async def _serve_due(self) -> None:
+        while True:
+            await self._refresh(await self._due.get())
+
+    async def _poll(self) -> None:
+        while True:
+            await asyncio.sleep(self._poll_seconds)
+            for commit in [*self._watched]:
+                while commit in self._watched and not self._source.has_spare_quota:
+                    await asyncio.sleep(self._source.poll_gap_seconds)
+                if commit in self._watched:
+                    await self._refresh(commit)
+                    await asyncio.sleep(self._source.poll_gap_seconds)
+
+    async def _refresh(self, commit: str) -> None:
+        """If the forge fails, the next poll makes up for it."""
+        results = []
+        if commit in self._watched:
+            with self._troubles.noting("checks"):
+                results = await self._ask(commit)
+        self._note(commit, results)
+
+    async def _ask(self, commit: str) -> list[CheckResult]:
+        counted = [each for each in await self._source.history(commit) if is_by(each, self._account)]
+        histories = ([each for each in counted if each.name == name] for name in self._names)
+        return [outcome(history) for history in histories if history]
+
+    def _note(self, commit: str, results: Iterable[CheckResult]) -> list[CheckResult]:
+        if not (watch := self._watched.get(commit)):
+            return [*results]
+        before = dict(watch.results)
+        # An App can overwrite a check run, and then the forge keeps no trace of its failure.
+        lasting = {name: each for name, each in before.items() if each.rules_out_a_pass}
+        watch.results |= {each.name: each for each in results} | lasting
+        watch.said_to_pass.update(name for name, each in watch.results.items() if each.state == "passed")
+        if watch.results != before:
+            watch.tell([*watch.results.values()])
+        return [*watch.results.values()]

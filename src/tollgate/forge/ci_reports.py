@@ -1,0 +1,71 @@
+"""What a team's CI has told the forge about a build's commit, and what that amounts to for each check."""
+
+from collections.abc import Sequence
+from typing import Literal, Protocol
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+# Each build is pushed to a branch whose name starts so.
+CI_BRANCHES = "tollgate-ci/"
+State = Literal["running", "passed", "failed", "error"]
+_STATES: dict[str, State] = {"pending": "running", "success": "passed", "failure": "failed"}
+
+
+class CheckResult(Struct, frozen=True, kw_only=True):
+    """One commit status or check run."""
+
+    name: str
+    state: State
+    url: str = ""
+    # The forge's own word, such as "skipped".
+    said: str = ""
+    by: str = ""
+    # Tells apart the runs of one name, where the forge does.
+    run: str = ""
+
+    @property
+    def rules_out_a_pass(self) -> bool:
+        return self.state in ("failed", "error")
+
+    def after_a_rerun(self) -> "CheckResult":
+        """A job that sums up others may pass at its first try, once a failed one has been run again."""
+        return replace(self, state="error", said="rerun") if self.state == "passed" else self
+
+
+class CheckSource(Protocol):
+    # The least time between two readings that no webhook has asked for.
+    poll_gap_seconds: float
+
+    @property
+    def has_spare_quota(self) -> bool: ...
+
+    async def history(self, commit: str) -> list[CheckResult]:
+        """By any account and of any name, oldest first. Raises unless it is whole."""
+
+    def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:
+        """With its commit."""
+
+    async def cancel(self, commit: str) -> None:
+        """Stops the runs of the forge's own CI, if it has a call for that."""
+
+    def forget(self, commit: str) -> None: ...
+
+
+def state_of(said: str, *, error_is_failure: bool) -> State:
+    """Any word that the gate does not know is an error."""
+    return "failed" if said == "error" and error_is_failure else _STATES.get(said, "error")
+
+
+def is_by(result: CheckResult, account: str) -> bool:
+    """A GitHub App may be named with or without `[bot]`."""
+    by = result.by.casefold()
+    return account.casefold() in (by, by.removesuffix("[bot]"))
+
+
+def outcome(history: Sequence[CheckResult]) -> CheckResult:
+    """Of one check. Its first ending other than a pass stands for good, and a pass needs every run's."""
+    if ending := next((each for each in history if each.rules_out_a_pass), None):
+        return ending
+    latest = {each.run: each for each in history}
+    return next((each for each in latest.values() if each.state == "running"), history[-1])

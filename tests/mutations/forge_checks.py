@@ -1,0 +1,37 @@
+"""The checks that keep a CI's statuses and check runs from giving a false pass or failure."""
+
+from tests.mutations.mutation import Mutation
+
+LISTED = {
+    "forge/ci_reports.py": [
+        ("an unknown ending is no pass", '_STATES.get(said, "error")', '_STATES.get(said, "passed")'),
+        ("a failure outlasts a rerun", "in history if each.rules_out_a_pass", "in history if False"),
+        ("every run must have passed", 'if each.state == "running"', "if False"),
+    ],
+    "forge/ci_checks.py": [
+        ("a reading counts one account", "if is_by(each, self._account)]", "]"),
+        ("so does a webhook", " and is_by(result, self._account)", ""),
+        ("a webhook passes nothing", 'result = replace(result, state="running")', "pass"),
+        ("an overwritten failure lasts", " | lasting", ""),
+    ],
+    "forge/gitea/ci_source.py": [
+        ("the whole history is read", "if status.id == 1 and len", "if len"),
+        ("a cancelled job has not failed", '"cancel": "cancelled", ', ""),
+        ("a skipped job has not passed", ', "skip": "skipped"', ""),
+        ("a link names no account", "writer.login if writer else", "writer.login if writer and not job else"),
+        ("a rerun spoils its workflow", "rerun.add(each.run)", "pass"),
+    ],
+    "forge/github/ci_source.py": [
+        ("replaced check runs are read", "?filter=all", ""),
+        ("only the first attempt passes", "each.run_attempt == 1", "True"),
+        ("only a push's run passes", 'self.event == "push" and ', ""),
+        ("only on the gate's branch", ".startswith(CI_BRANCHES)", ""),
+        ("a fork reports nothing", " and self._api.is_own(news.repository.full_name)", ""),
+    ],
+}
+
+MUTATIONS = {
+    Mutation(file, *check): ["tests/forge/test_ci_checks.py"]
+    for file, checks in LISTED.items()
+    for check in checks
+}
