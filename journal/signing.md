@@ -36,7 +36,8 @@ Both forges verify every commit that a push adds. Under `merge`, one author's un
 | Ask the forge's API | Exact, and it is asked again just before the push. Chosen for pull requests. A plain git host has no API. |
 | Ask the host, with a push that is bound to fail | Exact on any host that runs its checks before it updates refs. Chosen for every other approval. |
 
-The second way reuses the trial push. An unsigned trial that is refused, beside a signed one that is not, shows that the rule is on. That answer is kept for a minute, so a host without the rule sees two trial pushes a minute at most.
+The second way reuses the trial push. An unsigned trial that is refused, beside a signed one that is not, shows that the rule is on. At first that answer was kept for a minute. But whoever turns the rule on tries an unsigned commit at once, and that paused the gate.
+Now the gate may ask once a minute and save up ten questions. So a quiet gate asks at every approval, and a busy one costs a host without the rule two pushes a minute.
 With the rule on, a batch of approvals costs two pushes, and is halved until the refused ones are found. The gate's own trial is then tried again, so that a host that refuses everything gets no author blamed: those approvals get 503.
 
 An App on a ruleset's bypass list would get past the rule, even with a key that GitHub does not know. So the gate treats it like GitHub's other rules for pushes, and asks for a ruleset that the App may not bypass.

@@ -1,6 +1,7 @@
 """A gate with a signing key, on a plain git host that requires signatures."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -11,6 +12,7 @@ from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.approvals import signatures
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.git.origin.host_check import HostCheck
 
 
 @pytest.fixture
@@ -94,17 +96,26 @@ async def test_signed_landings_that_the_host_lost_are_put_back(site, ann):
     await site.check()
 
 
-async def test_authors_need_sign_only_while_the_host_requires_it(site, ann, monkeypatch):
+async def test_authors_need_sign_only_while_the_host_requires_it(site, ann):
     (site.host.path / "hooks/pre-receive").unlink()
     await site.elect()
     await landed(site, site.host.change("a"))
-    monkeypatch.setattr(signatures, "RULE_SECONDS", 0)
     hook = site.host.hook("pre-receive", REQUIRE_SIGNATURES)
     with pytest.raises(TollgateError, match="is not signed"):
         await site.approve(commit := site.host.change("b"))
-    monkeypatch.setattr(signatures, "RULE_SECONDS", 3600)
     hook.unlink()
     await landed(site, commit)
+
+
+async def test_a_busy_gate_seldom_asks_a_host_that_has_no_such_rule(site, ann, monkeypatch):
+    monkeypatch.setattr(signatures, "SAVED_QUESTIONS", 1)
+    monkeypatch.setattr(signatures, "RULE_SECONDS", 3600)
+    monkeypatch.setattr(HostCheck, "requires_signatures", question := mock.AsyncMock(return_value=False))
+    site.farm.held = True
+    await site.elect()
+    for name in "abcd":
+        await site.approve(site.host.change(name))
+    assert question.await_count == 2
 
 
 async def test_a_host_that_refuses_every_landing_gets_no_author_blamed(site, ann):

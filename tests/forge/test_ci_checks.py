@@ -13,7 +13,8 @@ from tests.forge.gitea_actions import LABEL, Runner, press_rerun
 from tests.forge.gitea_server import running_gitea
 from tests.forge.github import model
 from tollgate.base.config import Security, parse_config
-from tollgate.forge.interface import ForgeError
+from tollgate.forge.gitea.api import GiteaApi
+from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.registry import checks_on, open_forge
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, serve
@@ -176,6 +177,24 @@ async def test_gitea_actions_final_job_does_not_pass_on_a_rerun_of_a_job_that_it
     for job in ("quick", "final"):
         runner.end(runner.take(1)[job], "success")
     assert await read(checks, commit) == {"CI / final (push)": "error"}
+
+
+async def test_a_gitea_that_has_the_call_is_asked_to_cancel_the_commits_unfinished_runs(
+    gitea_team, follow, monkeypatch
+):
+    checks, posted = await follow(gitea_team, "test", account="gitea-actions"), []
+    runs = [("ours", "completed"), ("ours", "in_progress"), ("ours", "queued"), ("other", "queued")]
+    listed = [{"id": id, "head_sha": commit, "status": status} for id, (commit, status) in enumerate(runs)]
+
+    async def answer_as_gitea_28(_, method, path):
+        if method == "POST":
+            posted.append(path.partition("/actions/runs/")[2])
+            raise ForgeRefused("it has just ended", 409)
+        return json.dumps({"version": "28.0.0", "workflow_runs": listed}).encode()
+
+    monkeypatch.setattr(GiteaApi, "send", answer_as_gitea_28)
+    await checks.cancel("ours")
+    assert posted == ["1/cancel", "2/cancel"]
 
 
 @pytest.fixture

@@ -16,8 +16,10 @@ from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.push import PushRefused
 from tollgate.git.signing import has_signature
 
-# For this long, the host is not asked again whether it requires signatures.
+# A busy gate asks the host this often whether it requires signatures.
 RULE_SECONDS = 60.0
+# A quiet one saves up so many questions, and so meets a new rule at the very next approval.
+SAVED_QUESTIONS = 10
 # Each is a parent of the trial's commit.
 MOST_IN_A_TRIAL = 64
 
@@ -27,7 +29,7 @@ class SignatureRule:
         self._mirror, self._host, self._main, repo = mirror, host, main, mirror.repo
         # A squash lands none of the author's commits. Without a key, such a host takes no landing at all.
         self._applies = bool(repo.signing_key) and repo.merge_method == "merge" and not repo.dry_run
-        self._is_required, self._asked_at = False, -math.inf
+        self._is_required, self._ask_at = False, -math.inf
         # It also keeps the approvals in their order.
         self._turn = asyncio.Lock()
 
@@ -39,10 +41,12 @@ class SignatureRule:
             return await self._refusals(commits) if commits and await self._host_requires() else {}
 
     async def _host_requires(self) -> bool:
-        if time.monotonic() - self._asked_at > RULE_SECONDS:
+        if (now := time.monotonic()) >= self._ask_at:
             # While the host takes no landing at all, its last answer stands.
             with contextlib.suppress(PushRefused):
-                self._is_required, self._asked_at = await self._host.requires_signatures(), time.monotonic()
+                self._is_required = await self._host.requires_signatures()
+                saved = 0 if self._is_required else SAVED_QUESTIONS
+                self._ask_at = max(self._ask_at, now - saved * RULE_SECONDS) + RULE_SECONDS
         return self._is_required
 
     async def _refusals(self, commits: Sequence[str]) -> dict[str, TollgateError]:
@@ -66,7 +70,7 @@ class SignatureRule:
     def _explain(self, span: Span, refusal: PushRefused) -> TollgateError:
         read, branch = self._mirror.objects.read, self._mirror.repo.branch
         unsigned = next((each for each in span.covers if not has_signature(read(bytes.fromhex(each)))), None)
-        problem = f"commit {unsigned[:12]} is not signed" if unsigned else refusal
+        problem = f"commit {unsigned[:12]} is not signed" if unsigned else f"in a trial {refusal}"
         return TollgateError(
             f"{branch} requires signed commits, and {problem}. Sign each commit with a key"
             f" that the host trusts, as with `git rebase --force-rebase --gpg-sign origin/{branch}`, and"
