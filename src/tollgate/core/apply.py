@@ -38,7 +38,7 @@ def apply(state: State, record: r.Record) -> None:
             _extend(state, record)
         case r.Assembled():
             candidate = state.candidates[record.candidate]
-            candidate.tree = record.tree
+            _set_tree(state, candidate, record.tree)
             for build in state.builds_of(candidate):
                 _count_attempt(state, build)
         case r.Planned():
@@ -279,7 +279,24 @@ def _void(state: State, tops: Iterable[int], why: str) -> None:
         if top in state.candidates:
             for candidate in state.subtree(state.candidates[top]):
                 candidate.void = why
-                state.ladders.pop(candidate.id, None)
+                if candidate.builds:
+                    _upset_builds(state, candidate)
+                if candidate.id in state.ladders:
+                    _drop_ladder(state, candidate.id)
+
+
+def _upset_builds(state: State, candidate: Candidate) -> None:
+    state.indexes.upset_builds |= state.live_builds.intersection(candidate.builds)
+
+
+def _drop_ladder(state: State, candidate: int) -> None:
+    state.indexes.ladders_dropped += state.ladders.pop(candidate, None) is not None
+
+
+def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
+    for _ in state.builds_of(candidate):
+        state.indexes.move(candidate.tree, tree)
+    candidate.tree = tree
 
 
 def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_landed: bool = False) -> Change:
@@ -303,7 +320,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
     for candidate in change.candidates:
-        state.ladders.pop(candidate, None)
+        _drop_ladder(state, candidate)
     return change
 
 
@@ -350,7 +367,8 @@ def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
                 setattr(build, name, getattr(told, name))
             build.results = list(told.results)
         candidate = state.candidates[build.candidate]
-        candidate.tree, candidate.conflicts = record.ending.tree, record.ending.conflicts
+        _set_tree(state, candidate, record.ending.tree)
+        candidate.conflicts = record.ending.conflicts
     elif build.state != "passed":
         build.state, build.note, build.ended_at = "passed", "its results were lost in a restore", record.at
 
@@ -371,6 +389,7 @@ def _land(state: State, record: r.Landed) -> None:
             if not passed.landed:
                 state.loss_rate.learn(state.builds_of(passed), record.at)
             passed.landed = True
+            _upset_builds(state, passed)
             if passed is not new_root:
                 passed.void = "it has landed"
                 apply_doubt.tree_passed(state, passed, state.builds[step.build])
@@ -412,7 +431,7 @@ def _extend(state: State, record: r.Extended) -> None:
 
 def _plan(state: State, record: r.Planned) -> None:
     candidate = state.candidates[record.candidate]
-    build = state.builds[record.build] = Build(
+    build = Build(
         id=record.build,
         kind=record.kind,
         candidate=candidate.id,
@@ -432,6 +451,8 @@ def _plan(state: State, record: r.Planned) -> None:
         with_landed=record.with_landed,
         planned_at=record.at,
     )
+    state.indexes.add(build, candidate.tree)
+    state.builds[build.id] = build
     candidate.builds.append(build.id)
     apply_bases.planned(state, build)
     if build.change is not None:
@@ -486,6 +507,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build.state, build.reason, build.note = record.state, record.reason, record.note
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     state.live_builds.discard(build.id)
+    state.indexes.upset_builds.discard(build.id)
     if record.aborted_on:
         earlier = losses.aborts(state, state.candidates[build.candidate], build.kind)
         build.aborted_on = record.aborted_on
@@ -503,7 +525,10 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
 
 
 def _evict(state: State, record: r.Archived) -> None:
-    tips = [state.builds.pop(id).candidate for id in record.builds]
+    indexes, tips = state.indexes, []
+    for build in map(state.builds.pop, record.builds):
+        indexes.remove(build, state.candidates[build.candidate].tree)
+        tips.append(build.candidate)
     for id in record.changes:
         change = state.changes.pop(id)
         tips += change.candidates
@@ -514,9 +539,10 @@ def _evict(state: State, record: r.Archived) -> None:
     apply_debts.forget_departed(state)
     for id in tips:
         _prune(state, state.candidates.get(id))
-    trees = {state.root.tree, *(state.candidates[build.candidate].tree for build in state.builds.values())}
-    for tree in state.attempts.keys() - trees:
-        del state.attempts[tree]
+    for tree in indexes.unbuilt:
+        if tree and tree != state.root.tree and tree not in indexes.trees:
+            state.attempts.pop(tree, None)
+    indexes.unbuilt = {state.root.tree}
     if state.proven_at:
         for machine in state.proven_at.keys() - {build.aborted_on for build in state.builds.values()}:
             del state.proven_at[machine]
@@ -524,9 +550,10 @@ def _evict(state: State, record: r.Archived) -> None:
 
 def _trim_trunk(state: State) -> None:
     """Cuts it above the oldest base."""
-    bases = [build.base_depth for build in state.builds.values()]
-    to_build = (each for each in state.subtree(state.root) if each is not state.root)
-    bases += (each.oldest_base.depth for each in to_build if each.oldest_base)
+    bases = list(state.indexes.bases)
+    # A candidate's `oldest_base` covers all that is on top of it.
+    to_build = (state.candidates[id] for id in state.root.children.values())
+    bases += (each.oldest_base.depth for each in to_build if each.oldest_base and not each.void)
     bases += (each.depth for each in state.failed_bases.values())
     first, oldest_base = state.root, min(bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:

@@ -117,7 +117,7 @@ class Gate:
                 ledger.cancel(build, "the leader changed before it started")
             elif broken := state.candidates[build.candidate].broken:
                 ledger.fail(build, broken)
-        ledger.cancel_void()
+        ledger.cancel_void(look_at_all=True)
         self.planner.ladders.cancel_strays()
         for build in state.live():
             if build.state == "waiting" and build.attempt:
@@ -232,7 +232,8 @@ class Gate:
         for build in self.state.builds_of(candidate):
             if build.live:
                 ledger.fail(build, "conflict")
-        ledger.cancel_void()
+        # Scouts on top of a void candidate were upset before, and are only now stranded.
+        ledger.cancel_void(look_at_all=candidate.branches > 0)
 
     def _disown(self, candidate_id: int) -> None:
         if self.state.landing is None and candidate_id != self.state.root_id:
@@ -279,7 +280,7 @@ class Gate:
 
     def build_started(self, now: float, build_id: int, seats: Sequence[Seat]) -> bool:
         """Whether these seats are the build's. The first placement that is reported wins."""
-        build = self.state.builds.get(build_id)
+        build = self._at(now).build(build_id)
         if build is None or not build.live or not build.attempt:
             return False
         workers = {seat.worker for seat in seats}
@@ -289,13 +290,13 @@ class Gate:
 
     def shard_prepares(self, now: float, build_id: int, shard: int, preparing: bool) -> None:
         """May be late."""
-        build = self.state.builds.get(build_id)
+        build = self._at(now).build(build_id)
         if build is not None and build.state == "running" and shard in build.shard_numbers:
             self._at(now).write(r.ShardPrepares(now, build_id, shard, preparing))
 
     def symptom_seen(self, now: float, build_id: int, symptom: Symptom) -> None:
         """May be late or repeated."""
-        build = self.state.builds.get(build_id)
+        build = self._at(now).build(build_id)
         if build is None or build.state != "running" or symptom.shard not in build.shard_numbers:
             return
         known = [each for each in build.symptoms if each.shard == symptom.shard]
@@ -303,7 +304,7 @@ class Gate:
             self._at(now).write(r.SymptomSeen(now, build_id, symptom))
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
-        build = self.state.builds.get(build_id)
+        build = self._at(now).build(build_id)
         if build is not None and rules.result_counts(self.state, build, result):
             self._at(now).write(r.ShardEnded(now, build_id, result))
             self._settle(build)
@@ -317,7 +318,7 @@ class Gate:
 
     def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:
         """`machine` is set if it went away under the build."""
-        state, build = self.state, self.state.builds.get(build_id)
+        state, build = self.state, self._at(now).build(build_id)
         if build is None or not build.live:
             return
         ledger, candidate = self._at(now), state.candidates[build.candidate]
@@ -333,7 +334,7 @@ class Gate:
 
     def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""
-        build = self.state.builds.get(build_id)
+        build = self._at(now).build(build_id)
         if build is None or build.state != "running":
             return
         if losses.fails_as_unbuildable(self.state, build, machine, self.pauses.machines):
@@ -352,7 +353,10 @@ class Gate:
             ledger.write(lost)
         self._note_records()
         wakes, error = [ledger.dispatch_due()], None
-        if state.main and self._is_configured():
+        if ledger.cancel_doomed():
+            # No policy sees a void chain build that is live.
+            wakes.append(now)
+        elif state.main and self._is_configured():
             pauses.forget_stale_refusal(now)
             try:
                 wakes += self._plan()

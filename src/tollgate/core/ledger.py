@@ -3,7 +3,7 @@
 import functools
 import heapq
 from collections.abc import Callable
-from itertools import takewhile
+from itertools import islice, takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
 from tollgate.base.errors import TollgateError
@@ -21,6 +21,8 @@ from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACT
 PROMPT_RETRIES = 3
 MAX_RETRY_SECONDS = 30.0
 AVOIDED_MACHINES = 2
+# Of the builds that one event has made void. The next steps cancel the rest.
+CANCELLED_AT_ONCE = 1000
 
 
 class BrokenInvariant(Exception):
@@ -41,6 +43,8 @@ class Ledger:
             build.id: build.subject for build in state.live() if build.subject and not build.is_of_ladder
         }
         self._unsettled: set[int | None] = set(self._subjects.values())
+        # The void builds that are yet to be cancelled, each with the reason.
+        self._doomed: dict[int, str] = {}
         self._broken_by: Exception | None = None
 
     def broken(self, error: Exception) -> BrokenInvariant:
@@ -131,15 +135,33 @@ class Ledger:
             if not controls.is_needed(self.state, control):
                 self.cancel(control, f"no verdict on change {control.subject} waits for it")
 
-    def cancel_void(self, *, scouts_too: bool = False) -> None:
+    def cancel_void(self, *, scouts_too: bool = False, look_at_all: bool = False) -> None:
         """A scout is only a hint, so it may outlive its candidate, unless that can't be assembled."""
-        state = self.state
-        for build in state.live():
+        state, upset = self.state, self.state.indexes.upset_builds
+        for id in sorted(state.live_builds if scouts_too or look_at_all else upset & state.live_builds):
+            build = state.builds[id]
             candidate = state.candidates[build.candidate]
             if candidate.id == state.root_id and build.kind != "main":
-                self.cancel(build, "it has landed")
+                self._doomed.setdefault(id, "it has landed")
             elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
-                self.cancel(build, candidate.void)
+                self._doomed.setdefault(id, candidate.void)
+        upset.clear()
+        self.cancel_doomed()
+
+    def cancel_doomed(self) -> bool:
+        """Cancels some of the void builds that `cancel_void` has left. Returns whether there were any."""
+        if not self._doomed:
+            return False
+        for id in list(islice(self._doomed, CANCELLED_AT_ONCE)):
+            self.build(id)
+        return True
+
+    def build(self, id: int) -> Build | None:
+        """For news of a build. One that is due to be cancelled is, so that the news changes nothing."""
+        build, why = self.state.builds.get(id), self._doomed.pop(id, None)
+        if why and build and build.live:
+            self.cancel(build, why)
+        return build
 
     def _is_stranded(self, build: Build) -> bool:
         lineage = self.state.lineage(self.state.candidates[build.candidate], build.base_depth)

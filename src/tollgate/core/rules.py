@@ -37,11 +37,17 @@ def check_extension(state: State, parent: Candidate, change: Change) -> None:
 def lacks_parent(state: State, parent: Candidate, change: Change) -> bool:
     if not change.needs:
         return False
-    missing: set[int | None] = set(change.needs)
+    needed = [state.changes.get(id) for id in change.needs]
+    missing = {each.id: each.place for each in needed if each and each.state == "queued"}
+    if len(missing) < len(needed):
+        return True
+    first = min(missing.values())
     for ahead in state.lineage(parent, state.root.depth):
-        missing.discard(ahead.change)
+        missing.pop(ahead.change or 0, None)
         if not missing:
             return False
+        if (held := state.changes.get(ahead.change or 0)) and held.place < first:
+            break
     return True
 
 

@@ -2,10 +2,12 @@
 
 from bisect import bisect_left
 from collections.abc import Iterator
+from functools import cached_property
 from typing import Any
 
 from msgspec import Struct, field
 
+from tollgate.core.indexes import Indexes
 from tollgate.core.model import (
     Base,
     Build,
@@ -31,7 +33,7 @@ from tollgate.core.verdicts.loss_rate import LossRate
 BUILD_ID_GAP = 1_000_000
 
 
-class State(Struct, kw_only=True):
+class State(Struct, kw_only=True, dict=True):
     format: int = FORMAT
     # Of the last record applied.
     index: int = 0
@@ -149,6 +151,15 @@ class State(Struct, kw_only=True):
     # By policy name.
     memories: dict[str, dict[str, Any]] = field(default_factory=dict)
 
+    @cached_property
+    def indexes(self) -> Indexes:
+        """`apply` keeps them up to date, and so asks for them before it changes anything."""
+        indexes = Indexes()
+        for build in self.builds.values():
+            indexes.add(build, self.candidates[build.candidate].tree)
+        indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
+        return indexes
+
     @property
     def root(self) -> Candidate:
         return self.candidates[self.root_id]
@@ -217,7 +228,8 @@ class State(Struct, kw_only=True):
 
     def holds(self, build: Build, candidate: Candidate) -> bool:
         """Whether the build's tree holds the candidate's own change."""
-        return build.change == candidate.change or candidate.change in self.members(build)
+        held = self.lineage(self.candidates[build.candidate], build.base_depth)
+        return build.change == candidate.change or any(each.change == candidate.change for each in held)
 
     def suspect_of(self, build: Build) -> int:
         """The candidate that it builds, or for a control its suspect's. 0 if that is gone."""
@@ -229,10 +241,10 @@ class State(Struct, kw_only=True):
 
     def subtree(self, candidate: Candidate) -> Iterator[Candidate]:
         """`candidate` and all on top of it, parents first, but for branches that are already void."""
-        stack = [candidate]
+        stack, candidates = [candidate.id], self.candidates
         while stack:
-            if not (top := stack.pop()).void:
-                stack += (self.candidates[child] for child in top.children.values())
+            if not (top := candidates[stack.pop()]).void:
+                stack += top.children.values()
                 yield top
 
     def live(self) -> list[Build]:
@@ -243,6 +255,8 @@ class State(Struct, kw_only=True):
         return [self.builds[build] for build in owner.builds if build in self.builds]
 
     def chain_builds(self, candidate: Candidate) -> list[Build]:
+        if not candidate.builds:
+            return []
         return [build for build in map(self.builds.get, candidate.builds) if build and build.kind == "chain"]
 
     def passed(self, candidate: Candidate) -> Build | None:

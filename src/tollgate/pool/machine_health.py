@@ -12,7 +12,7 @@ from statistics import median
 import structlog
 
 from tollgate.pool.diagnosis import RECENT_BUILDS, ChangesIn, Diagnosis, Finding, being_slow, failing_like
-from tollgate.pool.machine_status import FailureKind, MachineRun, MachineStatus, Sickness
+from tollgate.pool.machine_status import FailureKind, MachineRun, Sickness
 from tollgate.pool.roster import Roster
 from tollgate.pool.stock import Machine
 
@@ -30,11 +30,8 @@ DOUBTFUL_STREAK = 3
 
 def doubtful_machines(roster: Roster) -> list[str]:
     """Not shown to be sick, but no place for a retry, on which a change's verdict may rest."""
-    return [
-        machine.name
-        for machine in roster.machines.values()
-        if machine.status.failures_in_a_row >= DOUBTFUL_STREAK and machine.workers
-    ]
+    known = filter(None, map(roster.machines.get, sorted(roster.on_a_streak)))
+    return [each.name for each in known if each.status.failures_in_a_row >= DOUBTFUL_STREAK and each.workers]
 
 
 class MachineHealth:
@@ -75,7 +72,7 @@ class MachineHealth:
         self.ended(build)
         if run is None or machine is None:
             return
-        self._lengthen_streak(machine.status)
+        self._lengthen_streak(machine)
         # A machine that goes down takes all its builds along, and that is one event.
         if died and any(each.failure and (each.ended or 0) >= run.started for each in machine.status.runs):
             return
@@ -98,17 +95,21 @@ class MachineHealth:
             run.passed = True
             if machine := self._roster.machines.get(run.machine):
                 machine.status.failures_in_a_row = 0
+            self._roster.on_a_streak.discard(run.machine)
             if run.whole:
                 self._pass_seconds.append(run.age(self._now))
                 self._usual_seconds = median(self._pass_seconds)
 
-    def _lengthen_streak(self, status: MachineStatus) -> None:
+    def _lengthen_streak(self, machine: Machine) -> None:
         """Streaks on over a quarter of the machines are a bad day, such as a red main, and are forgotten."""
-        status.failures_in_a_row += 1
         roster = self._roster
-        if status.failures_in_a_row == DOUBTFUL_STREAK and len(doubtful_machines(roster)) > roster.quarter:
-            for machine in roster.machines.values():
-                machine.status.failures_in_a_row = 0
+        machine.status.failures_in_a_row += 1
+        if machine.status.failures_in_a_row == DOUBTFUL_STREAK:
+            roster.on_a_streak.add(machine.name)
+            if len(doubtful_machines(roster)) > roster.quarter:
+                for each in roster.machines.values():
+                    each.status.failures_in_a_row = 0
+                roster.on_a_streak.clear()
 
     def _diagnosis(self, machine: Machine) -> Diagnosis:
         return Diagnosis(machine.status.runs, self._runs, self._changes_in, self._now)

@@ -38,6 +38,8 @@ class Roster:
         # With those that lost their last worker a short while ago.
         self.machines: dict[str, Machine] = {}
         self.busy: set[str] = set()
+        # By name, the machines whose last few builds may all have gone wrong. `machine_health` keeps it.
+        self.on_a_streak: set[str] = set()
         # Those in service.
         self.live_machines = 0
         self._now = 0.0
@@ -102,6 +104,7 @@ class Roster:
         while self._vacant_until and next(iter(self._vacant_until.values())) <= now:
             machine, _ = self._vacant_until.popitem(last=False)
             del self.machines[machine.name]
+            self.on_a_streak.discard(machine.name)
             self._sick.pop(machine, None)
 
     def mark(self, worker: Worker, *, busy: bool) -> None:

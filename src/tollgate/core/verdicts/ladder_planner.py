@@ -47,6 +47,8 @@ class LadderPlanner:
         self._wake_at = dict.fromkeys(self._open, -math.inf)
         # A clock that goes back must not put a rung off.
         self._stepped_at = -math.inf
+        # Of the state when `step` last went through every ladder.
+        self._blame_from = self._dropped = -1
         # The pass that began last. It may be early enough for a ladder that has yet to open.
         self._latest: Witness | None = None
 
@@ -144,11 +146,19 @@ class LadderPlanner:
         """Returns when to call it again."""
         state, now = self._state, self._ledger.now
         went_back, self._stepped_at = now < self._stepped_at, now
-        for id, ladder in list(state.ladders.items()):
+        was_red, self._blame_from = (
+            state.health == "red" or state.blame_from != self._blame_from,
+            state.blame_from,
+        )
+        for id, ladder in list(state.ladders.items()) if was_red else ():
             # Even a complete one: its controls no longer count after a red spell.
             if not ladder.setback and (state.health == "red" or ladder.opened_index < state.blame_from):
                 self.close(id, "dropped")
-        for id in list(self._open):
+        all_are_due = went_back or self._dropped != state.indexes.ladders_dropped
+        self._dropped = state.indexes.ladders_dropped
+        if not all_are_due and (first := min(self._wake_at.values(), default=math.inf)) > now:
+            return first if first < math.inf else None
+        for id in [id for id, at in self._wake_at.items() if all_are_due or at <= now]:
             if not self._stands(id):
                 self._stop(id, "its ladder has ended")
             elif went_back or self._wake_at[id] <= now:
