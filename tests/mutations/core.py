@@ -169,7 +169,7 @@ LISTED = {
     "core/ledger.py": [
         ("a broken invariant lets nothing out", "if self._broken_by:", "if False:"),
         ("an ended build frees its workers", "self.effects.append(Release(record.build))", "pass"),
-        ("void builds are cancelled", "self.cancel(build, candidate.void)", "pass"),
+        ("void builds are cancelled", "self._doomed.setdefault(id, candidate.void)", "pass"),
     ],
     "git/origin/fenced_refs.py": [
         (

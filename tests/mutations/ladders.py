@@ -36,7 +36,7 @@ LISTED = {
         ("a first failure is one", "if build.told_of(cause) and ", "if "),
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
         ("a witness ran every shard", "not (build.only or build.focus)", "True"),
-        ("a clock that went back puts no rung off", "went_back or ", ""),
+        ("a clock that went back puts no rung off", "elif went_back or ", "elif "),
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "if not ladder.setback and (", "if ladder.is_open and ("),

@@ -22,7 +22,7 @@ from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
-from tollgate.core.policy import Idle, MakePolicy, Policy
+from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, main_health
@@ -82,8 +82,6 @@ class Gate:
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
-        # Of the state from which the policy was made.
-        self._excused = state.excused
         self._unobserved: list[r.Record] = []
         self._noted = 0
         self._remembered = (state.index, self.policy.window)
@@ -399,12 +397,16 @@ class Gate:
         state, planner = self.state, self.planner
         unobserved, self._unobserved = self._unobserved, []
         is_searching = state.health == "red" and planner.now < (main_health.recovers_at(state) or math.inf)
-        if self._policy_is_stale or is_searching != self._is_searching or state.excused != self._excused:
+        excused, state.indexes.excused = state.indexes.excused, []
+        hearer = self.policy if excused and isinstance(self.policy, HearsExcuses) else None
+        if self._policy_is_stale or is_searching != self._is_searching or (excused and not hearer):
             self._make_policy_anew(is_searching=is_searching)
         else:
             with self._in_policy():
                 for record in unobserved:
                     self.policy.observe(record)
+                if hearer:
+                    hearer.excused(excused)
                 self._remember()
         if self._archived:
             self._ledger.write(self._unrevised(self._archived))
@@ -452,7 +454,7 @@ class Gate:
         make_policy = self._while_red if is_searching else self._make_policy
         with self._in_policy():
             self.policy = make_policy(self._config, state, self.policy.memory)
-        self._policy_is_stale, self._is_searching, self._excused = False, is_searching, state.excused
+        self._policy_is_stale, self._is_searching = False, is_searching
 
     @contextlib.contextmanager
     def _in_policy(self) -> Iterator[None]:

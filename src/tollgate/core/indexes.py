@@ -19,6 +19,8 @@ class Indexes:
         self.main_builds: dict[int, Build] = {}
         # The live builds whose candidates may have become void, or main, since the ledger last looked.
         self.upset_builds: set[int] = set()
+        # The builds that were excused since the gate last looked.
+        self.excused: list[Build] = []
         self.ladders_dropped = 0
 
     def add(self, build: Build, tree: str | None) -> None:

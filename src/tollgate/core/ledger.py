@@ -16,6 +16,7 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR
+from tollgate.core.verdicts.looks import Looks
 
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3
@@ -37,6 +38,7 @@ class Ledger:
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
+        self.looks = Looks(state)
         self._delayed: list[tuple[float, int]] = []
         # The subject of each live control, and the subjects whose controls may no longer be needed.
         self._subjects = {
@@ -63,6 +65,7 @@ class Ledger:
         except Exception as error:
             raise self.broken(error) from error
         self.records.append(record)
+        self.looks.observe(record)
         match record:
             case r.Planned():
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])

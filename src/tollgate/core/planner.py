@@ -177,14 +177,31 @@ class Planner:
         Without `leads`, a ladder opens only at the second failure of this very tree.
         Returns when to call it again, if it has put something off.
         """
-        state = self._state
+        state, looks, index = self._state, self._ledger.looks, self._state.index
         rules.check_start(state, candidate, "chain", (), self.shards)
+        # Once it has a ladder, neither the leads nor the pool's size matter.
+        has_ladder = self.ladders.serves(candidate)
+        if has_ladder and (until := looks.lasts_until(candidate, copies, self.now)):
+            return until
+        due = self._try(candidate, priority, copies, leads)
+        if has_ladder and state.index == index and not self._waiting(candidate):
+            looks.note(candidate, copies, self.now, due)
+        return due
+
+    def _waiting(self, suspect: Candidate) -> list[Build]:
+        builds = (*controls.of(self._state, suspect), *self._state.chain_builds(suspect))
+        return [build for build in builds if build.state == "waiting"]
+
+    def _try(
+        self, candidate: Candidate, priority: int, copies: int | None, leads: Sequence[Lead]
+    ) -> float | None:
+        state = self._state
         self._put_off.pop(candidate.id, None)
         failed = self.failures(candidate)
         if candidate.broken or state.passed(candidate) or rules.is_unbuildable(failed):
             return None
-        for build in (*controls.of(state, candidate), *state.chain_builds(candidate)):
-            if build.state == "waiting" and build.priority > priority:
+        for build in self._waiting(candidate):
+            if build.priority > priority:
                 self.prioritize(build, priority)
         base = bases.of_trial(state, candidate, self.max_carry)
         if self.needs_ladder(candidate):

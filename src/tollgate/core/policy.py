@@ -1,10 +1,10 @@
 """What the gate expects of a policy."""
 
-from collections.abc import Callable
-from typing import Any, Protocol
+from collections.abc import Callable, Sequence
+from typing import Any, Protocol, runtime_checkable
 
 from tollgate.base.config import Config
-from tollgate.core.model import Change
+from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.records import Record
 from tollgate.core.state_view import StateView
@@ -35,6 +35,14 @@ class Policy(Protocol):
 
     def suspicion(self, change: Change) -> list[str]:
         """The evidence against a queued change, in sentences. Empty unless it is expected to fail."""
+
+
+@runtime_checkable
+class HearsExcuses(Protocol):
+    """A policy that has this is told when builds are excused. Any other is then made anew."""
+
+    def excused(self, builds: Sequence[Build]) -> None:
+        """Called after `observe`, and before `plan`."""
 
 
 class Idle:

@@ -118,5 +118,7 @@ def note_good_run(state: State, failed_test: str | None) -> None:
 
 
 def _mark(state: State, build: Build) -> None:
-    state.excused += not build.excused
-    build.excused = True
+    if not build.excused:
+        build.excused = True
+        state.excused += 1
+        state.indexes.excused.append(build)
