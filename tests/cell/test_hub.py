@@ -9,7 +9,7 @@ from tests.pool.rig import until
 from tollgate.base.config import Security
 from tollgate.cell.hub import Hub
 from tollgate.local.ports import reserve_url
-from tollgate.protocol.messages import Report
+from tollgate.protocol.messages import Gone, Report
 from tollgate.runtime.net import client_session, json_errors, serve
 from tollgate.runtime.tokens import Tokens
 
@@ -23,11 +23,13 @@ async def cell(tmp_path):
     tokens, url, app = Tokens(tmp_path), reserve_url(), web.Application(middlewares=[json_errors])
     hub = Hub(tokens, lease_seconds=600, coordinators=[LEADER])
     app.router.add_get("/worker", hub.serve_worker)
+    app.router.add_get("/machine", hub.serve_machine)
     app.router.add_get("/cluster", hub.serve_leader)
     async with serve(app, url, Security()), client_session() as session, contextlib.AsyncExitStack() as stack:
 
         async def dial(right, **query):
-            socket = session.ws_connect(f"{url}/{right}", params=query, headers=tokens.header(right))
+            path = "machine" if "machine" in query else right
+            socket = session.ws_connect(f"{url}/{path}", params=query, headers=tokens.header(right))
             return await stack.enter_async_context(socket)
 
         yield hub, dial
@@ -105,3 +107,37 @@ async def test_a_cell_passes_on_fields_and_skips_messages_of_a_later_release(cel
     await leader.send_bytes(msgspec.msgpack.encode(batch))
     while b"the order" not in await worker.receive_bytes(timeout=10):
         pass
+
+
+async def say(hub, socket, *messages):
+    """Returns once the hub has read them."""
+    mark = f"mark-{len(list(hub.reports()))}"
+    await socket.send_bytes(msgspec.msgpack.encode(messages))
+    await report(socket, mark)
+    await until(lambda: mark in [each.worker for each in hub.reports()], 10)
+
+
+@pytest.mark.parametrize(
+    "news",
+    [
+        Report(worker="a", machine="m", boot="1", serial=4),
+        Report(worker="a", machine="m", boot="another", serial=9),
+        Gone(worker="a", silent=False),
+    ],
+)
+async def test_a_link_neither_takes_nor_ends_a_worker_that_has_gone_on_to_another(cell, news):
+    hub, dial = cell
+    old, new = await dial("worker", machine="m"), await dial("worker", machine="m")
+    await say(hub, old, Report(worker="a", machine="m", boot="1", serial=3))
+    await say(hub, new, latest := Report(worker="a", machine="m", boot="1", serial=5))
+    await say(hub, old, news)
+    await old.close()
+    await until(lambda: len(list(hub.reports())) <= 2, 10)
+    assert latest in hub.reports()
+
+
+async def test_a_machine_that_reports_for_another_is_dropped(cell):
+    hub, dial = cell
+    await report(socket := await dial("worker", machine="other"), "a")
+    await closed(socket)
+    assert not list(hub.reports())

@@ -168,10 +168,14 @@ LISTED = {
         ),
         ("an old leader is refused", "if query.epoch < self.epoch and", "if False and"),
         (
-            "a replaced link's end is no news",
-            "if self._workers.get(query.worker) is worker:",
-            "if self._workers.get(query.worker):",
+            "a link speaks only for its own workers",
+            "if gone.worker in attachment.workers:",
+            "if gone.worker in self._workers:",
         ),
+        ("a replaced link's end is no news", "known.attachment.workers.remove(worker)", "pass"),
+        ("a name has one machine", "if known.boot != report.boot:", "if False:"),
+        ("a given-up link takes no worker back", "report.serial < known.report.serial", "False"),
+        ("a machine reports as itself", "elif news.machine != query.machine:", "elif False:"),
         ("a revoked worker is dropped", 'self._tokens.require(authorization, "worker")', "pass"),
         (
             "a revoked leader is dropped",
@@ -202,13 +206,16 @@ LISTED = {
         ("a job has a timeout", "asyncio.timeout(watchdog.fixed_limit)", "asyncio.timeout(None)"),
         ("a checkout has a timeout", "asyncio.timeout(order.prepare_seconds)", "asyncio.timeout(None)"),
     ),
-    "worker/uplink.py": (
+    "worker/link/tether.py": (
         "tests/pool",
-        (
-            "a job ends with its lease",
-            "self.lease_seconds, self._owner.interrupt)",
-            "self.lease_seconds, int)",
-        ),
+        ("a job ends with its lease", "self.lease_seconds, self._interrupt)", "self.lease_seconds, int)"),
+        ("a frozen switchboard is no cell", "while self._missed_beats <= SILENT_BEATS:", "while True:"),
+        ("a namesake does not hurry to another cell", "if cell != stay.cell and", "if False and"),
+    ),
+    "worker/link/switchboard.py": (
+        "tests/pool/test_machines.py",
+        ("a frozen node is given up", "if process.unanswered_beats >= SILENT_BEATS:", "if False:"),
+        ("so is an idle one", " or process.idle_beats >= IDLE_BEATS", ""),
     ),
     "worker/shell/runner.py": (
         "tests/worker/test_shell.py",

@@ -123,10 +123,14 @@ class Rig:
         where = ("--cell", ",".join(self.cells.values()), "--tokens-dir", self.folder / "tokens")
         self.start(name, "worker", *where, "--machine", machine, "--dir", self.folder / machine, *more)
 
+    def start_machine(self, machine, count, *more):
+        self.start_worker(machine, machine, "--count", count, *more)
+
     def start(self, name, *arguments):
         arguments = self._commands[name] = arguments or self._commands[name]
         with (self.folder / f"{name}.log").open("ab") as log:
-            command = [sys.executable, "-m", "tollgate", *map(str, arguments), "--name", name]
+            named = [] if "--count" in arguments else ["--name", name]
+            command = [sys.executable, "-m", "tollgate", *map(str, arguments), *named]
             self.processes[name] = subprocess.Popen(command, stdout=log, stderr=log)
 
     def kill(self, name):

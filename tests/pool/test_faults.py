@@ -11,7 +11,7 @@ from tests.pool.listener import Recorder
 from tests.pool.rig import LEASE, alive, until
 from tollgate.local.ports import reserve_url
 from tollgate.pool.pool import Pool
-from tollgate.worker.uplink import ranked
+from tollgate.worker.link.uplink import ranked
 
 
 async def test_a_new_leader_adopts_recorded_builds_and_stops_the_others(rig):

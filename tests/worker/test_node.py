@@ -15,6 +15,7 @@ from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.protocol.messages import Held, Limit, Start, Stop
 from tollgate.worker import shard
+from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
 from tollgate.worker.runner import Disturbed, Runner, Verdict
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
@@ -41,7 +42,7 @@ async def node(tmp_path, monkeypatch):
     monkeypatch.setattr(shard, "runner_named", lambda name: Waiting)
     monkeypatch.setattr(shard.Workspace, "fetch", lambda *_: asyncio.sleep(0))
     sandbox = Sandbox(Isolation(enabled=False), tmp_path, tmp_path / "tokens")
-    node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), ["no cell"])
+    node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), Tether())
     node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
     node.checked_out = asyncio.Event()
     node.checked_out.set()

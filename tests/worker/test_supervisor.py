@@ -19,7 +19,7 @@ def child():
     os._exit(1) if step == "die" else os.kill(os.getppid(), signal.SIGTERM)
 
 supervisor.RESTART_SECONDS = 0.05
-supervisor.supervise({"worker": child})
+supervisor.supervise({"worker": child}, {})
 """
 
 

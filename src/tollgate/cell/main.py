@@ -14,7 +14,7 @@ from tollgate.cell.logs import LogStore
 from tollgate.cell.relay import Relay
 from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
 from tollgate.protocol.connection import BEATS_PER_LEASE
-from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, WORKER_PATH
+from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, json_errors, json_response, serve
 from tollgate.runtime.tasks import race
@@ -58,6 +58,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
         relay = Relay(dir / "packs", session, tokens, lambda: hub.leader_url)
         registry = _metrics(hub, relay)
         app = web.Application(middlewares=[json_errors])
+        app.router.add_get(MACHINE_PATH, hub.serve_machine)
         app.router.add_get(WORKER_PATH, hub.serve_worker)
         app.router.add_get(LEADER_PATH, hub.serve_leader)
         app.router.add_get(LOG_PATH, logs.read)

@@ -101,7 +101,8 @@ def worker(
     finishes its shard, and then stops. SIGINT stops them at once.
     """
     from tollgate.runtime.supervisor import supervise
-    from tollgate.worker.main import run_workers
+    from tollgate.worker.link.channel import Door
+    from tollgate.worker.main import run_switchboard, run_workers
     from tollgate.worker.runner import load_runners
     from tollgate.worker.sandbox.sandbox import Isolation
 
@@ -116,19 +117,24 @@ def worker(
     isolation = Isolation(enabled=not no_isolation, user=job_user, hide=hide, show=show)
     load_runners()
 
-    def host(group: tuple[str, ...]) -> None:
+    def host(group: tuple[str, ...], door: Door | None = None) -> None:
         drain = asyncio.Event()
-        workers = run_workers(urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain)
+        workers = run_workers(urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain, door)
         run_role(group[0], workers, on_sigterm=drain.set)
+
+    def link(door: Door) -> None:
+        # Nodes that are finishing their shards still need it.
+        run_role(machine, run_switchboard(urls, tokens_dir, machine, tls_ca, door), on_sigterm=lambda: None)
 
     if names:
         host(names)
         return
+    door = Door()
     children: dict[str, Callable[[], None]] = {
-        nodes[first]: partial(host, nodes[first : first + nodes_per_process])
+        nodes[first]: partial(host, nodes[first : first + nodes_per_process], door)
         for first in range(0, count, nodes_per_process)
     }
-    supervise(children)
+    supervise(children, services={"the link to the cells": partial(link, door)})
 
 
 @click.command()

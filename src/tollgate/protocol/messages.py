@@ -3,8 +3,8 @@
 A worker only ever reports its whole state, and the leader answers with whatever order brings that state
 closer to what it wants. So a message may be lost or repeated: the next report puts things right.
 
-    worker ──Report──> cell ──Report, Gone, Synced──> leader
-    worker <──Order, Ailing── cell <──Forward── leader
+    machine ──Report, Gone──> cell ──Report, Gone, Synced──> leader
+    machine <──Forward, NameTaken, Ailing── cell <──Forward── leader
 
 Releases may be mixed. A new field has a default, a cell passes on fields that it does not know, and any
 node skips a message that it can't read. `abilities.py` keeps a `Start` from workers that would misread it.
@@ -20,6 +20,8 @@ from tollgate.core.model import Focus, Outcome, Symptom
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 
+MACHINE_PATH = "/v1/machine"
+# Up to 0.4.0, each worker has a link of its own.
 WORKER_PATH = "/v1/worker"
 LEADER_PATH = "/v1/leader"
 LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
@@ -35,7 +37,7 @@ class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, g
 
 
 class Welcome(Message, frozen=True, kw_only=True):
-    """A cell's first word to a worker, which has no configuration of its own."""
+    """A cell's first word to a machine, which has no configuration of its own."""
 
     lease_seconds: float
 
@@ -133,7 +135,13 @@ Order = Start | Stop | Limit
 
 
 class Ailing(Message, frozen=True):
-    """From a cell to its workers, at each beat: it can't serve them, and another may."""
+    """From a cell to its machines, at each beat: it can't serve them, and another may."""
+
+
+class NameTaken(Message, frozen=True, kw_only=True):
+    """A cell's answer to a report, if another process is attached under that name."""
+
+    worker: str
 
 
 class Forward(Message, frozen=True, kw_only=True):

@@ -21,6 +21,8 @@ RESTART_SECONDS = 1.0
 STOP_SECONDS = 15.0
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
 
+Bodies = Mapping[str, Callable[[], None]]
+
 
 def fork(body: Callable[[], object]) -> int:
     """Runs `body` in a child process, which never returns into the caller's code."""
@@ -40,12 +42,14 @@ def fork(body: Callable[[], object]) -> int:
         os._exit(status)
 
 
-def supervise(children: Mapping[str, Callable[[], None]]) -> None:
+def supervise(children: Bodies, services: Bodies) -> None:
     """Runs each child until SIGINT, or passes on a SIGTERM and waits for them to end.
 
-    They get SIGINT when this process ends, however it does.
+    `services` run for as long as any child does. All get SIGINT when this process ends, however it does.
     """
     lifeline, held_end = os.pipe()
+    bodies = {**services, **children}
+    running: dict[int, str] = {}
 
     def stop_with_parent() -> None:
         os.read(lifeline, 1)
@@ -59,20 +63,22 @@ def supervise(children: Mapping[str, Callable[[], None]]) -> None:
             # Started while the signals are blocked, so that they go to the main thread.
             threading.Thread(target=stop_with_parent, daemon=True).start()
             signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
-            children[name]()
+            bodies[name]()
 
         return fork(child)
+
+    def start_missing(wanted: Bodies) -> None:
+        present = set(running.values())
+        running.update({start(name): name for name in wanted if name not in present})
 
     signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
     log_to_stderr()
     gc.freeze()
-    running: dict[int, str] = {}
     # The settings worked for these once, so a refusal is passing trouble, which must not stop the others.
     restarted: set[str] = set()
     try:
         while not signal.sigpending() & STOP_SIGNALS:
-            for name in sorted(children.keys() - running.values()):
-                running[start(name)] = name
+            start_missing(bodies)
             if received := signal.sigtimedwait(STOP_SIGNALS, RESTART_SECONDS):
                 # The wait took it away. A machine that is preempted may have only seconds left.
                 signal.raise_signal(received.si_signo)
@@ -82,9 +88,11 @@ def supervise(children: Mapping[str, Callable[[], None]]) -> None:
                     raise TollgateError(f"{name} can't run, for the reason above")
                 restarted.add(name)
                 structlog.get_logger().warning("starting a worker again", node=name, status=status)
-        for pid in running:
-            os.kill(pid, signal.SIGTERM)
-        while running and signal.SIGINT not in signal.sigpending():
+        for pid, name in running.items():
+            if name in children:
+                os.kill(pid, signal.SIGTERM)
+        while children.keys() & running.values() and signal.SIGINT not in signal.sigpending():
+            start_missing(services)
             time.sleep(0.05)
             _reap(running)
     finally:

@@ -1,6 +1,7 @@
-"""A process that hosts worker nodes of one machine."""
+"""The processes of a worker machine: those that host its nodes, and the one that links it to a cell."""
 
 import asyncio
+import contextlib
 import os
 import pwd
 import subprocess
@@ -9,13 +10,16 @@ from pathlib import Path
 
 from tollgate.base.errors import TollgateError
 from tollgate.runtime.net import client_session
+from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
+from tollgate.worker.link.channel import Door
+from tollgate.worker.link.switchboard import Switchboard
+from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 from tollgate.worker.shard import Host
-from tollgate.worker.uplink import ranked
 
 CACHE = "cache"
 ISOLATED = Isolation()
@@ -30,7 +34,9 @@ async def run_workers(
     tls_ca: str | None = None,
     isolation: Isolation = ISOLATED,
     drain: asyncio.Event | None = None,
+    door: Door | None = None,
 ) -> None:
+    """Without the `door` of a switchboard, it runs one for its own nodes."""
     if CACHE in names:
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if isolation.user:
@@ -46,14 +52,26 @@ async def run_workers(
         sandbox.check()
         sandbox.declare()
         host = Host(machine, dir, cache, session, tokens, sandbox)
-        preference = ranked(cells, machine)
-        drain = drain or asyncio.Event()
-        try:
+        tether, drain = Tether(), drain or asyncio.Event()
+
+        async def run_nodes() -> None:
             async with asyncio.TaskGroup() as nodes:
                 for name in names:
-                    nodes.create_task(Node(name, host, preference).run(drain))
-        except* TollgateError as refusals:
-            raise refusals.exceptions[0] from None
+                    nodes.create_task(Node(name, host, tether).run(drain))
+
+        if door:
+            await race(run_nodes(), tether.run(door, names[0]))
+            return
+        with contextlib.closing(Door()) as door:
+            switchboard = Switchboard(door, machine, cells, session, tokens)
+            await race(run_nodes(), tether.run(door, names[0]), switchboard.run())
+
+
+async def run_switchboard(
+    cells: Sequence[str], tokens_dir: Path, machine: str, tls_ca: str | None, door: Door
+) -> None:
+    async with client_session(tls_ca) as session:
+        await Switchboard(door, machine, cells, session, Tokens(tokens_dir)).run()
 
 
 def _open_to_job_user(dir: Path, names: Sequence[str]) -> None:

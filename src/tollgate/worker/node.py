@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import secrets
-from collections.abc import Sequence
 
 import structlog
 from msgspec.structs import replace
@@ -14,11 +13,10 @@ from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol import abilities
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
-from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
+from tollgate.worker.link.tether import Tether
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.shard import Host, Shard
-from tollgate.worker.uplink import Uplink
 
 log = structlog.get_logger()
 
@@ -41,10 +39,10 @@ CAUGHT_SECONDS = 0.5
 
 
 class Node:
-    def __init__(self, name: str, host: Host, cells: Sequence[str]) -> None:
+    def __init__(self, name: str, host: Host, tether: Tether) -> None:
         self._name = name
         self._host = host
-        self._uplink = Uplink(self, cells, host.session, host.tokens)
+        self._tether = tether
         self._boot = secrets.token_hex(8)
         self._serial = 0
         self._held: Held | None = None
@@ -64,9 +62,11 @@ class Node:
     async def run(self, drain: asyncio.Event) -> None:
         """Once `drain` is set, it says that it is leaving, and returns when it is done with its shard."""
         RunLog(self._host.dir / self._name, self._name).note("boot")
+        self._tether.join(self._name, self)
         try:
-            await race(self._uplink.run(), self._drain_after(drain))
+            await self._drain_after(drain)
         finally:
+            self._tether.leave(self._name)
             self.interrupt()
             for shipment in self._shipments:
                 shipment.cancel()
@@ -76,7 +76,7 @@ class Node:
         await drain.wait()
         self._leaving.set()
         if self._held:
-            self._uplink.send(self.report())
+            self._tether.send(self.report())
         if self._work:
             log.info("finishing a shard before stopping; SIGINT stops at once", worker=self._name)
             await asyncio.wait([self._work])
@@ -102,11 +102,11 @@ class Node:
             if self._held is None and not self._leaving.is_set():
                 self._held, self._stopped = order.held, False
                 self._shard = Shard(
-                    order, self._host, self.workspace, self._name, self._uplink, self._report_news
+                    order, self._host, self.workspace, self._name, self._tether, self._report_news
                 )
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
                 self._work.add_done_callback(self._work_ended)
-            self._uplink.send(self.report())
+            self._tether.send(self.report())
         elif self._held and self._held.build == order.build:
             if isinstance(order, Limit):
                 self._set_limit(order.limit)
@@ -137,7 +137,7 @@ class Node:
             # A report would have the leader offer it another shard.
             self._released.set()
         else:
-            self._uplink.send(self.report())
+            self._tether.send(self.report())
 
     def _amend(self, **facts: object) -> None:
         self._held = self._held and replace(self._held, **facts)
@@ -146,13 +146,13 @@ class Node:
         if "symptoms" in facts and self._leaving.is_set():
             return
         self._amend(**facts)
-        self._uplink.send(self.report())
+        self._tether.send(self.report())
 
     def _set_limit(self, limit: HangLimit) -> None:
         if self._shard:
             self._shard.watchdog.set_limit(limit)
         self._amend(limit=limit)
-        self._uplink.send(self.report())
+        self._tether.send(self.report())
 
     async def _serve(self, shard: Shard, build: int) -> None:
         shipment = asyncio.create_task(shard.ship_log())

@@ -25,12 +25,12 @@ from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.job_log import JobLog
+from tollgate.worker.link.tether import Tether
 from tollgate.worker.masking import Mask
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, Verdict, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
-from tollgate.worker.uplink import Uplink
 from tollgate.worker.watchdog import Watchdog
 
 FETCH_RETRY_SECONDS = 0.3
@@ -69,7 +69,7 @@ class Shard:
         host: Host,
         workspace: Workspace,
         worker: str,
-        uplink: Uplink,
+        tether: Tether,
         report: Callable[..., None],
     ) -> None:
         """`report` takes the fields of `Held` that have changed."""
@@ -81,7 +81,7 @@ class Shard:
         self._host = host
         self._workspace = workspace
         self._worker = worker
-        self._uplink = uplink
+        self._tether = tether
         self._report = report
         self._symptoms = Symptoms(order.held.shard)
         self._runner: Runner | None = None
@@ -157,7 +157,7 @@ class Shard:
     async def ship_log(self) -> None:
         """Each cell that the worker attaches to gets the log from its start."""
         while True:
-            cell, link = await self._uplink.attached()
+            cell, link = await self._tether.attached()
             if await race(self._ship_to(cell), link.ended()):
                 return
             await asyncio.sleep(FETCH_RETRY_SECONDS)
@@ -189,7 +189,7 @@ class Shard:
             supply=Supply(order.ticket, self._through_cell),
             job=order.job,
             shard=order.job_shard,
-            lease_seconds=self._uplink.lease_seconds,
+            lease_seconds=self._tether.lease_seconds,
             machine=host.machine,
             focus=order.focus,
         )
@@ -277,7 +277,7 @@ class Shard:
 
         give_up_at = None
         while True:
-            cell, link = await self._uplink.attached()
+            cell, link = await self._tether.attached()
             try:
                 if await race(fetch_from(cell), link.ended()):
                     return
@@ -285,7 +285,7 @@ class Shard:
                 raise
             except (FetchFailed, ServerFault):
                 # The cache has retried already, but perhaps with a cell that is about to be given up.
-                give_up_at = give_up_at or time.monotonic() + self._uplink.lease_seconds
+                give_up_at = give_up_at or time.monotonic() + self._tether.lease_seconds
                 if time.monotonic() >= give_up_at:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
