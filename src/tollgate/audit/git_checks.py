@@ -6,7 +6,7 @@ from functools import cached_property
 
 from tollgate.audit.evidence import Event, Evidence
 from tollgate.audit.findings import Findings
-from tollgate.audit.history import History, Merge
+from tollgate.audit.history import History, Merge, later_parts
 from tollgate.audit.merge_checks import GONE, MergeChecks
 from tollgate.audit.origin import Commit, Origin
 
@@ -160,7 +160,8 @@ class GitChecks:
     def _main_line(self) -> None:
         history = self._history
         explained = {merge.commit for merge in history.merges}
-        pending = {str(step["build"]) for landing in history.intents.values() for step in landing["steps"]}
+        parts = (part for each in history.intents.values() for part in (*each["steps"], *later_parts(each)))
+        pending = {str(part["build"]) for part in (*parts, *history.confirmed) if "tree" in part}
         lost = set(self._landed_in_lost_records())
         settled = self._origin.ancestors(self._evidence.earlier_main)
         beside = self._origin.ancestors(history.dry_until) if history.dry_until else frozenset()

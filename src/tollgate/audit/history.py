@@ -1,7 +1,7 @@
 """What the record says happened. It only keeps the books: the checks are elsewhere."""
 
 import math
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 from itertools import zip_longest
 from typing import Literal
@@ -116,6 +116,15 @@ class Merge:
     landed: Event
 
 
+def later_parts(landing: Event) -> list[Event]:
+    """The rejections and the steps that follow a landing's own steps in its push."""
+    return [part for each in landing.get("sequels", ()) for part in (*each["rejections"], *each["steps"])]
+
+
+def ended_by(part: Event) -> list[int]:
+    return list(part["changes"]) if "changes" in part else [part["change"]]
+
+
 class History:
     def __init__(self, trimmed: bool) -> None:
         self.trimmed = trimmed
@@ -128,6 +137,8 @@ class History:
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
         self.intents: dict[str, Event] = {}
+        # The rejections and steps of a confirmed push that have yet to get their own records, in order.
+        self.confirmed: deque[Event] = deque()
         self.main: str | None = None
         self.first_main: str | None = None
         self.root: int | None = None
@@ -350,6 +361,7 @@ class History:
                 self.era.landed += step["changes"]
                 build, onto = self.builds.get(step["build"]), commit
                 self.root = build.planned["candidate"] if build else None
+            self.confirmed += later_parts(landing)
         self._see_main(event["commits"][-1])
 
     def _on_paused(self, event: Event) -> None:
@@ -396,5 +408,7 @@ class History:
         change = self.changes.setdefault(id, Change(id))
         change.state, change.ending, change.build, change.merged_as = state, event, build, merged_as
         self.queue.pop(id, None)
+        if self.confirmed and id == ended_by(self.confirmed[0])[-1]:
+            self.confirmed.popleft()
         if self.paused_over == id:
             self.paused_over = None

@@ -1,17 +1,19 @@
 """Checks of each decision in the record against what the record said before it."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import islice
 
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
-from tollgate.audit.history import Build, History
+from tollgate.audit.history import Build, History, ended_by, later_parts
 from tollgate.audit.ladders import check_ladder
 from tollgate.base.errors import TollgateError
 
 PROBE, SENTRY = ("scout", "partner"), ("main", "sentry")
 LEAST_ABORTS = 3
 LEAST_RUNS_WITHOUT_CONTROL = 3
+# Only these may come between the endings of one push.
+_WITHIN_A_PUSH = ("elected", "explained", "landed")
 
 
 def replay(events: Sequence[Event], findings: Findings, *, runs_all_tests: bool = False) -> History:
@@ -61,6 +63,8 @@ class _Checker:
             fresh = id not in self._history.builds and id not in self._history.recovered_builds
             self._require("once", fresh, f"the id of build {id} was given out again")
         match event["type"]:
+            case kind if self._history.confirmed and kind not in _WITHIN_A_PUSH:
+                self._confirmed_part(event)
             case "elected":
                 epoch, before = event["epoch"], self._history.epoch
                 self._require("epoch", epoch > before, f"epoch {epoch} began after epoch {before}")
@@ -89,7 +93,23 @@ class _Checker:
             case "landed":
                 self._landing(event)
             case "rejected":
+                self._at_the_front([event["change"]])
+                self._on_main(event)
                 self._rejection(event)
+
+    def _confirmed_part(self, event: Event) -> None:
+        """It was checked at the intent. All that the push held takes effect, and nothing else."""
+        history = self._history
+        parts = event["landing"]["steps"] if event["type"] == "landing_intended" else [event]
+        due = list(islice(history.confirmed, len(parts)))
+        is_next = event["type"] in ("landing_intended", "rejected") and len(due) == len(parts)
+        is_next = is_next and all(each.items() <= part.items() for each, part in zip(due, parts, strict=True))
+        if not self._require("intent", is_next, f"record {event['index']} is not what its push held next"):
+            history.confirmed.clear()
+        elif event["type"] == "rejected":
+            self._on_main(event)
+        else:
+            self._on_top_of_main(event["landing"])
 
     def _enough_workers(self, event: Event) -> None:
         """A pause's end is recorded after the decisions of the same moment, so look once that has passed."""
@@ -163,12 +183,16 @@ class _Checker:
 
     def _intent(self, landing: Event) -> None:
         history, name = self._history, f"landing {landing['id']}"
-        ids = [id for step in landing["steps"] for id in step["changes"]]
+        ids, landed = list[int](), list[int]()
+        for part in (*landing["steps"], *later_parts(landing)):
+            if "tree" in part:
+                self._selection(part)
+                landed += part["changes"]
+            else:
+                self._rejection(part, landed, {*ids} - {*landed})
+            ids += ended_by(part)
         self._at_the_front(ids)
-        for step in landing["steps"]:
-            self._selection(step)
-        if history.main:
-            self._require("same-base", landing["base"] == history.main, f"{name} is not on top of main")
+        self._on_top_of_main(landing)
         urgent = all(id not in history.changes or history.changes[id].urgent for id in ids)
         self._require(
             "paused", history.paused_over is None, f"{name} began while builds were taking machines down"
@@ -176,6 +200,16 @@ class _Checker:
         self._require("paused", urgent or not history.paused, f"{name} began while an admin's pause held")
         self._require("paused", not history.paused_by_restore, f"{name} began before a restore was checked")
         self._require("paused", not history.paused_for_lost_merges, f"{name} began while merges were lost")
+
+    def _on_top_of_main(self, landing: Event) -> None:
+        if main := self._history.main:
+            what = f"landing {landing['id']} is not on top of main"
+            self._require("same-base", landing["base"] == main, what)
+
+    def _on_main(self, rejected: Event) -> None:
+        if main := self._history.main:
+            what = f"change {rejected['change']} was failed by build {rejected['build']}"
+            self._require("prefix", rejected["main"] == main, f"{what} while main was another commit")
 
     def _selection(self, step: Event) -> None:
         """A pass lands a change only if its diff held all that the change's failed builds did."""
@@ -216,13 +250,11 @@ class _Checker:
                 self._require("tree", step["tree"] == build.tree, f"{what}, which tested another tree")
                 self._exact("same-base", build, earlier, what)
 
-    def _rejection(self, event: Event) -> None:
+    def _rejection(self, event: Event, landing: Sequence[int] = (), failing: Container[int] = ()) -> None:
+        """`landing` and `failing` are the changes ahead of it in the same push."""
         history, id = self._history, event["change"]
         what = f"change {id} was failed by build {event['build']}"
         self._still_queued(id)
-        self._at_the_front([id])
-        if history.main:
-            self._require("prefix", event["main"] == history.main, f"{what} while main was another commit")
         if not (build := self._build(event["build"])) or not build.candidate:
             return
         aborted = bool(build.endings) and build.endings[0] in build.candidate.aborts
@@ -235,9 +267,9 @@ class _Checker:
         )
         failed = build.state == "failed" and build.planned["kind"] == "chain" and cause
         self._require("failed", failed, f"{what}, which is no chain build with a failure of its own")
-        self._exact("prefix", build, [id], what)
+        self._exact("prefix", build, [*landing, id], what)
         if build.candidate.broken == "parent":
-            self._lost_parent(id, what)
+            self._lost_parent(id, failing, what)
         if event.get("second_failure"):
             check_ladder(history, self._findings, event, build)
         # Format 2 had no controls.
@@ -304,12 +336,13 @@ class _Checker:
             "unbuildable", shown, f"{what} as unbuildable, without retries on a machine that runs other trees"
         )
 
-    def _lost_parent(self, id: int, what: str) -> None:
+    def _lost_parent(self, id: int, failing: Container[int], what: str) -> None:
         changes = self._history.changes
         approval = changes[id].approval if id in changes else None
         parents = [*approval.get("needs", ()), *filter(None, [approval.get("after")])] if approval else []
         lost = any(
-            parent in changes and changes[parent].state in ("failed", "withdrawn") for parent in parents
+            parent in failing or (parent in changes and changes[parent].state in ("failed", "withdrawn"))
+            for parent in parents
         )
         if not lost and (self._history.trimmed or self._history.restores):
             self._skip(TRIMMED)

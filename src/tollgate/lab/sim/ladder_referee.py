@@ -97,7 +97,7 @@ class LadderReferee:
         ladder.cited = cited
 
     def check_verdict(self, record: Json, deciding: Attempt, last: Attempt) -> None:
-        change, ladder = record["change"], self._ladders.pop(deciding.path, None)
+        change, ladder = record["change"], self._ladders.get(deciding.path)
         promise(3, ladder and ladder.cited, f"change {change} has no complete ladder")
         assert ladder and ladder.cited
         named = [record[name] for name in ("first_failure", "control", "second_failure")]

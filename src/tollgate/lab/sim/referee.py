@@ -4,8 +4,8 @@ It reads records as plain JSON and uses none of the core's code. It knows a buil
 change that it adds to main as that last moved from outside.
 """
 
-from collections import Counter, defaultdict
-from dataclasses import dataclass
+from collections import Counter, defaultdict, deque
+from dataclasses import dataclass, field
 from typing import Any
 
 from msgspec import json
@@ -27,6 +27,21 @@ class Terms:
     dry_run: bool
     workers: int = 0
     machines: int = 0
+
+
+@dataclass
+class _Prefix:
+    """What has ended ahead of a verdict, if the push that is being checked happens."""
+
+    path: Path
+    content: Content
+    # The changes that this push ends before it, and those of them that it lands.
+    ended: list[int] = field(default_factory=list)
+    landed: set[int] = field(default_factory=set)
+
+
+def _later_parts(landing: Json) -> list[Json]:
+    return [part for each in landing.get("sequels", ()) for part in (*each["rejections"], *each["steps"])]
 
 
 class Referee:
@@ -62,6 +77,9 @@ class Referee:
         self._prospects = Prospects()
         self._intent: Json | None = None
         self._pushed: dict[str, tuple[str, ...]] = {}
+        # What a confirmed push held that has yet to get its own records, with the commits of those steps.
+        self._confirmed: deque[Json] = deque()
+        self._confirmed_commits: deque[str] = deque()
         self._urgent: set[int] = set()
         # The change whose builds each pause is over: 0 for bare main, and None for an admin's.
         self._pauses: Counter[int | None] = Counter()
@@ -75,7 +93,9 @@ class Referee:
         record = json.decode(data)
         self.seen[record["type"]] += 1
         self._records += 1
-        if check := self._checks.get(record["type"]):
+        if self._confirmed and record["type"] not in ("elected", "explained", "landed"):
+            self._check_confirmed(record)
+        elif check := self._checks.get(record["type"]):
             check(record)
 
     def acknowledged(self, change: int, commit: str) -> None:
@@ -163,8 +183,9 @@ class Referee:
             self._on_reached({"commits": self._covers(change)})
 
     def _on_withdrawn(self, record: Json) -> None:
-        landing = [id for step in self._intent["steps"] for id in step["changes"]] if self._intent else []
-        promise(2, record["change"] not in landing, "a change was withdrawn while it was being pushed")
+        parts = (*self._intent["steps"], *_later_parts(self._intent)) if self._intent else ()
+        pushed = [id for part in parts for id in part.get("changes") or [part["change"]]]
+        promise(2, record["change"] not in pushed, "a change was withdrawn while it was being pushed")
         self._end(record["change"], "withdrawn")
 
     def _on_arrived(self, record: Json) -> None:
@@ -348,35 +369,42 @@ class Referee:
         promise(1, not self._intent, "two landings at once")
         landing = self._intent = record["landing"]
         promise(1, landing["base"] == self._main and landing["steps"], "a landing is not on main")
-        content, changes = self._origin.content(landing["base"]), list[int]()
-        for step in landing["steps"]:
-            build = self.builds[step["build"]]
-            self._check_selection(build, step["changes"])
-            changes += step["changes"]
-            promise(2, changes == self.queue[: len(changes)], f"{changes} land out of the queue's order")
+        ahead = _Prefix(self._landed, self._origin.content(landing["base"]))
+        for part in (*landing["steps"], *_later_parts(landing)):
+            (self._check_step if "tree" in part else self._check_verdict)(part, ahead)
+        self._check_not_paused(ahead.ended)
+
+    def _check_step(self, step: Json, ahead: _Prefix) -> None:
+        build = self.builds[step["build"]]
+        self._check_selection(build, step["changes"])
+        changes = ahead.ended = ahead.ended + step["changes"]
+        promise(2, changes == self.queue[: len(changes)], f"{changes} end out of the queue's order")
+        ahead.path = ahead.path.plus(step["changes"])
+        ahead.landed.update(step["changes"])
+        promise(
+            4,
+            build.state == "passed" and not self._is_void(build),
+            f"build {build.id} is no pass that counts",
+        )
+        promise(1, build.kind == "chain", f"a {build.kind} build lands something")
+        promise(1, build.path is ahead.path, f"build {build.id} passed on another base")
+        promise(1, build.job == self.terms.job, "other jobs passed")
+        promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
+        *carried, last = step["changes"]
+        is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}
+        promise(1, len(carried) < self.terms.max_carry or is_a_stack, "too many changes in one commit")
+        for id in step["changes"]:
+            promise(2, not self._missing_parents(id) - ahead.landed, f"{id} lands without its parent")
+            commit = self._commit(id)
             promise(
-                4,
-                build.state == "passed" and not self._is_void(build),
-                f"build {build.id} is no pass that counts",
+                1, not self._origin.conflicts(ahead.content, commit), f"change {id} lands over a conflict"
             )
-            promise(1, build.kind == "chain", f"a {build.kind} build lands something")
-            promise(1, build.path is self._landed.plus(changes), f"build {build.id} passed on another base")
-            promise(1, build.job == self.terms.job, "other jobs passed")
-            promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
-            *carried, last = step["changes"]
-            is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}
-            promise(1, len(carried) < self.terms.max_carry or is_a_stack, "too many changes in one commit")
-            for id in step["changes"]:
-                promise(2, not self._missing_parents(id) - set(changes), f"{id} lands without its parent")
-                commit = self._commit(id)
-                promise(1, not self._origin.conflicts(content, commit), f"change {id} lands over a conflict")
-                lost = self._origin.brings_back(content, commit, self._covers(id))
-                promise(1, not lost, f"change {id} brings back a commit that was forced off main")
-                content = content.plus(self._origin.ancestry(commit))
-            promise(1, step["tree"] == content.tree, "the tree is not main plus its changes")
-            promise(1, {run.tree for run in self._runs(build)} == {step["tree"]}, "another tree was tested")
-            self.seen["carried"] += len(step["changes"]) > 1
-        self._check_not_paused(changes)
+            lost = self._origin.brings_back(ahead.content, commit, self._covers(id))
+            promise(1, not lost, f"change {id} brings back a commit that was forced off main")
+            ahead.content = ahead.content.plus(self._origin.ancestry(commit))
+        promise(1, step["tree"] == ahead.content.tree, "the tree is not main plus its changes")
+        promise(1, {run.tree for run in self._runs(build)} == {step["tree"]}, "another tree was tested")
+        self.seen["carried"] += len(step["changes"]) > 1
 
     def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
         if self._runs_all_tests:
@@ -401,8 +429,12 @@ class Referee:
         return {parent for parent in self._parents[change] if self.endings.get(parent) != "merged"}
 
     def _on_landed(self, record: Json) -> None:
-        promise(2, self._pushed.get(record["landing"]) == tuple(record["commits"]), "that never was pushed")
+        commits = (*record["commits"], *record.get("later_commits", ()))
+        promise(2, self._pushed.get(record["landing"]) == commits, "that never was pushed")
         assert self._intent
+        promise(2, len(record["commits"]) == len(self._intent["steps"]), "a landing has other commits")
+        self._confirmed += _later_parts(self._intent)
+        self._confirmed_commits += record.get("later_commits", ())
         for step in self._intent["steps"]:
             for id in step["changes"]:
                 self._prospects.land(id)
@@ -410,7 +442,25 @@ class Referee:
         self._bases.update(record["commits"])
         self._main, self._intent, self._main_has_failed = record["commits"][-1], None, False
 
+    def _check_confirmed(self, record: Json) -> None:
+        """All that a push held takes effect, in its order, before anything else is decided."""
+        if record["type"] == "rejected":
+            id, due = record["change"], self._confirmed.popleft()
+            promise(3, due.items() <= record.items(), f"the push did not hold this verdict on change {id}")
+            promise(3, record["main"] == self._main, f"change {id} is said to have failed on another main")
+            self.seen["rejected within a push"] += 1
+            self._fail(record)
+            return
+        promise(2, record["type"] == "landing_intended", f"a {record['type']} record parts a push's endings")
+        landing = self._intent = record["landing"]
+        steps = [self._confirmed.popleft() for _ in landing["steps"][: len(self._confirmed)]]
+        is_next = landing["steps"] == steps and landing["base"] == self._main and not _later_parts(landing)
+        promise(2, is_next, f"the push did not hold landing {landing['id']}")
+        self._pushed[landing["id"]] = tuple(self._confirmed_commits.popleft() for _ in steps)
+        self.seen["landed behind a rejection"] += 1
+
     def _on_landing_cancelled(self, record: Json) -> None:
+        self.seen["cancelled with rejections"] += bool(self._intent and _later_parts(self._intent))
         promise(2, record["landing"] not in self._pushed, "a landing was pushed, and counts as cancelled")
         self._intent = None
 
@@ -426,25 +476,34 @@ class Referee:
         self._ladders.closed(self._paths[record["candidate"]])
 
     def _on_rejected(self, record: Json) -> None:
-        id, build = record["change"], self.builds[record["build"]]
-        promise(3, self.queue[0] == id and not self._intent, f"change {id} failed before those ahead ended")
+        promise(3, not self._intent, f"change {record['change']} failed while a push was in doubt")
         promise(3, record["main"] == self._main == self._origin.main, "the origin's main is another")
-        promise(3, build.path is self._landed.plus([id]), f"build {build.id} has another prefix")
+        self._check_verdict(record, _Prefix(self._landed, self._origin.content()))
+        self._check_not_paused([record["change"]])
+        self._fail(record)
+
+    def _fail(self, record: Json) -> None:
+        self.seen[f"rejected for {self.builds[record['build']].reason}"] += 1
+        self.seen["proved by a ladder"] += bool(record["second_failure"])
+        self._end(record["change"], "failed")
+
+    def _check_verdict(self, record: Json, ahead: _Prefix) -> None:
+        id, build = record["change"], self.builds[record["build"]]
+        ahead.ended.append(id)
+        is_next = ahead.ended == self.queue[: len(ahead.ended)]
+        promise(3, is_next, f"change {id} failed before those ahead ended")
+        promise(3, build.path is ahead.path.plus([id]), f"build {build.id} has another prefix")
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
-        self._check_reason(id, build)
+        self._check_reason(id, build, ahead)
         if build.reason in ("tests", "timeout") and record["second_failure"]:
             last = self.builds[record["last_control"]]
             self._ladders.check_verdict(record, build, last)
             self._check_pass_without(id, last, build)
-            promise(3, last.path is self._landed, f"build {last.id} is not main without change {id}")
-            self.seen["proved by a ladder"] += 1
+            promise(3, last.path is ahead.path, f"build {last.id} is not main without change {id}")
         elif build.reason in ("tests", "timeout"):
             self._ladders.check_in_turn(build)
             self._check_control(id, build, record)
-        self._check_not_paused([id])
-        self.seen[f"rejected for {build.reason}"] += 1
-        self._end(id, "failed")
 
     def _check_control(self, change: int, build: Attempt, record: Json) -> None:
         first, control, last = (
@@ -465,7 +524,7 @@ class Referee:
         in_turn = alike and min(alike) < control.started and control.ended < build.started
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
         promise(3, last.ended > build.ended, f"an outage may be going on since build {last.id}")
-        promise(3, last.path is self._landed, f"build {last.id} is not main without change {change}")
+        promise(3, last.path is build.path.before, f"build {last.id} is not main without change {change}")
         self._check_pass_without(change, control, first)
         self._check_pass_without(change, last, build)
 
@@ -477,12 +536,14 @@ class Referee:
         promise(3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}")
         promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
 
-    def _check_reason(self, change: int, build: Attempt) -> None:
+    def _check_reason(self, change: int, build: Attempt, ahead: _Prefix) -> None:
         origin = self._origin
         if build.reason == "parent":
-            promise(3, self._missing_parents(change), f"the parents of {change} have all landed")
+            promise(
+                3, self._missing_parents(change) - ahead.landed, f"the parents of {change} have all landed"
+            )
         elif build.reason == "conflict":
-            main, commit = origin.content(), self._commit(change)
+            main, commit = ahead.content, self._commit(change)
             lost = origin.brings_back(main, commit, self._covers(change))
             promise(3, lost or origin.conflicts(main, commit), "there is no conflict")
         elif build.reason == "unbuildable":
@@ -490,7 +551,7 @@ class Referee:
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")
         else:
             promise(3, any(outcome != "passed" for _, outcome in build.outcomes), "no shard failed")
-            is_red = origin.is_red(origin.content(), self._diff_of(build))
+            is_red = origin.is_red(ahead.content, self._diff_of(build))
             promise(3, not is_red, f"change {change} is blamed for a red main")
         if build.reason == "timeout":
             hangs = [
