@@ -12,7 +12,15 @@ from typing import IO
 
 from tollgate.audit.shell import Git
 from tollgate.base.errors import TollgateError
-from tollgate.lab.workloads.workload import Approve, Header, OutsidePush, Workload, file_path, marker_path
+from tollgate.lab.workloads.workload import (
+    Approve,
+    Header,
+    OutsidePush,
+    Workload,
+    component_dir,
+    file_path,
+    marker_path,
+)
 from tollgate.runtime.git_auth import SignIn
 
 EPOCH = 1_700_000_000
@@ -22,14 +30,20 @@ CHANGES = "refs/changes/"
 
 
 class Repository:
-    """The authors' copy. The gate only sees what is pushed from here."""
+    """The authors' copy. The gate only sees what is pushed from here.
 
-    def __init__(self, folder: Path, workload: Workload) -> None:
+    If it `is_lean`, the files that nobody edits are the same in each folder. Every tree keeps its size, but
+    one disk can hold all the copies of a whole cluster.
+    """
+
+    def __init__(self, folder: Path, workload: Workload, *, is_lean: bool = False) -> None:
         # It pushes to a gate's origin, with the account's own settings.
         self.git = Git.create(folder, SignIn("", {}, {}))
         self.workload = workload
         with self._importing() as stream:
-            _write_first(stream, workload.header)
+            _write_commit(stream, FIRST, "The first commit", "founder", 0, None)
+            _write_files(stream, {".gitattributes": b"*.lock merge=binary\n"})
+            (_write_alike_components if is_lean else _write_components)(stream, workload)
             _write_approvals(stream, workload)
         self.first = self.git.line("rev-parse", FIRST)
         listing = self.git.lines("for-each-ref", "--format=%(refname:lstrip=2) %(objectname)", CHANGES)
@@ -95,13 +109,21 @@ def _edited(commit: Approve | OutsidePush, read: Callable[[str], bytes]) -> dict
     return files
 
 
-def _write_first(stream: IO[bytes], header: Header) -> None:
-    slots = _slots(header)
-    _write_commit(stream, FIRST, "The first commit", "founder", 0, None)
-    _write_files(stream, {".gitattributes": b"*.lock merge=binary\n"})
+def _write_components(stream: IO[bytes], workload: Workload) -> None:
+    slots = _slots(header := workload.header)
     for component in range(header.components):
         paths = (file_path(component, file) for file in range(header.files))
         _write_files(stream, {path: _original(path, slots) for path in paths})
+
+
+def _write_alike_components(stream: IO[bytes], workload: Workload) -> None:
+    slots = _slots(header := workload.header)
+    first = (file_path(0, file) for file in range(header.files))
+    _write_files(stream, {path: _original(path, slots) for path in first})
+    for component in range(1, header.components):
+        stream.write(f"C {component_dir(0)} {component_dir(component)}\n".encode())
+    edited = (file_path(*edit[:2]) for commit in workload.commits.values() for edit in commit.edits)
+    _write_files(stream, {path: _original(path, slots) for path in edited})
 
 
 def _write_approvals(stream: IO[bytes], workload: Workload) -> None:

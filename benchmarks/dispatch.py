@@ -1,0 +1,145 @@
+"""Times a real leader from the plan of a build until the pool has it, at any depth of the queue.
+
+    python -m benchmarks.dispatch --ahead 2000 [--undeclared]
+
+The repository and the changes are those of the workload `target`. No policy runs, and no job.
+Each line is one step, with the CPU time of the leader's own process, and the bytes that machines must fetch.
+"""
+
+import asyncio
+import gc
+import random
+import tempfile
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from unittest import mock
+
+import click
+import uvloop
+from msgspec.structs import replace
+
+from tests.coordinator import rig
+from tollgate.core.model import Candidate, Change, Seat, ShardResult
+from tollgate.core.policy import Idle
+from tollgate.lab.bench.repository import Repository
+from tollgate.lab.workloads.catalog import load_workload
+from tollgate.lab.workloads.workload import Workload
+from tollgate.policy.registry import POLICIES
+
+BEHIND, BURST, THIN, LANDED = 500, 128, 5, 10
+
+
+class InstantPool(rig.FakePool):
+    def dispatch(self, dispatch, ticket) -> None:
+        self._listener.build_started(dispatch.build, [Seat(f"worker-{dispatch.build}", "machine")])
+
+
+class Bench:
+    def __init__(self, leader) -> None:
+        self.leader, self.engine, self.state = leader, leader.engine, leader.engine.state
+        self.streams = set()
+
+    def extend(self, tip: Candidate, changes: Iterable[Change]) -> list[Candidate]:
+        extend = self.engine.submit(lambda gate, _: gate.planner.extend)
+        return [tip := extend(tip, change) for change in changes]
+
+    async def play(self, title: str, candidates: list[Candidate], kind: str = "chain") -> None:
+        def start(gate, _):
+            return [gate.planner.start(each, kind, each.depth, "") for each in candidates]
+
+        waiting = self.engine.submit(start)
+        began, cpu = time.monotonic(), time.process_time()
+        merges, sent = self.leader._assembler.merges, self.bytes_sent()
+        waits = []
+        while waiting:
+            await asyncio.sleep(0.01)
+            self.bytes_sent()
+            assert not (ended := [build for build in waiting if not build.live]), ended[0]
+            waiting = [build for build in waiting if build.state == "waiting"]
+            waits += [time.monotonic() - began] * (len(candidates) - len(waiting) - len(waits))
+        count, merges = len(candidates), self.leader._assembler.merges - merges
+        print(
+            f"{title}: {count / waits[-1]:.1f} builds/s, {merges / waits[-1]:.0f} merges/s,"
+            f" first in {waits[0]:.2f} s, all {count} in {waits[-1]:.2f} s,"
+            f" {1000 * (time.process_time() - cpu) / count:.1f} ms of CPU"
+            f" and {(self.bytes_sent() - sent) / count / 1000:.0f} kB each",
+            flush=True,
+        )
+
+    def bytes_sent(self) -> int:
+        self.streams.update(self.leader.publisher._streams)
+        return sum(each.log.length for each in self.streams)
+
+    async def land(self, candidate: Candidate) -> None:
+        build = self.state.builds_of(candidate)[0]
+        worker = build.seats[0].worker
+        result = ShardResult(shard=0, worker=worker, tree=candidate.tree, outcome="passed", seconds=1)
+        self.leader.pool._listener.shard_ended(build.id, result)
+        self.engine.submit(lambda gate, _: gate.planner.land([build]))
+        await rig.until(lambda: candidate.landed)
+
+
+def compatible(whole: Workload, count: int) -> Workload:
+    """The first changes that merge with each other."""
+    kept, edited = {}, set()
+    for each in whole.approvals:
+        if len(kept) < count and edited.isdisjoint(each.edits) and (not each.after or each.after in kept):
+            kept[each.id] = each
+            edited.update(each.edits)
+    return Workload(whole.header, tuple(kept.values()))
+
+
+async def measure(folder: Path, ahead: int, undone: float, undeclared: bool) -> None:
+    workload = compatible(load_workload("target", 1), ahead + BEHIND)
+    repository, chance = Repository(folder / "authors.git", workload, is_lean=True), random.Random(1)
+    commits = []
+    for approval in workload.approvals:
+        commits.append(commit := repository.commits[approval.id])
+        if chance.random() < undone and not any(each.after == approval.id for each in workload.approvals):
+            who = "-c", "user.name=author", "-c", "user.email=author@example.com"
+            undo = repository.git.line(*who, "commit-tree", "-mUndo", "-p", commit, f"{commit}^^{{tree}}")
+            repository.git.run("update-ref", f"refs/changes/undo-{approval.id}", undo)
+            commits.append(undo)
+    repository.make_origin(folder / "large.git")
+    async with rig.open_site(folder) as site:
+        site.configure("repo", url=str(folder / "large.git"), poll_seconds=30)
+        site.config = replace(
+            site.config, jobs=(replace(site.config.jobs[0], runs_all_tests=not undeclared),)
+        )
+        bench = Bench((await site.elect()).leader)
+        for first in range(0, len(commits), 250):
+            await asyncio.gather(*map(site.approve, commits[first : first + 250]))
+        # As in a coordinator, which makes no full collections while it is busy.
+        gc.set_threshold(*gc.get_threshold()[:2], 2**30)
+        state = bench.state
+        queue = [state.changes[id] for id in state.queue]
+        chain = bench.extend(state.root, queue[:ahead])
+        await bench.play("a new thin chain", chain[THIN - 1 :: THIN])
+        await bench.play("every change behind it", bench.extend(chain[-1], queue[ahead:]))
+        await bench.play("a burst of prefixes", chance.sample(chain, BURST))
+        await bench.land(chain[LANDED - 1])
+        await bench.play("the deepest, after a landing", chain[-1:])
+        await bench.play("a burst, after a landing", chance.sample(chain[LANDED:], BURST))
+        alone = [each for each in queue[LANDED:] if not each.needs and each.id not in state.needed_by]
+        pools = (sorted(chance.sample(alone, 8), key=lambda each: each.id) for _ in range(BURST))
+        await bench.play("scouts of eight", [bench.extend(state.root, each)[-1] for each in pools], "scout")
+        chain = bench.extend(state.root, (each for each in queue[LANDED:ahead] if each is not alone[0]))
+        await bench.play("the thin chain, without its first", chain[THIN - 1 :: THIN])
+
+
+@click.command(help=__doc__)
+@click.option("--ahead", default=2000, show_default=True, type=click.IntRange(BURST + LANDED, 10_000))
+@click.option("--undone", default=0.01, show_default=True, help="The share of changes that the next undoes.")
+@click.option("--undeclared", is_flag=True, help="The job does not declare runs_all_tests.")
+def main(ahead: int, undone: float, undeclared: bool) -> None:
+    with (
+        tempfile.TemporaryDirectory(prefix="tollgate-dispatch-") as folder,
+        mock.patch.dict(POLICIES, classic=Idle),
+        mock.patch.multiple(rig, FakePool=InstantPool, PATIENCE_SECONDS=900),
+    ):
+        uvloop.run(measure(Path(folder), ahead, undone, undeclared))
+
+
+if __name__ == "__main__":
+    main()
