@@ -117,10 +117,9 @@ async def measure(folder: Path, ahead: int, undone: float, undeclared: bool) -> 
         chain = bench.extend(state.root, queue[:ahead])
         await bench.play("a new thin chain", chain[THIN - 1 :: THIN])
         await bench.play("every change behind it", bench.extend(chain[-1], queue[ahead:]))
-        await bench.play("a burst of prefixes", chance.sample(chain, BURST))
         await bench.land(chain[LANDED - 1])
         await bench.play("the deepest, after a landing", chain[-1:])
-        await bench.play("a burst, after a landing", chance.sample(chain[LANDED:], BURST))
+        await bench.play("a burst of prefixes", chance.sample(chain[LANDED:], BURST))
         alone = [each for each in queue[LANDED:] if not each.needs and each.id not in state.needed_by]
         pools = (sorted(chance.sample(alone, 8), key=lambda each: each.id) for _ in range(BURST))
         await bench.play("scouts of eight", [bench.extend(state.root, each)[-1] for each in pools], "scout")

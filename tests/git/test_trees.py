@@ -51,3 +51,18 @@ async def test_comparing_many_versions_of_a_wide_folder_keeps_no_listing(leader)
         assert tracemalloc.get_traced_memory()[0] < len(content)
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_names_and_ids_that_look_like_entries_mislead_no_search_or_comparison(seed):
+    dice = random.Random(seed)
+    names = [b"a", b"b", b"a b", b"x a", b"100644 a", b"x 100644 b", b"4 a"]
+    ids = [each.rjust(20, b"0") for each in (b"100644 a\0", b"100644 b\0", b" a\0 b\0", b"")]
+    kinds = [Entry(mode, id) for mode in (stat.S_IFREG, stat.S_IFDIR, stat.S_IFLNK) for id in ids]
+    old = {name: dice.choice(kinds) for name in names if dice.random() < 0.7}
+    new = {name: entry for name, entry in old.items() if dice.random() < 0.8}
+    new |= {name: dice.choice(kinds) for name in names if dice.random() < 0.2}
+
+    assert [Listing(join_tree(old)).get(name) for name in names] == [old.get(name, ABSENT) for name in names]
+    removed, added = map(trees.by_name, trees.unlike_entries(join_tree(old), join_tree(new)))
+    assert (removed.items(), added.items()) == (old.items() - new.items(), new.items() - old.items())

@@ -206,7 +206,7 @@ LISTED = {
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
     ],
     "git/merge/selection.py": [
-        ("an undone edit shows", "for path in touched.files.keys() - shown", "for path in ()"),
+        ("an undone edit shows", "in touched.files.items():", "in ():"),
     ],
     "git/merge/stand_ins.py": [
         ("only a test stands in for a test", "_kind(path).test >= kind.test", "True"),

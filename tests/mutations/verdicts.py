@@ -3,6 +3,7 @@
 from tests.mutations.mutation import Mutation
 
 DIFFS, BORROWED = "tests/coordinator/test_diffs.py", "tests/stories/test_borrowed_files.py"
+DERIVED = "tests/coordinator/test_derived_bases.py"
 LISTED = {
     ("coordinator/merging/job_bases.py", DIFFS): [
         (
@@ -11,7 +12,7 @@ LISTED = {
             "self._since_fork(span.new, span.old)",
         ),
         ("a proof's controls show a moved file", "and_moves=not has_failed_so", "and_moves=True"),
-        ("a late scout shows what has landed in it", "filter(self._mirror.has, ended)", "()"),
+        ("a late scout shows what has landed in it", "elif self._mirror.has(each[0]):", "elif False:"),
         ("a landing shows all that its changes touch", "if mirror.has(each.commit):", "if False:"),
         (
             "a change is compared anew once main has part of it",
@@ -40,6 +41,24 @@ LISTED = {
             "await self._bases.base_of_probe(build, probe, merged.tree, self._main())",
             "build.base",
         ),
+    ],
+    ("git/merge/hidden.py", DERIVED): [
+        (
+            "a hidden path stays so until it is touched",
+            "if path not in leaves}\n        for",
+            "if False}\n        for",
+        ),
+        (
+            "a path that a merge leaves as it was may be hidden",
+            "(work, _Files(Folders(",
+            "([], _Files(Folders(",
+        ),
+        ("landings may undo each other", "        if work:\n", "        if False:\n"),
+        ("a new main's files are its own", "files[each.path] = as_file(each.new)", "pass"),
+        ("a path that is newly hidden needs all who touched it", "if paths <= below.paths:", "if True:"),
+    ],
+    ("coordinator/merging/job_bases.py", DERIVED): [
+        ("a stretch is reused only as it was cut", " and known[0] == cut", ""),
     ],
     ("git/merge/moves.py", "tests/git/test_selection.py"): [
         ("an edit follows its file", "edit._replace(path=path) if path else edit", "edit"),

@@ -15,11 +15,13 @@ from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, read_loose, write_loose
-from tollgate.git.reader import ObjectReader, WrongContent
+from tollgate.git.reader import ObjectReader
 from tollgate.git.signing import Signer
 
 MOST_TEXT = 200
 CACHED_OBJECTS = 1000
+# Each rebuild of the chain asks for those of every queued commit.
+CACHED_PARENTS = 100_000
 # A change's trees are read when it is approved, and again when it is first merged, which may be hours later.
 CACHED_TREE_BYTES = 64 * 2**20
 # Python has codecs of these names, which git does not know. They take quadratic time.
@@ -79,6 +81,7 @@ class Objects:
         # The last error that damage may explain.
         self.suspect = ""
         self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
+        self._parents = functools.lru_cache(CACHED_PARENTS)(lambda oid: self.commit(oid).parents)
         self._trees, self._tree_bytes = OrderedDict[bytes, bytes](), 0
 
     def close(self) -> None:
@@ -104,7 +107,7 @@ class Objects:
         return self.commit(commit).tree
 
     def parents_of(self, commit: str) -> list[str]:
-        return list(self.commit(commit).parents)
+        return list(self._parents(commit))
 
     def message_of(self, commit: str) -> str:
         found = self.commit(commit)
@@ -135,11 +138,10 @@ class Objects:
     def target_of(self, tag: str) -> str:
         return self.read(bytes.fromhex(tag)).removeprefix(b"object ")[:40].decode()
 
-    def size_of(self, oid: bytes) -> int:
+    def size_of(self, *oids: bytes) -> int:
+        """Of all of them together."""
         with self._noting_damage():
-            if not (header := self._reader.header(oid)):
-                raise WrongContent(f"can't read object {oid.hex()}")
-            return header.size
+            return sum(self._reader.sizes(oids))
 
     def read(self, oid: bytes) -> bytes:
         with self._noting_damage():
@@ -167,8 +169,7 @@ class Objects:
     ) -> str:
         """No `tree` means the empty one. Raises if the tree or a parent is missing."""
         tree = tree or self.write_tree(b"")
-        for oid in (tree, *parents):
-            self.size_of(bytes.fromhex(oid))
+        self.size_of(*map(bytes.fromhex, (tree, *parents)))
         signature = self._signature(at)
         return self._write_commit(tree, parents, signature, signature, message.encode(errors="replace"))
 

@@ -56,6 +56,17 @@ class ObjectReader:
         with self._asking(b"info", [id]) as answers:
             return _header(answers)
 
+    def sizes(self, ids: Sequence[bytes]) -> list[int]:
+        """Raises WrongContent if one is missing."""
+        sizes = []
+        for first in range(0, len(ids), IDS_AT_ONCE):
+            with self._asking(b"info", batch := ids[first : first + IDS_AT_ONCE]) as answers:
+                for id in batch:
+                    if not (header := _header(answers)):
+                        raise WrongContent(f"can't read object {id.hex()}")
+                    sizes.append(header.size)
+        return sizes
+
     def read(self, ids: Sequence[bytes], kind: bytes | None = None) -> list[bytes]:
         """Their contents. Raises WrongContent unless each is there, whole, and of that `kind`."""
         contents = []

@@ -11,6 +11,8 @@ SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
 _ENTRY = re.compile(rb"[0-7]+ [^\0]+\0.{20}", re.S)
 _SLICE = re.compile(rb"(?:%s){1,5000}+" % _ENTRY.pattern, re.S)
+# Parsing a slice costs about as much as so many searches in it.
+SEARCHES_PER_PARSE = 30
 
 
 class Entry(NamedTuple):
@@ -46,10 +48,13 @@ class Listing:
         self._starts = [_place(found[0]) for each in self._slices[1:] if (found := _ENTRY.match(each))]
         self._parsed: dict[int, dict[bytes, Entry]] = {}
         self._edited: set[int] = set()
+        self._found: dict[bytes, Entry] = {}
 
     def get(self, name: bytes) -> Entry:
-        found = (self._entries(number).get(name) for number in self._slices_for(name))
-        return next(filter(None, found), ABSENT)
+        if name not in self._found:
+            found = (self._find(number, name) for number in dict.fromkeys(self._slices_for(name)))
+            self._found[name] = next(filter(None, found), ABSENT)
+        return self._found[name]
 
     def items(self) -> Iterator[tuple[bytes, Entry]]:
         for number in range(len(self._slices)):
@@ -57,6 +62,7 @@ class Listing:
 
     def put(self, name: bytes, entry: Entry) -> None:
         """`ABSENT` removes the name."""
+        self._found.pop(name, None)
         self._edited.update(numbers := self._slices_for(name))
         for number in numbers:
             self._entries(number).pop(name, None)
@@ -71,6 +77,19 @@ class Listing:
     def _slices_for(self, name: bytes) -> tuple[int, int]:
         """As a file, and as a directory."""
         return bisect_right(self._starts, name), bisect_right(self._starts, name + b"/")
+
+    def _find(self, number: int, name: bytes) -> Entry | None:
+        if number in self._parsed or len(self._found) > SEARCHES_PER_PARSE:
+            return self._entries(number).get(name)
+        content, start = self._slices[number], 0
+        # The same bytes may stand in another name, or in an id.
+        while (place := content.find(b" %s\0" % name, start)) >= 0:
+            if not (around := _ENTRY.match(content, _last_boundary(content, start, place))):
+                break
+            if entry := by_name([around[0]]).get(name):
+                return entry
+            start = around.end()
+        return None
 
     def _entries(self, number: int) -> dict[bytes, Entry]:
         if number not in self._parsed:
@@ -117,6 +136,9 @@ def _unlike_slices(before: bytes, after: bytes) -> Iterator[tuple[set[bytes], se
         if pieces[0] and after.startswith(pieces[0], starts[1]):
             starts = [start + len(pieces[0]) for start in starts]
             continue
+        if all(end in (0, len(content)) for end, content in zip(ends, contents, strict=True)):
+            yield unlike_entries(*pieces)
+            return
         slices = [_ENTRY.findall(piece) for piece in pieces]
         if unfinished := [side for side in (0, 1) if 0 < ends[side] < len(contents[side])]:
             shorter = min(unfinished, key=lambda side: _place(slices[side][-1]))
@@ -124,6 +146,45 @@ def _unlike_slices(before: bytes, after: bytes) -> Iterator[tuple[set[bytes], se
             del longer[bisect_right(longer, _place(slices[shorter][-1]), key=_place) :]
         starts = [start + sum(map(len, entries)) for start, entries in zip(starts, slices, strict=True)]
         yield set(slices[0]), set(slices[1])
+
+
+def unlike_entries(before: bytes, after: bytes) -> tuple[set[bytes], set[bytes]]:
+    """The entries that only the first of two trees has, and only the second. It parses no others."""
+    removed, added, left, right = set[bytes](), set[bytes](), 0, 0
+    while (old := _ENTRY.match(before, left)) and (new := _ENTRY.match(after, right)):
+        if old[0] == new[0]:
+            alike = _last_boundary(before, left, left + _common_bytes(before, left, after, right)) - left
+            left, right = left + alike, right + alike
+            continue
+        places = (b"", b"") if old[0][:-20] == new[0][:-20] else (_place(old[0]), _place(new[0]))
+        if places[0] <= places[1]:
+            removed.add(old[0])
+            left = old.end()
+        if places[0] >= places[1]:
+            added.add(new[0])
+            right = new.end()
+    removed.update(_ENTRY.findall(before, left))
+    added.update(_ENTRY.findall(after, right))
+    return removed - added, added - removed
+
+
+def _common_bytes(before: bytes, left: int, after: bytes, right: int) -> int:
+    """How many are the same, from these two places on."""
+    least, most = 0, len(before) - left
+    tried = most
+    while least < most:
+        if after.startswith(before[left + least : left + tried], right + least):
+            least = tried
+        else:
+            most = tried - 1
+        tried = (least + most + 1) // 2
+    return least
+
+
+def _last_boundary(content: bytes, start: int, limit: int) -> int:
+    """Where the last entry ends that lies whole between the boundary `start` and `limit`."""
+    found = _SLICE.match(content, start, limit)
+    return found.end() if found else start
 
 
 def _slice_end(content: bytes, start: int) -> int:

@@ -11,7 +11,7 @@ class Turns:
     """Has long work yield the event loop every `TURN_SECONDS`. Each yield may cost a planning pass."""
 
     def __init__(self) -> None:
-        self._ends_at = 0.0
+        self._ends_at = time.monotonic() + TURN_SECONDS
         self._background = asyncio.Lock()
 
     async def take(self, *, in_background: bool = False) -> bool:

@@ -25,6 +25,7 @@ from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.pool_reports import PoolReports
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.merging.dispatcher import Dispatcher
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.service.approvals import Approvals
@@ -81,7 +82,8 @@ class Leader:
         self.pool = self._make_executor(context, term)
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
-        self._assembler = Assembler(engine, archive, mirror, context.merger, self.pool, kept)
+        self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
+        self._dispatcher = Dispatcher(engine, mirror, self._assembler, self.pool)
         make_outbox, make_pins = (DryRunOutbox, DryRunPins) if config.repo.dry_run else (Outbox, QueuePins)
         self._outbox = make_outbox(engine, archive, mirror, origin, lander_is_due)
         self._pins = pins = make_pins(engine, origin, self._outbox, kept)
@@ -181,7 +183,7 @@ class Leader:
             self._outbox.run(),
             self._admission.run(),
             self._assembler.keep_merging(),
-            self._assembler.keep_dispatching(),
+            self._dispatcher.run(),
             self._snapshots.run(),
             self._indexer.run(),
             self.condition.check_host(),
@@ -213,7 +215,7 @@ class Leader:
                 case effects.Assemble():
                     self._assembler.assemble(effect.candidate)
                 case effects.Dispatch():
-                    self._assembler.dispatch(effect)
+                    self._dispatcher.dispatch(effect)
                 case effects.Push():
                     self._lander.push(effect.landing)
                 case effects.ListLanded():

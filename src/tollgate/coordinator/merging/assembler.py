@@ -1,8 +1,8 @@
-"""Turns candidates into real merges, and hands the builds that are ready to the executor."""
+"""Turns candidates into real merges, and gives each build its base."""
 
 import asyncio
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from weakref import WeakValueDictionary
 
 import structlog
@@ -17,7 +17,6 @@ from tollgate.coordinator.merging.trailers import on_record
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import GONE_COMMIT, KeptCommits
-from tollgate.core.effects import Dispatch
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.git.command import GitFailed
@@ -25,7 +24,6 @@ from tollgate.git.merge.conflicts import ConflictFinder
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.pool.executor import Executor, ReadyBuild
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns
 
@@ -39,8 +37,6 @@ SCOUT_LANES = 6
 # are made again.
 SAVED_EVERY = 64
 FEW_MERGES = 500
-# The most urgent builds of a storm share a pack, and start while the others are packed.
-BUILDS_A_PACK = 400
 # After a failover, the workers of an older scout have its tree.
 FETCH_SECONDS = 30.0
 
@@ -52,17 +48,16 @@ class Assembler:
         archive: Archive,
         mirror: Mirror,
         merger: Merger,
-        executor: Executor,
         kept: KeptCommits,
     ) -> None:
         self._kept = kept
         self._engine, self._state = engine, engine.state
-        self._mirror, self._merger, self._executor = mirror, merger, executor
+        self._mirror, self._merger = mirror, merger
         # Why merging or packing fails, while it does.
         self.trouble: str | None = None
         self.merges = 0
         self._main: Main | None = None
-        self._main_known = asyncio.Event()
+        self.main_known = asyncio.Event()
         self._generation = mirror.generation
         self._merged: dict[int, Merged] = {}
         # Where each lane has got to. These may not be saved.
@@ -73,15 +68,13 @@ class Assembler:
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self.on_record = functools.partial(on_record, archive)
         self._rivals = ConflictFinder(mirror, merger, self.on_record)
-        self._bases = JobBases(self._state, mirror, merger)
+        self._bases = JobBases(self._state, mirror, merger, self.saved_tree)
         self.probes = Probes(engine, mirror, merger, self._bases, self.on_record, self.require_main)
         self.coverage = Coverage(self._state, archive, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
             if build.kind != "scout" or engine.now() - (build.started_at or 0) < FETCH_SECONDS:
                 self.assemble(build.candidate)
-        self._to_dispatch: list[Dispatch] = []
-        self._dispatches_due = asyncio.Event()
 
     @property
     def main(self) -> Main | None:
@@ -99,7 +92,7 @@ class Assembler:
             self._merged[self._state.root_id] = self._merger.start_from(main.history)
         if len(self._merged) > 2 * self._last_kept:
             self._let_go()
-        self._main_known.set()
+        self.main_known.set()
 
     def _let_go(self) -> None:
         """Of the merges that nothing will be built on, so that the mirror may delete them."""
@@ -120,10 +113,6 @@ class Assembler:
             lane = self._scout_lane if {build.kind for build in builds} == {"scout"} else self._chain_lane
             lane.add(min((build.priority for build in builds), default=place), candidate_id)
 
-    def dispatch(self, dispatch: Dispatch) -> None:
-        self._to_dispatch.append(dispatch)
-        self._dispatches_due.set()
-
     async def tree_of(self, candidate_id: int, *, in_background: bool = False) -> str | None:
         """Merges what is missing above the candidate, then itself. None if it conflicts or is not wanted."""
         self.require_main()
@@ -143,7 +132,9 @@ class Assembler:
                 # In a storm, a second failure makes the rest of the first one's merges pointless.
                 if self._abandoned(candidate):
                     return None
-                if not waits:
+                if waits:
+                    steps.append(step)
+                else:
                     with self._engine.faults.contained(f"the merge of change {step.change}"):
                         if not (merged := self._known(step) or await self._merge(merged, step)):
                             return None
@@ -151,7 +142,10 @@ class Assembler:
                     if step.depth % SAVED_EVERY == 0 or step.branches > 1 or self._is_awaited(step):
                         self._save(step, merged)
             if await self._turns.take(in_background=in_background) or waits:
-                merged, steps = self._path_to(candidate)
+                merged = self._caught_up(merged, steps)
+                # Main may have gone further than that.
+                if steps and steps[-1].landed and not candidate.void:
+                    merged, steps = self._path_to(candidate)
         if merged and candidate.id not in self._merged:
             self._save(candidate, merged)
         if merged and merged.tree != candidate.tree:
@@ -173,6 +167,19 @@ class Assembler:
             candidate = parent
         return merged, steps
 
+    def _caught_up(self, merged: Merged, steps: list[Candidate]) -> Merged:
+        """Drops the steps that another lane has made meanwhile. It has left a merge every so often."""
+        place = len(steps)
+        while (place := place - 1) >= max(0, len(steps) - SAVED_EVERY):
+            if further := self._known(steps[place]):
+                merged = further
+                del steps[place:]
+        return merged
+
+    def saved_tree(self, candidate_id: int) -> str | None:
+        merged = self._merged.get(candidate_id)
+        return merged.tree if merged else None
+
     def _known(self, candidate: Candidate) -> Merged | None:
         return self._merged.get(candidate.id) or self._in_hand.get(candidate.id)
 
@@ -187,7 +194,7 @@ class Assembler:
         main, change = self.require_main(), self._state.changes.get(candidate.change or 0)
         if candidate.broken or change is None:
             return None
-        if not self._mirror.has(change.commit) and await self._kept.gone([change]):
+        if not self._merger.has(change.commit) and await self._kept.gone([change]):
             self._engine.submit(Gate.conflicted, candidate.id, (), (), GONE_COMMIT)
             return None
         # A void candidate may lack what has landed since, so main is no ancestor of it.
@@ -228,19 +235,19 @@ class Assembler:
         return shared
 
     async def keep_merging(self) -> None:
-        await self._main_known.wait()
+        await self.main_known.wait()
         await race(self._chain_lane.run(), self._scout_lane.run(), self.probes.keep_listing())
 
     async def _serve(self, candidate_id: int, *, in_background: bool = False) -> None:
         try:
             with self._engine.faults.contained("the making of a tree"):
                 if not await self.tree_of(candidate_id, in_background=in_background):
-                    self._give_up(candidate_id)
+                    self.give_up(candidate_id)
             self.trouble = None
         except Fault:
             asyncio.get_running_loop().call_later(RETRY_SECONDS, self.assemble, candidate_id)
         except Unavailable as error:
-            await self._back_off(error)
+            await self.back_off(error)
             self.assemble(candidate_id)
 
     def _abandoned(self, candidate: Candidate) -> bool:
@@ -249,54 +256,23 @@ class Assembler:
         cancelled = bool(builds) and not candidate.tree
         return bool(candidate.void or cancelled) and not any(build.live for build in builds)
 
-    async def keep_dispatching(self) -> None:
-        await self._main_known.wait()
-        while True:
-            await self._dispatches_due.wait()
-            self._dispatches_due.clear()
-            due = sorted(self._to_dispatch, key=lambda dispatch: dispatch.priority)
-            batch, self._to_dispatch = due[:BUILDS_A_PACK], due[BUILDS_A_PACK:]
-            if self._to_dispatch:
-                self._dispatches_due.set()
-            try:
-                at_fault = await self._engine.faults.serve_batch(batch, self._dispatch, self._work_of)
-                for dispatch, _ in at_fault:
-                    asyncio.get_running_loop().call_later(RETRY_SECONDS, self.dispatch, dispatch)
-                self.trouble = None
-            except Unavailable as error:
-                self._to_dispatch[:0] = batch
-                self._dispatches_due.set()
-                await self._back_off(error)
-
-    def _work_of(self, dispatch: Dispatch) -> str:
-        build = self._state.builds.get(dispatch.build)
-        change = build and (build.subject or build.change)
-        return f"the builds for change {change}" if change else "the builds of main"
-
-    async def _dispatch(self, batch: list[Dispatch]) -> None:
-        state, ready = self._state, list[ReadyBuild]()
-        pairs, seen = list[tuple[int, str, str]](), set[int]()
-        has_commit = functools.cache(self._mirror.has)
-        for dispatch in batch:
-            if dispatch.build not in state.live_builds:
-                continue
-            build = state.builds[dispatch.build]
-            candidate = state.candidates[build.candidate]
-            # A scout outlives the main that it is on, even one that was rewritten and is gone.
-            if await self.tree_of(candidate.id) != dispatch.tree or not has_commit(build.base):
-                self._give_up(candidate.id)
-            elif build.live:
-                pairs += self._differences_to(candidate, dispatch.tree, seen)
-                base = await self._base_for_job(build, dispatch.tree)
-                ready.append(ReadyBuild(dispatch, build, self._bases.with_true_base(build, base)))
-            await self._turns.take()
-        await self._executor.start(ready, [pair[1:] for pair in sorted(pairs)])
+    async def bases_of(self, build: Build, tree: str) -> tuple[str, ...]:
+        """As `Ticket.bases`."""
+        return self._bases.with_true_base(build, await self._base_for_job(build, tree))
 
     async def _base_for_job(self, build: Build, tree: str) -> str:
         """The commit that the job compares its tree with."""
         if build.purpose == "partner":
             return self.probes.base_of(build)
         return await self._bases.base_of(build, tree, self.require_main())
+
+    def steps_to(self, trees: Mapping[int, str]) -> list[tuple[str, str]]:
+        """Pairs of a parent's tree and a tree, parents first, that lead to these candidates' trees."""
+        candidates, seen = self._state.candidates, set[int]()
+        steps = (
+            step for id, tree in trees.items() for step in self._differences_to(candidates[id], tree, seen)
+        )
+        return [step[1:] for step in sorted(steps)]
 
     def _differences_to(
         self, candidate: Candidate, tree: str, seen: set[int]
@@ -316,13 +292,13 @@ class Assembler:
             candidate = parent
         yield depth, tree, tree
 
-    def _give_up(self, candidate_id: int) -> None:
+    def give_up(self, candidate_id: int) -> None:
         candidate = self._state.candidates.get(candidate_id)
         for build in self._state.builds_of(candidate) if candidate else ():
             if build.state == "waiting":
                 self._engine.submit(Gate.build_lost, build.id, "its tree could not be made again", None)
 
-    async def _back_off(self, error: Unavailable) -> None:
+    async def back_off(self, error: Unavailable) -> None:
         self.trouble = f"can't prepare builds: {error}"
         log.warning("can't prepare builds", error=str(error))
         if isinstance(error, GitFailed):
@@ -330,4 +306,5 @@ class Assembler:
             self._merged = {id: each for id, each in self._merged.items() if id == self._state.root_id}
             self._in_hand.clear()
             self._merger.forget()
+            self._bases.forget()
         await asyncio.sleep(RETRY_SECONDS)

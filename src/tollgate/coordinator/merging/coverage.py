@@ -69,7 +69,7 @@ class Coverage:
         held = (commit for commit in change.covers if commit not in shared)
         own = {change.commit, *(commit for commit in held if self._state.may_bring(change, commit))}
         landed_first = [change.after] if change.after and change.after not in change.needs else []
-        await self._mirror.require([change.commit])
+        await self._merger.require(change.commit)
         forks = {parent for commit in own for parent in self._mirror.objects.parents_of(commit)} - own
         branch = self._mirror.repo.branch
         if dropped := await self._merger.lacks(onto, forks.difference(shared), main.history):

@@ -1,21 +1,28 @@
 """Gives each build the commit that its job compares its tree with. The core says what must show."""
 
 import functools
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Container, Hashable
 from typing import NamedTuple
 
-from tollgate.core.model import ALL_FILES, Build, Debt, Probe, Span
+from tollgate.core.model import ALL_FILES, Build, Candidate, Debt, Probe, Span
 from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge import selection
 from tollgate.git.merge.conflicts import MOST_LANDINGS, first_parent_steps
+from tollgate.git.merge.hidden import NOTHING_HIDDEN, Hidden, HiddenPaths, Stretch
 from tollgate.git.merge.merger import Merger
 from tollgate.git.merge.moves import Moves
 from tollgate.git.merge.selection import Touched
 from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.runtime.turns import Turns
 
-# What a piece of work touched is forgotten once so many builds in a row have not needed it.
-REMEMBERED_FOR_BUILDS = 200
+TIDIED_EVERY_BUILDS = 200
+# What a piece of work touched is forgotten once it is not queued, and so many views have not needed it.
+REMEMBERED_FOR_VIEWS = 200
+KEPT_VIEWS, KEPT_BASES = 64, 256
+
+# A candidate, and its tree.
+_Place = tuple[int, str]
 
 
 class _Work(NamedTuple):
@@ -26,24 +33,57 @@ class _Work(NamedTuple):
     times_reached: int | None
 
 
+class _View(NamedTuple):
+    """All that decides which paths are hidden, besides the candidate."""
+
+    true_base: str
+    base: str
+    main: str
+    # A scout is on the main of its day, which may be gone. It holds no landings, but changes that have ended.
+    is_on_main: bool
+    # It holds the changes beyond this depth.
+    depth: int
+
+
+class _Cut(NamedTuple):
+    """A stretch, by the trees at its ends. Each change that has ended is given as its commit and a main."""
+
+    before: str
+    after: str
+    changes: tuple[_Work | tuple[str, str], ...]
+
+
 class JobBases:
-    def __init__(self, state: State, mirror: Mirror, merger: Merger) -> None:
-        self._state, self._mirror, self._merger = state, mirror, merger
-        self._moves = Moves(mirror)
+    def __init__(
+        self, state: State, mirror: Mirror, merger: Merger, saved_tree: Callable[[int], str | None]
+    ) -> None:
+        """`saved_tree` gives a candidate's tree, if that is on disk."""
+        self._state, self._mirror, self._merger, self._saved_tree = state, mirror, merger, saved_tree
+        self._moves, self._turns = Moves(mirror), Turns()
         # By build.
         self._made: dict[int, str] = {}
-        mirror.maintenance.in_use["bases"] = lambda: list(self._made.values())
         self._touched: dict[Hashable, list[Touched] | None] = {}
         self._touched_earlier: dict[Hashable, list[Touched] | None] = {}
-        self._served = 0
+        self._builds_served = self._views_made = 0
+        self.forget()
+        mirror.maintenance.in_use["bases"] = lambda: [*self._made.values(), *self._written.values()]
+
+    def forget(self) -> None:
+        """Drops all that assumes an object to be on disk."""
+        self._generation, self._hidden = self._mirror.generation, HiddenPaths(self._mirror)
+        self._written: selection.Written = {}
+        self._views: dict[_View, dict[_Place, Hidden]] = {}
+        # By the candidate at the end of each.
+        self._stretches: dict[int, tuple[_Cut, Stretch]] = {}
 
     async def base_of(self, build: Build, tree: str, main: Main) -> str:
         """`main` is the state's main at the call."""
         if self._state.runs_all_tests:
             return build.base
+        self._tidy()
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
         base = self._true_base(build)
-        made, widest_on = await self._showing(build, base, tree, await self._held(build, main), main)
+        made, widest_on = await self._showing(build, base, tree, await self._held(build, tree, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
             made = self._made[build.id] = await selection.write_base(
@@ -92,6 +132,7 @@ class JobBases:
     async def base_of_probe(self, build: Build, probe: Probe, tree: str, main: Main) -> str:
         if self._state.runs_all_tests:
             return build.base
+        self._tidy()
         change = self._state.changes[build.change or 0]
         held = await self._landed_between(build.base, probe.onto, main)
         for commit in (*probe.carried, change.commit):
@@ -113,17 +154,15 @@ class JobBases:
         self, build: Build, base: str, tree: str, held: list[Touched], main: Main
     ) -> tuple[str, str | None]:
         """If every other file must show too, the second is a base that shows all but what is borrowed."""
-        self._served += 1
-        if self._served % REMEMBERED_FOR_BUILDS == 0:
-            self._made = {id: each for id, each in self._made.items() if id in self._state.live_builds}
-            self._touched, self._touched_earlier = {}, self._touched
         landed, borrowed, is_widest = list[Touched](), list[Touched](), False
         for span in build.also:
             key = (span, build.base) if span.reached else span
             touched = await self._remembered(key, self._of_span, span, build.base, main)
             (landed if span.of_main or span.reached else borrowed).extend(touched or ())
             is_widest |= touched is None
-        write = functools.partial(selection.write_showing, self._mirror.objects, self._moves, base, tree)
+        write = functools.partial(
+            selection.write_showing, self._mirror.objects, self._moves, base, tree, written=self._written
+        )
         made = await write(held + landed, borrowed, build.planned_at)
         if made != build.base:
             self._made[build.id] = made
@@ -134,23 +173,85 @@ class JobBases:
         self._made[build.id] = widest
         return widest
 
-    async def _held(self, build: Build, main: Main) -> list[Touched]:
-        """What its changes touch, and the landings since its base."""
+    def _tidy(self) -> None:
+        if self._generation != self._mirror.generation:
+            self.forget()
+        self._builds_served += 1
+        if self._builds_served % TIDIED_EVERY_BUILDS == 0:
+            candidates = self._state.candidates
+            self._made = {id: each for id, each in self._made.items() if id in self._state.live_builds}
+            self._written = dict([*self._written.items()][-KEPT_BASES:])
+            for gone in [id for id in self._stretches if id not in candidates or candidates[id].void]:
+                del self._stretches[gone]
+            for known in self._views.values():
+                for place in [each for each in known if each[0] not in self._stretches]:
+                    del known[place]
+
+    async def _held(self, build: Build, tree: str, main: Main) -> list[Touched]:
+        """What its changes touch, and the landings since its base, as far as a plain diff may hide it."""
         state = self._state
         if build.id not in state.builds:
             return []
-        # A scout is on the main of its day, which may be gone.
-        is_on_main = build.kind != "scout" and not state.candidates[build.candidate].void
+        candidate = state.candidates[build.candidate]
+        is_on_main = build.kind != "scout" and not candidate.void
+        depth = state.root.depth if is_on_main else build.base_depth
+        view = _View(self._true_base(build), build.base, main.commit, is_on_main, depth)
+        known = self._known_in(view)
         # Read before any wait, since a landing alters the changes and leaves `main` behind.
-        changes = list(filter(None, map(state.changes.get, state.members(build))))
-        keys = [_Work(each.id, each.commit, each.times_reached) for each in changes if each.state == "queued"]
-        ended = [each.commit for each in changes if each.state != "queued" and not is_on_main]
-        found = await self._landed_between(build.base, main.commit, main) if is_on_main else []
-        for commit in filter(self._mirror.has, ended):
-            found += await self._beyond(commit, build.base, main)
-        for key in keys:
-            found += await self._remembered(key, self._since_fork, key.commit, main.history) or ()
-        return found
+        lowest, cuts = self._cut(view, candidate, tree, known)
+        if not (hidden := known.get(lowest)):
+            landed = await self._landed_between(build.base, main.commit, main) if is_on_main else []
+            stretch = await self._hidden.of_landings(landed, main.commit)
+            hidden = known[lowest] = await self._hidden.after(NOTHING_HIDDEN, stretch, view.true_base)
+        for id, cut in reversed(cuts.items()):
+            stretch = await self._stretch(id, cut, main)
+            hidden = known[id, cut.after] = await self._hidden.after(hidden, stretch, view.true_base)
+        return list(hidden.work)
+
+    def _known_in(self, view: _View) -> dict[_Place, Hidden]:
+        if view not in self._views:
+            present = [each for each in self._views.items() if each[0].main == view.main]
+            self._views = dict([*present[-KEPT_VIEWS:], (view, {})])
+            self._views_made += 1
+            if self._views_made % REMEMBERED_FOR_VIEWS == 0:
+                known, queued = self._touched, map(self._state.changes.__getitem__, self._state.queue)
+                kept = (_Work(each.id, each.commit, each.times_reached) for each in queued)
+                self._touched, self._touched_earlier = (
+                    {key: known[key] for key in kept if key in known},
+                    known,
+                )
+        return self._views[view]
+
+    def _cut(
+        self, view: _View, candidate: Candidate, tree: str, known: Container[_Place]
+    ) -> tuple[_Place, dict[int, _Cut]]:
+        """The nearest place that is known, or else the lowest, and the stretches from there, last first."""
+        state, cuts = self._state, dict[int, _Cut]()
+        lowest_tree = self._mirror.objects.tree_of(view.main if view.is_on_main else view.base)
+        top, changes = candidate.id, list[_Work | tuple[str, str]]()
+        while candidate.depth > view.depth and (top, tree) not in known:
+            if (change := state.changes.get(candidate.change or 0)) and change.state == "queued":
+                changes.append(_Work(change.id, change.commit, change.times_reached))
+            elif change and not view.is_on_main:
+                changes.append((change.commit, view.base))
+            candidate = state.candidates[candidate.parent or 0]
+            if before := self._saved_tree(candidate.id) if candidate.depth > view.depth else lowest_tree:
+                cuts[top] = _Cut(before, tree, tuple(reversed(changes)))
+                top, tree, changes = candidate.id, before, []
+        return (top, tree), cuts
+
+    async def _stretch(self, candidate: int, cut: _Cut, main: Main) -> Stretch:
+        if (known := self._stretches.get(candidate)) and known[0] == cut:
+            return known[1]
+        work = list[Touched]()
+        for each in cut.changes:
+            if isinstance(each, _Work):
+                work += await self._remembered(each, self._since_fork, each.commit, main.history) or ()
+            elif self._mirror.has(each[0]):
+                work += await self._remembered(each, self._beyond, *each, main) or ()
+        stretch = await self._hidden.of_changes(work, cut.before, cut.after)
+        self._stretches[candidate] = cut, stretch
+        return stretch
 
     async def _landed_between(self, base: str, commit: str, main: Main) -> list[Touched]:
         found = list[Touched]()
@@ -162,11 +263,12 @@ class JobBases:
     async def _remembered(
         self, key: Hashable, find: Callable[..., Awaitable[list[Touched] | None]], *arguments: object
     ) -> list[Touched] | None:
-        if key not in self._touched:
-            known = self._touched_earlier
-            found = known.pop(key) if key in known else await find(*arguments)
-            self._touched[key] = found
-        return self._touched[key]
+        if key in self._touched:
+            return self._touched[key]
+        known = self._touched_earlier
+        found = self._touched[key] = known.pop(key) if key in known else await find(*arguments)
+        await self._turns.take()
+        return found
 
     async def _of_landing(self, commit: str, main: Main) -> list[Touched]:
         """A change touches more than its landing shows, if main or a change beside it has the same edit."""

@@ -11,7 +11,6 @@ from tollgate.packs.publish.publisher import Publisher
 from tollgate.pool.executor import ReadyBuild
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.pool import Pool
-from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.interface import Term
 
@@ -32,9 +31,8 @@ class WorkerExecutor(Pool):
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
         """All are packed at once, since each pack costs two runs of git."""
-        main, publish = self._require_main(), self._publisher.publish
-        with_bases = (publish(main, [(main.tree, dispatch.tree)], *bases) for dispatch, _, bases in builds)
-        await all_of([publish(main, steps), *with_bases])
+        wanted = [(dispatch.tree, *bases) for dispatch, _, bases in builds]
+        await self._publisher.publish(self._require_main(), steps, wanted)
         for dispatch, build, bases in builds:
             main, at = self._require_main(), build.planned_at
             ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)

@@ -10,21 +10,31 @@ from tollgate.git.objects import Objects
 from tollgate.git.trees import ABSENT, Entry, Listing
 from tollgate.runtime.turns import Turns
 
+# The trees of neighbouring builds have nearly all their folders in common.
+SHARED_LISTINGS, MOST_SHARED_BYTES = 2048, 2**13
+_shared_listing = functools.lru_cache(SHARED_LISTINGS)(Listing)
+
 
 class Folders:
     """One tree, by path."""
 
     def __init__(self, objects: Objects, id: bytes) -> None:
         self._objects, self.id = objects, id
-        self._listing = functools.cache(lambda id: Listing(objects.read_tree(id)))
+        self._listings: dict[bytes, Listing] = {}
+        self._entries: dict[bytes, Entry] = {}
 
     def entry(self, path: bytes) -> Entry:
-        folder, _, name = path.rpartition(b"/")
-        nearest, id = self.folders_to(folder)[0]
-        return self._listing(id).get(name) if nearest == folder else ABSENT
+        if not (entry := self._entries.get(path)):
+            entry = Entry(stat.S_IFDIR, self.id)
+            for name in path.split(b"/"):
+                entry = self._listing(entry.id).get(name) if entry.mode == stat.S_IFDIR else ABSENT
+            self._entries[path] = entry
+        return entry
 
     def blocker(self, path: bytes) -> bytes | None:
         """A file in it if it is a folder, or the file that has the name of a folder above it."""
+        if as_file(self.entry(path)).id:
+            return None
         nearest, id = self.folders_to(path)[0]
         if nearest == path:
             return next((file for file, _ in self.files_in(path, id)), path)
@@ -33,11 +43,12 @@ class Folders:
 
     def folders_to(self, folder: bytes) -> list[tuple[bytes, bytes]]:
         """The path and id of each folder on the way to this one that the tree has, deepest first."""
-        found = [(b"", self.id)]
+        found, prefix = [(b"", self.id)], b""
         for name in folder.split(b"/"):
             if not is_folder(entry := self._listing(found[-1][1]).get(name)):
                 break
-            found.append((posixpath.join(found[-1][0], name), entry.id))
+            found.append((prefix + name, entry.id))
+            prefix += name + b"/"
         return found[::-1]
 
     def files_in(self, folder: bytes, id: bytes) -> Iterator[tuple[bytes, Entry]]:
@@ -77,6 +88,13 @@ class Folders:
                 folders[above].put(name, Entry(stat.S_IFDIR, bytes.fromhex(id)) if content else ABSENT)
         return id
 
+    def _listing(self, id: bytes) -> Listing:
+        """Not to be edited."""
+        if id not in self._listings:
+            content = self._objects.read_tree(id)
+            self._listings[id] = (_shared_listing if len(content) <= MOST_SHARED_BYTES else Listing)(content)
+        return self._listings[id]
+
     def _copy(self, folder: bytes) -> Listing:
         """Empty if there is no such folder."""
         nearest, id = self.folders_to(folder)[0]
@@ -85,3 +103,7 @@ class Folders:
 
 def is_folder(entry: Entry) -> bool:
     return stat.S_ISDIR(entry.mode)
+
+
+def as_file(entry: Entry) -> Entry:
+    return ABSENT if is_folder(entry) else entry

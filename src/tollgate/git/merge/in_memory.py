@@ -14,6 +14,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from tollgate.git.merge import attributes
+from tollgate.git.trees import unlike_entries
 
 # A larger change would hold up the event loop.
 MOST_DIRECTORIES = 200
@@ -141,11 +142,15 @@ class TrivialMerges:
         if (base, theirs) not in self._differences:
             if len(self._differences) > REMEMBERED:
                 self._differences.clear()
-            old, new = self._entries(base), _parse(self._read_tree(theirs))
-            names = {name for name, _ in old.items() ^ new.items()}
-            self._differences[base, theirs] = [
-                (each, old.get(each, b""), new.get(each, b"")) for each in names
-            ]
+            old, before, after = self._entries(base), self._read_tree(base), self._read_tree(theirs)
+            if len(after) > MOST_TREE_BYTES:
+                raise NeedsGit
+            removed, added = (_parse(b"".join(side)) for side in unlike_entries(before, after))
+            changed = [(name, old.get(name, b""), added.get(name, b"")) for name in removed | added]
+            # Or else their tree has a name twice, or something that is no entry.
+            if sum(len(now) - len(was) for _, was, now in changed) != len(after) - len(before):
+                raise NeedsGit
+            self._differences[base, theirs] = changed
         return self._differences[base, theirs]
 
 

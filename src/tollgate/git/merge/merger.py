@@ -49,6 +49,15 @@ class Merger:
         # Two futures differ in few directories, so most of what a merge gives is on disk already.
         self._written: set[bytes] = set()
 
+    def has(self, commit: str) -> bool:
+        """Whether the mirror has this approved commit. Git is not asked again once it has been merged."""
+        self._forget_if_dropped()
+        return commit in self._trees or self._mirror.has(commit)
+
+    async def require(self, commit: str) -> None:
+        if not self.has(commit):
+            await self._mirror.require([commit])
+
     def start_from(self, main: str) -> Merged:
         """Takes a `Main.history`."""
         merged = Merged(self._objects.tree_of(main), (main,), main, self._mirror.generation)
@@ -65,7 +74,7 @@ class Merger:
         `shared`: the commits of `commit` that `onto` holds and `main` does not. None if that is unknown.
         """
         self._check(onto)
-        await self._require(commit)
+        await self.require(commit)
         if main:
             await self._forks.follow(main)
         history, squashes = main or onto.main, self._mirror.squashes
@@ -96,7 +105,7 @@ class Merger:
 
         `ahead` are those of its ancestors that are to count as merged too.
         """
-        await self._require(commit)
+        await self.require(commit)
         if known := await self._forks.base(commit, main, shared=ahead):
             return known
         squashes = self._mirror.squashes
@@ -161,10 +170,6 @@ class Merger:
             self._written.clear()
         if merged.generation != self._generation:
             raise GitFailed("the mirror has dropped its merges")
-
-    async def _require(self, commit: str) -> None:
-        if commit not in self._trees:
-            await self._mirror.require([commit])
 
     def _tree_of(self, commit: str) -> bytes:
         if commit not in self._trees:

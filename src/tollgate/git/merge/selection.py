@@ -13,7 +13,7 @@ from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 from typing import NamedTuple
 
 from tollgate.git.commits import parse_landed
-from tollgate.git.merge.folders import Folders, is_folder
+from tollgate.git.merge.folders import Folders, as_file, is_folder
 from tollgate.git.merge.moves import Moves
 from tollgate.git.merge.stand_ins import StandIns, has_no_like
 from tollgate.git.objects import Objects
@@ -24,6 +24,10 @@ RECENT_LANDINGS = 8
 PATHS_PER_TURN = 200
 # The twin of a larger file is empty.
 MOST_TWIN_BYTES = 2**20
+
+
+# The commits that were made, by a base and its edits.
+Written = dict[tuple[str, frozenset[tuple[bytes, Entry]]], str]
 
 
 class Touched(NamedTuple):
@@ -61,27 +65,37 @@ async def write_showing(
     held: Sequence[Touched],
     borrowed: Sequence[Touched],
     at: float,
+    written: Written | None = None,
 ) -> str:
     """`base`, or a child of it, that differs from `tree` in all these paths.
 
     `held` is what the build's changes touch, and landings. `borrowed` is work that the tree may lack.
     """
-    sides = bytes.fromhex(objects.tree_of(base)), bytes.fromhex(tree)
-    shown = {changed.path async for changed in _differing_files(objects, *sides)}
-    start, tested, edits = Folders(objects, sides[0]), Folders(objects, sides[1]), dict[bytes, Entry]()
-    turns = Turns()
+    start, tested = (Folders(objects, bytes.fromhex(each)) for each in (objects.tree_of(base), tree))
+    edits, turns = dict[bytes, Entry](), Turns()
+
+    def is_hidden(path: bytes) -> bool:
+        return as_file(start.entry(path)) == as_file(tested.entry(path))
 
     async def reveal(path: bytes, entry: Entry | None) -> None:
-        if entry and path not in shown and (blocker := tested.blocker(path)):
-            path, entry = blocker, ABSENT
-        if entry and path not in shown and not edits.get(path, ABSENT).id and not start.blocker(path):
-            edits[path] = entry
+        if entry and is_hidden(path):
+            if blocker := tested.blocker(path):
+                path, entry = blocker, ABSENT
+            if (
+                (not blocker or is_hidden(path))
+                and not edits.get(path, ABSENT).id
+                and not start.blocker(path)
+            ):
+                edits[path] = entry
         await turns.take()
 
     for touched in held:
-        for path in touched.files.keys() - shown:
-            changed = await _followed(moves, touched, touched.files[path], tested)
-            await reveal(changed.path, _as_it_was(tested, changed, has_landed=bool(touched.landed_as)))
+        for path, edit in touched.files.items():
+            if is_hidden(path):
+                changed = await _followed(moves, touched, edit, tested)
+                await reveal(changed.path, _as_it_was(tested, changed, has_landed=bool(touched.landed_as)))
+            else:
+                await turns.take()
     here = StandIns(objects, tested)
     for touched in borrowed:
         fork = Folders(objects, bytes.fromhex(objects.tree_of(touched.fork)))
@@ -93,8 +107,8 @@ async def write_showing(
                 (await moves.follow(edit._replace(path=path), touched.fork, tested)).path
                 for path in (() if edit.old.id else at_fork.beside(edit.path))
             }
-            present = _file(tested.entry(changed.path))
-            kept = {path for path in neighbours if _file(tested.entry(path)).id}
+            present = as_file(tested.entry(changed.path))
+            kept = {path for path in neighbours if as_file(tested.entry(path)).id}
             if kept != neighbours or not (kept or present.id):
                 kept |= here.beside(changed.path) if changed.new.id else set()
             for path in kept:
@@ -102,32 +116,33 @@ async def write_showing(
             if present.id:
                 # It must not seem to be undone, as a check of compatibility would then fail.
                 await reveal(
-                    changed.path, _twin(objects, present, changed) if _file(changed.old).id else ABSENT
+                    changed.path, _twin(objects, present, changed) if as_file(changed.old).id else ABSENT
                 )
             elif not kept:
                 await reveal(changed.path, _as_deleted(changed))
-    return await _write_child(objects, base, edits, "all that its changes touch", at) if edits else base
+    if not edits:
+        return base
+    written, key = {} if written is None else written, (base, frozenset(edits.items()))
+    made = written.pop(key, "") or await _write_child(objects, base, edits, "all that its changes touch", at)
+    written[key] = made
+    return made
 
 
 async def _followed(moves: Moves, touched: Touched, edit: Difference, tested: Folders) -> Difference:
     return await moves.follow(edit, touched.fork if edit.old.id else touched.landed_as, tested)
 
 
-def _file(entry: Entry) -> Entry:
-    return ABSENT if is_folder(entry) else entry
-
-
 def _as_it_was(tested: Folders, changed: Difference, *, has_landed: bool) -> Entry | None:
     """A version of the file that the tree does not have."""
-    old, new = _file(changed.old), _file(changed.new)
-    if (present := _file(tested.entry(changed.path))).id:
+    old, new = as_file(changed.old), as_file(changed.new)
+    if (present := as_file(tested.entry(changed.path))).id:
         return new if old == present else old
     # Whatever deleted an edited file shows it.
     return None if old.id and new.id and not has_landed else _as_deleted(changed)
 
 
 def _as_deleted(changed: Difference) -> Entry:
-    return changed.new if _file(changed.new).id else changed.old
+    return changed.new if as_file(changed.new).id else changed.old
 
 
 async def write_widest(
@@ -140,8 +155,8 @@ async def write_widest(
     """
     real, narrow = (Folders(objects, bytes.fromhex(objects.tree_of(each))) for each in (base, made))
     inside, kept = tuple(folder and folder + b"/" for folder in folders), dict[bytes, Entry]()
-    async for changed in _differing_files(objects, narrow.id, bytes.fromhex(tree)):
-        old, new = _file(changed.old), _file(changed.new)
+    async for changed in differing_files(objects, narrow.id, bytes.fromhex(tree)):
+        old, new = as_file(changed.old), as_file(changed.new)
         if not (old.id and changed.path.startswith(inside)):
             continue
         if old == real.entry(changed.path):
@@ -175,7 +190,7 @@ async def write_base(
     The diff looks like the change undone, so a job that selects by status or by lines selects the same.
     """
     tested, edits = Folders(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
-    stand_ins, standing = StandIns(objects, tested), set[frozenset[bytes]]()
+    stand_ins, standing, turns = StandIns(objects, tested), set[frozenset[bytes]](), Turns()
     async for edit in _changed_files(objects, fork, change):
         changed = await moves.follow(edit, fork if edit.old.id else None, tested)
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
@@ -188,7 +203,7 @@ async def write_base(
         standing.add(chosen)
         if widely and not present.id and has_no_like(path, chosen):
             edits[path] = new
-        await asyncio.sleep(0)
+        await turns.take()
     # The base lacks the stand-ins, so they show as added, like the files that they stand in for.
     paths = {path for chosen in standing for path in chosen}
     folders = {path for path in paths if not path or is_folder(tested.entry(path))}
@@ -217,7 +232,7 @@ async def write_hiding_deletions(
     tested, own = (Folders(objects, bytes.fromhex(each)) for each in (tree, objects.tree_of(change)))
     edits = dict[bytes, Entry]()
     async for edit in _changed_files(objects, fork, change):
-        if not edit.new.id and (entry := _file(tested.entry(edit.path))).id:
+        if not edit.new.id and (entry := as_file(tested.entry(edit.path))).id:
             moved = edit if and_moves else await moves.follow(edit._replace(new=edit.old), fork, own)
             edits |= {edit.path: entry} if moved.path == edit.path else {}
     return await _write_child(objects, base, edits, "all that a change leaves", at) if edits else base
@@ -233,7 +248,7 @@ def _twin(objects: Objects, entry: Entry, changed: Difference) -> Entry:
 
 def _undone(entry: Entry, changed: Difference) -> Entry:
     """The change's version of the file, unless the tree has that."""
-    return _file(changed.old if changed.new == entry else changed.new)
+    return as_file(changed.old if changed.new == entry else changed.new)
 
 
 def _is_landing(objects: Objects, commit: str) -> bool:
@@ -241,10 +256,10 @@ def _is_landing(objects: Objects, commit: str) -> bool:
 
 
 def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]:
-    return _differing_files(objects, *(bytes.fromhex(objects.tree_of(commit)) for commit in commits))
+    return differing_files(objects, *(bytes.fromhex(objects.tree_of(commit)) for commit in commits))
 
 
-async def _differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Difference]:
+async def differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Difference]:
     for count, changed in enumerate(differences(objects.read_tree, *trees), start=1):
         if not changed.is_directory and changed.old != changed.new:
             yield changed

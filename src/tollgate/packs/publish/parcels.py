@@ -22,7 +22,7 @@ class Parcel:
 
 
 def divide(
-    files: Objects, known: Iterable[Parcel], size_of: Callable[[bytes], int]
+    files: Objects, known: Iterable[Parcel], size_of: Callable[..., int]
 ) -> tuple[Objects, set[Parcel]]:
     """Returns the files that go in the stream, and the parcels that hold the others.
 
@@ -38,7 +38,7 @@ def divide(
     return (files, parcels) if _is_light(files, size_of) else ({}, {*parcels, Parcel(files)})
 
 
-def _is_light(files: Objects, size_of: Callable[[bytes], int]) -> bool:
+def _is_light(files: Objects, size_of: Callable[..., int]) -> bool:
     if len(files) > MOST_STREAMED_FILES:
         return False
-    return sum(size_of(bytes.fromhex(oid.decode())) for oid in files) <= MOST_STREAMED_BYTES
+    return size_of(*(bytes.fromhex(oid.decode()) for oid in files)) <= MOST_STREAMED_BYTES

@@ -85,9 +85,16 @@ class Publisher:
         self._pending: dict[tuple[str, ...], str] = {}
         self._turn = asyncio.Lock()
 
-    async def publish(self, main: Main, pairs: Iterable[tuple[str, str]], *bases: str) -> None:
-        """Takes (parent tree, tree) pairs, parents first. Calls that overlap share one pack."""
-        wanted = {(tree, *(bases or [main.commit])): parent for parent, tree in pairs}
+    async def publish(
+        self, main: Main, pairs: Iterable[tuple[str, str]], builds: Iterable[tuple[str, ...]] = ()
+    ) -> None:
+        """Takes (parent tree, tree) pairs, parents first, and each build as its tree and its bases.
+
+        Calls that overlap share one pack.
+        """
+        parents = {tree: parent for parent, tree in pairs}
+        keys = (*((tree, main.commit) for tree in parents), *builds)
+        wanted = {key: parents.get(key[0], main.tree) for key in keys}
         self._pending |= wanted
         async with self._turn:
             wanted, self._pending = self._pending | wanted, {}
@@ -99,7 +106,7 @@ class Publisher:
         """Immediate for a tree that was published. `bases` are as in a ticket, and by default main."""
         base, *true_base = bases = bases or (main.commit,)
         while not (stream := self._stream_with(tree, *bases)):
-            await self.publish(main, [(main.tree, tree)], *bases)
+            await self.publish(main, [], [(tree, *bases)])
         length = max(stream.complete_at[oid] for oid in (tree, *bases))
         branch, at = self._mirror.repo.branch, planned_at or time.time()
         parcels = sorted({each.name for oid in (tree, *bases) for each in stream.parcels_of.get(oid, ())})
@@ -131,14 +138,27 @@ class Publisher:
         try:
             stream = self._open_stream(main)
             complete = stream.complete_at
-            lacking = (base for _, *bases in parents for base in bases if base not in complete)
-            commits = {base: self._mirror.objects.tree_of(base) for base in lacking}
+            tree_of = self._mirror.objects.tree_of
+            # A base that the gate made is much like its true one, which comes after it.
+            likes = {
+                base: tree_of(bases[-1]) if base != bases[-1] else main.tree
+                for _, *bases in parents
+                for base in reversed(bases)
+                if base not in complete
+            }
+            commits = {base: tree_of(base) for base in likes}
             # Each tree is compared with one that is complete in the stream, so the rest of it is there.
             others = {} if main.tree in complete else {main.tree: stream.last_main}
             trees = {tree: parent for (tree, *_), parent in parents.items()}
-            for tree, parent in (dict.fromkeys(commits.values(), main.tree) | trees).items():
-                if tree not in complete and tree not in others:
-                    others[tree] = parent if parent in complete or parent in others else main.tree
+            # In a new stream, the last tree is nearer than main. But a tree needs the other's parcels too.
+            nearest, has_parcels = main.tree, bool(self._parcels())
+            for tree, parent in ({commits[base]: like for base, like in likes.items()} | trees).items():
+                if tree in complete or tree in others:
+                    continue
+                if parent in complete or parent in others:
+                    others[tree] = parent
+                else:
+                    others[tree], nearest = nearest, main.tree if has_parcels else tree
             objects, before = await self._divide(stream, others), stream.log.length
             for commit, tree in commits.items():
                 objects[commit.encode()] = b""

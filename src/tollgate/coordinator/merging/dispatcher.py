@@ -1,0 +1,110 @@
+"""Takes each build whose tree is known to the executor, the most urgent first.
+
+Bases are made one build at a time. Meanwhile those that are ready start together, so a batch holds what
+became ready while the last one was packed, and no build waits for the base of a less urgent one.
+"""
+
+import asyncio
+import heapq
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.faults import Fault
+from tollgate.coordinator.merging.assembler import RETRY_SECONDS, Assembler
+from tollgate.coordinator.merging.lanes import Lanes
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.effects import Dispatch
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.pool.executor import Executor, ReadyBuild
+from tollgate.runtime.tasks import race
+from tollgate.runtime.turns import Turns
+
+MOST_AT_ONCE = 200
+
+
+class Dispatcher:
+    def __init__(self, engine: Engine, mirror: Mirror, assembler: Assembler, executor: Executor) -> None:
+        self._engine, self._state = engine, engine.state
+        self._mirror, self._assembler, self._executor = mirror, assembler, executor
+        # Both are by build. A build's later dispatch, as for a new priority, replaces its earlier one.
+        self._due: dict[int, Dispatch] = {}
+        self._ready: dict[int, ReadyBuild] = {}
+        self._some_are_ready = asyncio.Event()
+        self._lanes, self._turns = Lanes(1, self._serve), Turns()
+
+    def dispatch(self, dispatch: Dispatch) -> None:
+        self._due[dispatch.build] = dispatch
+        self._lanes.add(dispatch.priority, dispatch.build)
+
+    async def run(self) -> None:
+        await self._assembler.main_known.wait()
+        await race(self._lanes.run(), self._keep_starting())
+
+    async def _serve(self, build: int) -> None:
+        if not (dispatch := self._due.get(build)):
+            return
+        ready = None
+        try:
+            with self._engine.faults.contained(self._work_of(dispatch)):
+                ready = await self._prepare(dispatch)
+        except Fault:
+            self._retry_later(dispatch)
+        except Unavailable as error:
+            await self._assembler.back_off(error)
+            self._lanes.add(dispatch.priority, build)
+            return
+        if self._due.get(build) is dispatch:
+            del self._due[build]
+            if ready:
+                self._ready[build] = ready
+                self._some_are_ready.set()
+        await self._turns.take()
+
+    async def _prepare(self, dispatch: Dispatch) -> ReadyBuild | None:
+        if dispatch.build not in self._state.live_builds:
+            return None
+        assembler, build = self._assembler, self._state.builds[dispatch.build]
+        if await assembler.tree_of(build.candidate) != dispatch.tree or self._is_gone(build.base):
+            assembler.give_up(build.candidate)
+        elif build.live:
+            return ReadyBuild(dispatch, build, await assembler.bases_of(build, dispatch.tree))
+        return None
+
+    def _is_gone(self, base: str) -> bool:
+        """A scout outlives the main that it is on, even one that was rewritten."""
+        return base != self._state.main and not self._mirror.has(base)
+
+    async def _keep_starting(self) -> None:
+        while True:
+            while not self._ready:
+                self._some_are_ready.clear()
+                await self._some_are_ready.wait()
+            ids = heapq.nsmallest(MOST_AT_ONCE, self._ready, key=lambda id: self._ready[id].dispatch.priority)
+            batch, serve_batch = [self._ready.pop(id) for id in ids], self._engine.faults.serve_batch
+            try:
+                for ready, _ in await serve_batch(
+                    batch, self._start, lambda each: self._work_of(each.dispatch)
+                ):
+                    self._retry_later(ready.dispatch)
+                self._assembler.trouble = None
+            except Unavailable as error:
+                # Their trees and bases may have gone with the mirror's merges.
+                batch, self._ready = [*batch, *self._ready.values()], {}
+                await self._assembler.back_off(error)
+                for ready in batch:
+                    self._retry(ready.dispatch)
+
+    async def _start(self, batch: list[ReadyBuild]) -> None:
+        if live := [each for each in batch if each.build.live]:
+            trees = {each.build.candidate: each.dispatch.tree for each in live}
+            await self._executor.start(live, self._assembler.steps_to(trees))
+
+    def _retry(self, dispatch: Dispatch) -> None:
+        self.dispatch(self._due.get(dispatch.build, dispatch))
+
+    def _retry_later(self, dispatch: Dispatch) -> None:
+        asyncio.get_running_loop().call_later(RETRY_SECONDS, self._retry, dispatch)
+
+    def _work_of(self, dispatch: Dispatch) -> str:
+        build = self._state.builds.get(dispatch.build)
+        change = build and (build.subject or build.change)
+        return f"the builds for change {change}" if change else "the builds of main"
