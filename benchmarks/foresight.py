@@ -12,7 +12,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.records import Record
 from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.lab.sim import Simulation
-from tollgate.policy.landing import cancel_other_futures, land_front
+from tollgate.policy.landing import cancel_other_futures, end_front
 
 MINUTE = 60
 ROUND_SECONDS = 30
@@ -46,11 +46,7 @@ class Foresight:
 
     def plan(self, planner: Planner) -> float | None:
         state = self._state
-        land_front(planner)
-        while state.queue and (head := state.child(state.root, state.queue[0])):
-            if state.passed(head) or not ((failed := planner.failures(head)) and planner.reject(failed[0])):
-                break
-            land_front(planner)
+        end_front(planner, lambda candidate: planner.failures(candidate)[0])
         if not self._work and planner.now >= self._due:
             self._work, self._due = self._round(planner), planner.now + ROUND_SECONDS
         for count, _ in enumerate(self._work or ()):

@@ -23,7 +23,7 @@ from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state import State
-from tollgate.policy.landing import cancel_other_futures, land_front
+from tollgate.policy.landing import cancel_other_futures, end_front
 
 # A long queue is planned this often in a run's time, and a short one at every event too.
 PASSES_PER_RUN, SHORT_QUEUE = 128, 64
@@ -113,13 +113,13 @@ class Scouted:
         since = pause if self._planned_at is None else now - self._planned_at
         # The margin keeps a wake-up that rounding made a hair early from being lost.
         due = not 0 <= since < 0.99 * pause or (self._news and len(state.queue) <= SHORT_QUEUE)
-        land_front(planner)
+        end_front(planner, lambda _: None)
         if self._stages is None and (due or self._cut_short):
             self._stages = self._pass(planner, run, min(max(since, 0), pause * 2))
             self._planned_at, self._news, self._cut_short, since = now, False, False, 0
         self._proceed(planner)
         while self._reject_head(planner):
-            land_front(planner)
+            end_front(planner, lambda _: None)
         if self._stages or self._cut_short:
             return now
         wake_at = now + max(0.0, pause - since)

@@ -10,7 +10,17 @@ from tollgate.core import apply_orders
 from tollgate.core import records as r
 from tollgate.core.diffs import apply_bases, apply_debts
 from tollgate.core.limits import MOST_OFF_MAIN
-from tollgate.core.model import HUNG, Approval, Build, Candidate, Change, ChangeState, ShardResult, Span
+from tollgate.core.model import (
+    HUNG,
+    Approval,
+    Build,
+    Candidate,
+    Change,
+    ChangeState,
+    Confirmed,
+    ShardResult,
+    Span,
+)
 from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt
 from tollgate.core.verdicts import lost_builds as losses
@@ -316,6 +326,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
     apply_orders.end_pause_over(state, id)
     state.untraced.discard(id)
+    if state.confirmed and state.confirmed.last_change == id:
+        state.confirmed = None
     apply_debts.change_left(state, change, has_landed=has_landed)
     apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
@@ -400,6 +412,8 @@ def _land(state: State, record: r.Landed) -> None:
             change = _end_change(state, id, "merged", record.at, has_landed=True)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
+    if sequels := state.landing.sequels:
+        state.confirmed = Confirmed(record.landing, sequels, record.later_commits, state.landing.changes[-1])
     state.landing = None
 
 
@@ -515,11 +529,10 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         state.proven_at.setdefault(record.aborted_on, 0)
     state.trend.add_build(build, record.at)
     apply_bases.note_base(state, build)
-    if build.state == "passed":
-        state.last_pass_index = state.index
-        if not (build.only or build.focus) and (build.kind == "chain" or not build.is_of_ladder):
-            apply_doubt.note_good_run(state, None)
-            apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
+    is_whole_pass = build.state == "passed" and not (build.only or build.focus)
+    if is_whole_pass and (build.kind == "chain" or not build.is_of_ladder):
+        apply_doubt.note_good_run(state, None)
+        apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
     if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:
         apply_doubt.main_tested(state, build)
 

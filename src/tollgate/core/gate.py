@@ -17,6 +17,7 @@ from tollgate.core import rules, stalls
 from tollgate.core.diffs import bases
 from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
+from tollgate.core.landings import record_push, record_sequels
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
@@ -77,6 +78,7 @@ class Gate:
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
         self._at(now).write(r.Elected(now, epoch, leader))
+        record_sequels(self._ledger)
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
         # The real one is made at the first step, where it may raise.
@@ -180,8 +182,13 @@ class Gate:
         self.pauses.begin(Pause("rereading_main"))
 
     def landed(self, now: float, commits: Sequence[str]) -> None:
-        assert self.state.landing is not None
-        self._at(now).write(r.Landed(now, self.state.landing.id, tuple(commits)))
+        """The push has happened. It made one commit for each step, those of the sequels included."""
+        landing = self.state.landing
+        assert landing is not None
+        record_push(self._at(now), commits)
+        for sequel in landing.sequels:
+            for rejection in sequel.rejections:
+                self._partners.begin(self.state.changes[rejection.change])
         self._ledger.cancel_void()
 
     def not_landed(self, now: float, why: str, *, refused: bool = False) -> None:

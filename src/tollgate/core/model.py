@@ -470,12 +470,60 @@ class Step(Struct, frozen=True, gc=False):
         return "" if change == self.changes[-1] else f"carried by the pass of change {self.changes[-1]}"
 
 
-class Landing(Struct, frozen=True, gc=False):
+class Rejection(Struct, frozen=True, gc=False):
+    """A verdict that counts only if its push happens. The record `Rejected` explains the fields."""
+
+    change: int
+    build: int
+    control: int | None = None
+    note: str = ""
+    first_failure: int | None = None
+    last_control: int | None = None
+    second_failure: int | None = None
+
+    @property
+    def changes(self) -> tuple[int, ...]:
+        return (self.change,)
+
+
+class Sequel(Struct, frozen=True, gc=False):
+    """Changes that fail on what has landed ahead of them in a push, and the landing that follows, if any."""
+
+    rejections: tuple[Rejection, ...]
+    steps: tuple[Step, ...] = ()
+
+
+class Landing(Struct, frozen=True, omit_defaults=True, gc=False):
     """The intent to push. `id` is unique across epochs, and the fence names it if the push happened."""
 
     id: str
     base: str
+    # Never empty: git checks the lease on main only if main moves.
     steps: tuple[Step, ...]
+    sequels: tuple[Sequel, ...] = ()
+
+    @property
+    def parts(self) -> list[Step | Rejection]:
+        """In the queue's order."""
+        return [*self.steps, *(part for each in self.sequels for part in each.rejections + each.steps)]
+
+    @property
+    def all_steps(self) -> list[Step]:
+        return [part for part in self.parts if isinstance(part, Step)]
+
+    @property
+    def changes(self) -> list[int]:
+        """All that it ends."""
+        return [id for part in self.parts for id in part.changes]
+
+
+class Confirmed(Struct, frozen=True, gc=False):
+    """The sequels of a push that has happened, with one commit for each of their steps."""
+
+    landing: str
+    sequels: tuple[Sequel, ...]
+    commits: tuple[str, ...]
+    last_change: int
 
 
 class Ending(Struct, frozen=True, omit_defaults=True):

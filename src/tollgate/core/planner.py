@@ -8,23 +8,20 @@ from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.diffs import bases, debts
-from tollgate.core.effects import Assemble, Push, ReadMain
+from tollgate.core.effects import Assemble
+from tollgate.core.landings import Landings, explain
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Landing, Purpose
-from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Purpose
+from tollgate.core.pauses import Pauses
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
-from tollgate.core.verdicts.explanation import explanation
 from tollgate.core.verdicts.ladder_planner import LadderPlanner, Lead
 from tollgate.core.verdicts.ladder_trial import LadderTrial
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
-MAX_STEPS_PER_PUSH = 500
-# The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
-MAX_PULL_REQUESTS_PER_PUSH = 20
 # The last control of a suspect that holds up more changes than this may start before its deciding build.
 HURRY_FROM = 16
 
@@ -43,15 +40,13 @@ class Planner:
         self.controls = ControlPlanner(ledger, pauses, config.shards)
         self.ladders = LadderPlanner(ledger, pauses, config.shards)
         self._pass_began = 0
-        self._main_is_fresh = False
-        self._reading_main = False
+        self._landings = Landings(ledger, pauses)
         # By candidate: when to call `suspect` again, and with which priority and copies.
         self._put_off: dict[int, tuple[float, int, int | None]] = {}
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
-        self._pass_began, self._main_is_fresh = self._state.index, main_is_fresh
-        if main_is_fresh or self._pauses.find(*MAIN_IN_DOUBT):
-            self._reading_main = False
+        self._pass_began = self._state.index
+        self._landings.begin_pass(main_is_fresh=main_is_fresh)
 
     @property
     def now(self) -> float:
@@ -65,7 +60,7 @@ class Planner:
     @property
     def verdict_is_near(self) -> bool:
         """A rejection waits only for the origin's main to be read."""
-        return self._reading_main
+        return self._landings.is_reading_main
 
     @property
     def capacity(self) -> int:
@@ -298,27 +293,18 @@ class Planner:
                 for build in (*self._state.chain_builds(above), *controls.of(self._state, above)):
                     self.cancel(build, why)
 
+    @property
+    def may_land(self) -> bool:
+        """Whether a push could begin now."""
+        return self._landings.may_begin
+
     @fatal_errors
     def land(self, builds: Sequence[Build]) -> bool:
-        """Begins to land these passes, each on top of the last. False: not now, so propose it again."""
-        state, pauses = self._state, self._pauses
-        if state.landing is not None or self.now < pauses.retry_at:
-            return False
-        # After a refusal, go one by one to find the commit that the host objects to.
-        builds = builds[: 1 if pauses.find("push_refused") else MAX_STEPS_PER_PUSH]
-        steps, pull_requests = [], 0
-        for step in rules.landing_steps(state, builds, self.max_carry):
-            if not pauses.may_decide(urgent=all(state.changes[id].urgent for id in step.changes)):
-                break
-            if pull_requests >= MAX_PULL_REQUESTS_PER_PUSH or not pauses.held.keys().isdisjoint(step.changes):
-                break
-            pull_requests += sum(bool(state.changes[id].pull) for id in step.changes)
-            steps.append(step)
-        if steps:
-            landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, tuple(steps))
-            self._ledger.write(r.LandingIntended(self.now, landing))
-            self._ledger.effects.append(Push(landing))
-        return bool(steps)
+        """Begins one push of these builds, in the queue's order. False: not now, so propose it again.
+
+        Each pass lands on top of the last. A failure behind one fails its change. The push may stop short.
+        """
+        return self._landings.begin(builds, self.max_carry, self.capacity)
 
     @fatal_errors
     def reject(self, build: Build) -> bool:
@@ -326,26 +312,7 @@ class Planner:
 
         The deciding build may be another one: see `proof`.
         """
-        state, pauses = self._state, self._pauses
-        if state.landing is not None:
-            return False
-        rules.check_rejection(state, build, pauses.machines)
-        change = state.changes[state.queue[0]]
-        test = build.failure.test if build.failure else None
-        verdict = rules.verdict(
-            state, state.candidates[build.candidate], pauses.machines, test, self.capacity
-        )
-        if not verdict or pauses.find("push_refused") or not pauses.may_decide(urgent=change.urgent):
-            return False
-        if not self._main_is_fresh:
-            if not self._reading_main:
-                self._reading_main = True
-                self._ledger.effects.append(ReadMain())
-            return False
-        self._ledger.write(_rejection(self.now, change, verdict, state.main))
-        self.explain(change, change.because_of, change.evidence)
-        self._ledger.cancel_void()
-        return True
+        return self._landings.reject_head(build, self.capacity)
 
     @fatal_errors
     def explain(self, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:
@@ -354,16 +321,4 @@ class Planner:
         It does nothing for a change that has merged, was withdrawn or is archived, or if nothing is new.
         The search for a partner checks what a policy says, and may overrule it.
         """
-        is_settled = change.searched and change.finding
-        if change.id in self._state.changes and change.state in ("queued", "failed") and not is_settled:
-            told = explanation(self._state, change, because_of, evidence)
-            if told != (change.because_of, change.evidence):
-                self._ledger.write(r.Explained(self.now, change.id, *told))
-
-
-def _rejection(now: float, change: Change, verdict: rules.Verdict, main: str) -> r.Rejected:
-    build, proof = verdict
-    if proof:
-        first, control, _, last, second = proof
-        return r.Rejected(now, change.id, build.id, main, control, "", first, last, second)
-    return r.Rejected(now, change.id, build.id, main, note=build.note if build.reason == "conflict" else "")
+        explain(self._ledger, change, because_of, evidence)

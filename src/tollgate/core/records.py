@@ -160,7 +160,7 @@ class Arrived(Fact, frozen=True):
 class Rejected(Fact, frozen=True):
     change: int
     build: int
-    # The origin's main, read for this verdict.
+    # The origin's main, read for this verdict, or the commit just ahead of it in its push.
     main: str
     # The build that passed without the change, after `first_failure` and before `build`.
     control: int | None = None
@@ -311,10 +311,13 @@ class LandingIntended(Fact, frozen=True):
     landing: Landing
 
 
-class Landed(Fact, frozen=True):
+class Landed(Fact, frozen=True, omit_defaults=True):
+    """The push has happened. The records of its sequels follow at once. See `landings`."""
+
     landing: str
-    # One for each step.
+    # One for each of the landing's own steps, and then one for each step of its sequels.
     commits: tuple[str, ...]
+    later_commits: tuple[str, ...] = ()
 
 
 class LandingCancelled(Fact, frozen=True):

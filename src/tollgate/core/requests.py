@@ -54,9 +54,9 @@ class Requests:
             return
         _require_queued(change)
         landing = self._state.landing
-        if landing and any(change.id in step.changes for step in landing.steps):
+        if landing and change.id in landing.changes:
             raise LandingUnderWay(
-                f"change {change.id} is being pushed to main: it is too late, unless that push fails"
+                f"the verdict on change {change.id} is being pushed: it is too late, unless that push fails"
             )
         self._write(r.Withdrawn(now, change.id, note, by))
         self._ledger.cancel_void()

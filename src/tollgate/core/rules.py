@@ -7,9 +7,19 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.diffs import debts
-from tollgate.core.model import MAX_NAMED_TESTS, Build, BuildKind, Candidate, Change, Focus, ShardResult, Step
+from tollgate.core.model import (
+    MAX_NAMED_TESTS,
+    Build,
+    BuildKind,
+    Candidate,
+    Change,
+    Focus,
+    Rejection,
+    ShardResult,
+    Step,
+)
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts import controls, outages, proof
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.ladder_trial import LadderTrial
 from tollgate.core.verdicts.proof import Proof
@@ -81,28 +91,62 @@ def has_passed(build: Build) -> bool:
     return not build.unfinished and build.failure is None
 
 
-def landing_steps(state: State, builds: Sequence[Build], max_carry: int) -> tuple[Step, ...]:
-    """The commits that these passes would put on main, one for each."""
+def landing_parts(
+    state: State, builds: Sequence[Build], max_carry: int, machines: int, capacity: int
+) -> list[Step | Rejection]:
+    """What one push would end: a commit on main for each pass, and a change for each failure behind one.
+
+    It stops at a failure that is not proven yet.
+    """
     require(state.landing is None, "another landing is under way")
     require(builds, "a landing needs a build")
-    steps, onto, landed = [], state.root, 0
+    parts, onto, ended = list[Step | Rejection](), state.root, 0
+    flakes = _uncounted_flakes(state, onto)
     for build in builds:
-        require(build.kind == "chain", "only a chain build lands anything")
-        require(build.state == "passed", "the build has not passed")
-        candidate = state.candidates[build.candidate]
-        require(not candidate.void, "the build is void")
-        path = list(state.lineage(candidate, onto.depth))[::-1]
-        require(path and path[0].parent == onto.id, "the build is not on top of what lands before it")
-        changes = state.queue[landed : landed + len(path)]
-        require([each.change for each in path] == changes, "a landing may not pass a queued change")
-        require(
-            len(changes) <= max_carry or mends_as_a_stack(state, changes), "too many changes for one commit"
-        )
-        require(all(state.can_land(build, each) for each in path), "a build that ran more tests has failed")
-        assert candidate.tree is not None
-        steps.append(Step(build.id, candidate.tree, tuple(changes)))
-        onto, landed = candidate, landed + len(path)
-    return tuple(steps)
+        if parts and build.state == "failed":
+            _check_blame(state, build, onto, ended, machines)
+            found = verdict_by(state, build, machines, capacity)
+            if not found or _may_be_excused(state, found, flakes):
+                break
+            parts.append(found.rejection)
+        else:
+            path = list(state.lineage(state.candidates[build.candidate], onto.depth))[::-1]
+            parts.append(_step(state, build, path, onto, ended, max_carry))
+            flakes += (flake for each in path for flake in _uncounted_flakes(state, each))
+            onto = path[-1]
+        ended += len(parts[-1].changes)
+    return parts
+
+
+def _step(
+    state: State, build: Build, path: Sequence[Candidate], onto: Candidate, ended: int, max_carry: int
+) -> Step:
+    """`path` leads from the depth of `onto` to the build. So many changes have `ended` before it."""
+    require(build.kind == "chain", "only a chain build lands anything")
+    require(build.state == "passed", "the build has not passed")
+    candidate = state.candidates[build.candidate]
+    require(not candidate.void, "the build is void")
+    require(path and path[0].parent == onto.id, "the build is not on top of what lands before it")
+    changes = state.queue[ended : ended + len(path)]
+    require([each.change for each in path] == changes, "a landing may not pass a queued change")
+    require(len(changes) <= max_carry or mends_as_a_stack(state, changes), "too many changes for one commit")
+    require(all(state.can_land(build, each) for each in path), "a build that ran more tests has failed")
+    assert candidate.tree is not None
+    return Step(build.id, candidate.tree, tuple(changes))
+
+
+def _uncounted_flakes(state: State, landing: Candidate) -> list[Build]:
+    """Its failures that only its landing will show to have been flakes, or an outage's."""
+    failed = (each for each in state.chain_builds(landing) if each.failure)
+    return [each for each in failed if not (each.excused or each.flaked or each.is_of_ladder)]
+
+
+def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> bool:
+    """Such a verdict waits for the landing. Only runs in turn are weighed by the known rate of flakes."""
+    if not (found.proof and flakes):
+        return False
+    struck = (each for flake in flakes for each in outages.struck_with(state, flake))
+    return found.proof.second is None or any(each.change == found.build.change for each in struck)
 
 
 def mends_as_a_stack(state: State, changes: Sequence[int]) -> bool:
@@ -133,10 +177,14 @@ def hung_machine(build: Build) -> str | None:
 
 
 def check_rejection(state: State, build: Build, machines: int) -> None:
-    candidate = state.candidates[build.candidate]
     require(state.landing is None, "a landing is under way")
-    require(state.queue and candidate.change == state.queue[0], "an earlier change has not ended")
-    require(candidate.parent == state.root_id, "the build's prefix is not what has landed")
+    _check_blame(state, build, state.root, 0, machines)
+
+
+def _check_blame(state: State, build: Build, onto: Candidate, ended: int, machines: int) -> None:
+    candidate = state.candidates[build.candidate]
+    require([candidate.change] == state.queue[ended : ended + 1], "an earlier change has not ended")
+    require(candidate.parent == onto.id, "the build's prefix is not what has landed")
     require(not candidate.void, "the build is void")
     require(any(build is failure for failure in failures(state, candidate, machines)), "it blames nobody")
 
@@ -151,6 +199,14 @@ class Verdict(NamedTuple):
     build: Build
     proof: Proof | None = None
 
+    @property
+    def rejection(self) -> Rejection:
+        build, change = self.build, self.build.change or 0
+        if self.proof:
+            first, control, _, last, second = self.proof
+            return Rejection(change, build.id, control, "", first, last, second)
+        return Rejection(change, build.id, note=build.note if build.reason == "conflict" else "")
+
 
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
     """A tree that has had one needs one in any pool, since runs in turn would overlook what it showed.
@@ -161,10 +217,16 @@ def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
     return is_due and not debts.passes_by_itself(state, suspect)
 
 
+def verdict_by(state: State, failed: Build, machines: int, capacity: int) -> Verdict | None:
+    """On the change of this failed build. The deciding build may be another one: see `proof`."""
+    test = failed.failure.test if failed.failure else None
+    return verdict(state, state.candidates[failed.candidate], machines, test, capacity)
+
+
 def verdict(
     state: State, head: Candidate, machines: int, test: str | None = None, capacity: int = 0
 ) -> Verdict | None:
-    """What the head of the queue can be failed by, if anything. A build that failed `test` comes first.
+    """What can fail its change once its parent is main. A build that failed `test` comes first.
 
     This alone says when a change may fail. `capacity` is how many builds the pool can run at once.
     """

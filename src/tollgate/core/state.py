@@ -13,6 +13,7 @@ from tollgate.core.model import (
     Build,
     Candidate,
     Change,
+    Confirmed,
     Debt,
     Health,
     Landing,
@@ -73,6 +74,8 @@ class State(Struct, kw_only=True, dict=True):
     # Of the last `Configured`. A result then depends on the tree alone, so no bases or debts are kept.
     runs_all_tests: bool = False
     landing: Landing | None = None
+    # Until each of those sequels has its own records.
+    confirmed: Confirmed | None = None
 
     # The ids of the queued changes, in order.
     queue: list[int] = field(default_factory=list)
@@ -119,8 +122,6 @@ class State(Struct, kw_only=True, dict=True):
     good_runs: list[str | None] = field(default_factory=list)
     # For the last tests that failed such a tree: how often each has.
     flaky_tests: dict[str, int] = field(default_factory=dict)
-    # The end of the last pass.
-    last_pass_index: int = 0
 
     # For each machine that aborted a build: the latest start of a shard that passed there.
     proven_at: dict[str, int] = field(default_factory=dict)

@@ -15,7 +15,7 @@ class Classic:
         self._settings, self._state = config.queue, state
         self._failing: dict[int, Build] = {}
         self.window = 0
-        # The last change whose failure at the head shrank the window.
+        # The last change whose failure shrank the window.
         self._shrunk_for: int = memory.get("shrunk_for", 0)
         self._resize(memory.get("window", config.queue.window_start or WINDOW_START))
 
@@ -29,10 +29,17 @@ class Classic:
     def observe(self, record: r.Record) -> None:
         if isinstance(record, r.Landed):
             self._resize(self.window + self._settings.window_increase * len(record.commits))
+        elif isinstance(record, r.Rejected):
+            self._shrink_for(record.change)
+
+    def _shrink_for(self, change: int) -> None:
+        if self._shrunk_for != change:
+            self._shrunk_for = change
+            self._resize(self.window // self._settings.window_divisor)
 
     def plan(self, planner: Planner) -> None:
         state = self._state
-        tip, passes = state.root, list[Build]()
+        tip, deciding = state.root, list[Build]()
         self._failing = {}
         for position, id in enumerate(state.queue):
             # Builds that a shrunken window left outside go on, but no new ones start there.
@@ -59,18 +66,19 @@ class Classic:
                 planner.suspect(candidate, position)
                 # Zuul reports the head, and so halves its window, before it rebuilds what is behind.
                 # Here the verdict may wait a run for main to be cleared, so the window can't wait for it.
-                if position == 0 and self._shrunk_for != id:
-                    self._shrunk_for = id
-                    self._resize(self.window // self._settings.window_divisor)
-                if position == 0 and (planner.reject(failures[0]) or planner.verdict_is_near):
-                    return
+                if position == 0:
+                    self._shrink_for(id)
+                    if planner.reject(failures[0]) or planner.verdict_is_near:
+                        return
+                elif len(deciding) == position:
+                    deciding.append(failures[0])
             elif not candidate.broken:
-                if passed and len(passes) == position:
-                    passes.append(passed)
+                if passed and len(deciding) == position:
+                    deciding.append(passed)
                 self._drop_other_futures(planner, state.changes[id], candidate.id)
                 tip = candidate
-        if passes:
-            planner.land(passes)
+        if deciding:
+            planner.land(deciding)
 
     def _drop_other_futures(self, planner: Planner, change: Change, candidate: int) -> None:
         for build in self._state.builds_of(change):

@@ -1,38 +1,64 @@
 """The front of the queue, for policies in which a later pass may carry a change."""
 
 import math
+from collections.abc import Callable, Iterator
+from itertools import islice
 
+from tollgate.core.landings import MAX_PARTS_PER_PUSH
 from tollgate.core.model import Build, Candidate
-from tollgate.core.planner import MAX_STEPS_PER_PUSH, Planner
+from tollgate.core.planner import Planner
 
 # As shares of a pass's length: how much later a build may have started, and how long it may have
 # run, and still be waited for rather than carried.
 NEARLY_AS_OLD, OVERDUE = 0.1, 1.5
 
+# Gets a candidate that the core would let fail. Gives the failed build to cite, or None to wait for more.
+ToBlame = Callable[[Candidate], Build | None]
 
-def land_front(planner: Planner, straggling: float = math.inf) -> None:
-    """Lands every pass that nothing is ahead of, and with it the changes that have no pass of their own."""
+
+def end_front(planner: Planner, to_blame: ToBlame, straggling: float = math.inf) -> None:
+    """Ends all that can end now, in one push: passes, the changes that they carry, and failures in between.
+
+    Call it in every `plan`. A push that has waited for its turn is proposed anew in a single step.
+    """
+    while planner.may_land:
+        front = _front(planner, to_blame, straggling)
+        first = next(front, None)
+        if first and first.state == "passed":
+            planner.land([first, *islice(front, MAX_PARTS_PER_PUSH - 1)])
+        if not (first and first.state == "failed" and planner.reject(first)):
+            return
+
+
+def _front(planner: Planner, to_blame: ToBlame, straggling: float) -> Iterator[Build]:
+    """The builds that decide the first changes, in the queue's order."""
     state = planner.state
-    if state.landing:
-        return
-    passes: list[Build] = []
-    carried: list[Candidate] = []
-    tip = state.root
-    for id in state.queue:
-        candidate = state.child(tip, id)
-        if candidate is None or len(carried) >= planner.max_carry or len(passes) >= MAX_STEPS_PER_PUSH:
+    tip, ended = state.root, 0
+    while ended < len(state.queue) and (candidate := state.child(tip, state.queue[ended])):
+        if passed := _next_pass(planner, tip, ended, straggling):
+            yield passed
+            landed = state.candidates[passed.candidate]
+            tip, ended = landed, ended + landed.depth - tip.depth
+        elif planner.failures(candidate) and planner.is_proven(candidate) and (failed := to_blame(candidate)):
+            yield failed
+            ended += 1
+        else:
+            return
+
+
+def _next_pass(planner: Planner, tip: Candidate, position: int, straggling: float) -> Build | None:
+    """The one that lands the change at that position: its own, or that of a later change."""
+    state, carried = planner.state, list[Candidate]()
+    for id in state.queue[position : position + planner.max_carry]:
+        if (candidate := state.child(tip, id)) is None:
             break
         passed = state.passed(tip := candidate)
         if passed and all(state.can_land(passed, each) for each in carried):
             own = (build for each in carried for build in state.chain_builds(each))
-            if any(_about_to_end(build, passed, planner.now, straggling) for build in own):
-                break
-            passes.append(passed)
-            carried = []
-        else:
-            carried.append(candidate)
-    if passes:
-        planner.land(passes)
+            is_early = any(_about_to_end(each, passed, planner.now, straggling) for each in own)
+            return None if is_early else passed
+        carried.append(candidate)
+    return None
 
 
 def _about_to_end(build: Build, passed: Build, now: float, straggling: float) -> bool:

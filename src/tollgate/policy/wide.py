@@ -4,6 +4,7 @@ A change leaves the chain when the build behind it has failed too, and is failed
 """
 
 import math
+from functools import partial
 
 from tollgate.base.config import Config
 from tollgate.core import records as r
@@ -11,7 +12,7 @@ from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state_view import StateView
-from tollgate.policy.landing import cancel_other_futures, land_front
+from tollgate.policy.landing import cancel_other_futures, end_front
 
 FAILURES_TO_REJECT = 2
 WALKS_PER_RUN, SHORT_QUEUE = 64, 64
@@ -48,11 +49,12 @@ class Wide:
             self._walk(planner)
             self._changed = planner.spent
             self._walked_at = -math.inf if planner.spent else now
-        land_front(planner)
-        head = state.child(state.root, state.queue[0]) if state.queue else None
-        if head and not state.passed(head) and self._is_settled(head, failures := planner.failures(head)):
-            planner.reject(failures[-1])
+        end_front(planner, partial(self._to_blame, planner))
         return max(now, self._walked_at + pause) if self._changed else None
+
+    def _to_blame(self, planner: Planner, candidate: Candidate) -> Build | None:
+        failures = planner.failures(candidate)
+        return failures[-1] if self._is_settled(candidate, failures) else None
 
     def _is_settled(self, candidate: Candidate, failures: list[Build]) -> bool:
         return len(failures) >= (1 if candidate.broken else FAILURES_TO_REJECT)

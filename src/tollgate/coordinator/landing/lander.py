@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Awaitable, Callable, Iterator, Sequence
+from functools import partial
 from itertools import pairwise
 
 import structlog
@@ -159,10 +160,14 @@ class Lander:
             return False
 
     async def _renew_intent(self) -> None:
-        """Under a pace, what has passed while a landing waited for its turn goes in the same push."""
-        is_outdated = self._mirror.pace.gap_seconds and self._state.last_pass_index > self._intended_index
-        if is_outdated and self.call_off_landing("more builds passed while it waited for its turn"):
+        """Under a pace, all that was decided during the wait for this turn goes in the same push."""
+        if not self._mirror.pace.gap_seconds:
+            return
+        if self._state.index > self._intended_index and self.call_off_landing("it is renewed for its turn"):
             self._engine.step()
+        if self._engine.view.planner.verdict_is_near and not self._state.landing:
+            await self._read(follows_a_move=False)
+        if self._state.landing and self._state.landing != self._to_push:
             await self._engine.stored()
 
     async def confirm_main(self) -> None:
@@ -183,12 +188,16 @@ class Lander:
         await self.confirm_main()
         return await still_lost(self._mirror, self._state.forced_off, self._assembler.require_main(), after)
 
-    async def _read(self, compared: str | None = None) -> None:
+    async def _read(self, compared: str | None = None, *, follows_a_move: bool = True) -> None:
         """`compared` is a later main than the state's, up to which every forced push is on record."""
         self._reads += 1
         main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
         if main.commit == self._state.main:
             self._report(main, [], [])
+            return
+        if not follows_a_move:
+            # That takes `main_lock`, whose holder may be waiting for the caller's turn.
+            self._due.set()
             return
         async with self.main_lock:
             queued = [self._state.changes[id] for id in self._state.queue]
@@ -246,9 +255,14 @@ class Lander:
             pins, parcel = await self._pins.cleanup(landing)
             if not (await self._has_its_content(landing) and await self._is_cleared(landing)):
                 return
+            if self._has_a_late_pass(landing):
+                submit(Gate.not_landed, "a change that it would have failed has passed after all")
+                self._settled(reread=False)
+                return
             self._reads += 1
+            own_endings = partial(self._pins.outbox.foresee, landing)
             commits, main = await self._origin.land(
-                self._engine.mark, landing.id, landing.base, steps, pins, *parcel
+                self._engine.mark, landing.id, landing.base, steps, pins, *parcel, own_endings
             )
         except Fenced:
             raise
@@ -261,9 +275,14 @@ class Lander:
             raise
         else:
             submit(Gate.landed, commits)
-            self._pins.outbox.delivered(parcel)
+            self._pins.outbox.landed(parcel)
             self._heed(main)
             self._settled(reread=main.commit != state.main)
+
+    def _has_a_late_pass(self, landing: Landing) -> bool:
+        state = self._state
+        failed = (state.builds[each.build] for sequel in landing.sequels for each in sequel.rejections)
+        return any(state.passed(state.candidates[each.candidate]) for each in failed)
 
     @contextlib.contextmanager
     def _asking_others(self) -> Iterator[None]:
@@ -277,8 +296,8 @@ class Lander:
 
     async def _has_its_content(self, landing: Landing) -> bool:
         """Unless its servers confirm what a tree adds, the tree is built again to find the fault."""
-        builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.steps)}
-        trees = [self._state.root.tree or "", *(step.tree for step in landing.steps)]
+        builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.all_steps)}
+        trees = [self._state.root.tree or "", *(step.tree for step in landing.all_steps)]
 
         async def called_off() -> None:
             while landing == self._state.landing:
@@ -296,7 +315,7 @@ class Lander:
     async def _is_cleared(self, landing: Landing) -> bool:
         if not self._may_land:
             return True
-        changes = [self._state.changes[id] for step in landing.steps for id in step.changes]
+        changes = [self._state.changes[id] for step in landing.all_steps for id in step.changes]
         with self._asking_others():
             may_land = await self._may_land(changes)
         if landing == self._state.landing and not may_land:
@@ -306,7 +325,7 @@ class Lander:
 
     async def _steps(self, landing: Landing) -> list[LandingStep]:
         state, steps = self._state, []
-        for step in landing.steps:
+        for step in landing.all_steps:
             if await self._assembler.tree_of(state.builds[step.build].candidate) != step.tree:
                 raise TollgateError(f"merging again did not give the tree that build {step.build} tested")
             steps.append(LandingStep(step.build, step.tree, [state.changes[id] for id in step.changes]))
@@ -314,7 +333,7 @@ class Lander:
 
     async def _check_trees(self, landing: Landing) -> None:
         """The gate can void a candidate whose merge has changed only while no landing is under way."""
-        for step in landing.steps:
+        for step in landing.all_steps:
             await self._assembler.tree_of(self._state.builds[step.build].candidate)
 
     def _settled(self, *, reread: bool) -> None:

@@ -3,18 +3,17 @@
 import asyncio
 import contextlib
 import heapq
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from typing import NamedTuple, NoReturn
 
 import structlog
-from msgspec.structs import replace
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.restore.endings import ending_of
+from tollgate.coordinator.restore.endings import ending_of, endings_of_push
 from tollgate.coordinator.restore.orders import lack_something, orders_of
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Change, Ending, Landing
+from tollgate.core.model import Ending, Landing
 from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
@@ -49,6 +48,8 @@ class Outbox:
         self._again: set[int] = set()
         # The changes that were revised since the last parcel was made.
         self._revised: set[int] = set()
+        # By change, what the last landing's push said of it.
+        self._foreseen: dict[int, Ending] = {}
         # The withdrawn changes whose ending this leader has seen the origin take.
         self._saved_withdrawals: set[int] = set()
         self._saved_orders = Orders(0)
@@ -96,9 +97,14 @@ class Outbox:
 
     def observe(self, records: Iterable[Record]) -> None:
         """A change may be explained, or get a key, during or after the push of its ending."""
-        revised = {each.change for each in records if isinstance(each, Explained | Searched | KeyAdded)}
+        revisions = (each for each in records if isinstance(each, Explained | Searched | KeyAdded))
+        revised = {each.change for each in revisions if not self._was_foreseen(each)}
         self._revised |= revised
         self.write_again(revised)
+
+    def _was_foreseen(self, revision: Explained | Searched | KeyAdded) -> bool:
+        told = ending.change if (ending := self._foreseen.get(revision.change)) else None
+        return bool(told and revision == Explained(revision.at, told.id, told.because_of, told.evidence))
 
     def fence_taken(self, fence: Fence) -> None:
         """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
@@ -137,8 +143,7 @@ class Outbox:
                 await self._saved.wait()
             await asyncio.sleep(0)
 
-    async def parcel(self, landing: Landing | None) -> Parcel:
-        """With a landing, it includes the endings of the changes in that."""
+    async def parcel(self) -> Parcel:
         state = self._state
         self._revised.clear()
         ids = heapq.nsmallest(ENDINGS_A_PUSH, self.due, key=lambda id: (id not in state.unsaved, id))
@@ -149,19 +154,18 @@ class Outbox:
         changes = [change for change in await self._archive.changes(ids) if change.state != "queued"]
         # These were pinned, and never recorded.
         self._again -= set(ids).difference(change.id for change in changes)
-        changes += self._as_merged(landing) if landing else ()
         rows = await self._archive.builds([change.build for change in changes if change.build])
         builds = {row.build.id: row for row in rows}
         return Parcel([ending_of(state, each, builds.get(each.build or 0)) for each in changes], orders)
 
-    def _as_merged(self, landing: Landing) -> list[Change]:
-        outcome = {"state": "merged", "ended_at": self._engine.now(), "because_of": (), "evidence": ()}
-        outcome["next_change"] = self._state.next_change
-        return [
-            replace(self._state.changes[id], build=step.build, note=step.note_for(id), **outcome)
-            for step in landing.steps
-            for id in step.changes
-        ]
+    def foresee(self, landing: Landing, commits: Sequence[str]) -> list[Ending]:
+        """The endings that a landing's push takes along besides its parcel."""
+        endings = endings_of_push(self._state, landing, commits, self._engine.now())
+        self._foreseen = {each.change.id: each for each in endings}
+        return endings
+
+    def landed(self, parcel: Parcel) -> None:
+        self.delivered(parcel._replace(endings=[*parcel.endings, *self._foreseen.values()]))
 
     def delivered(self, parcel: Parcel) -> None:
         for saved in (ending.change for ending in parcel.endings):

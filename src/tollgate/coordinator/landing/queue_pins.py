@@ -131,14 +131,14 @@ class QueuePins:
         return bool(may_gather or not self.outbox.is_empty or self._spare_pins())
 
     async def cleanup(self, landing: Landing | None = None) -> Cleanup:
-        """With a landing, it includes the pins and endings of the changes in that."""
+        """With a landing, it includes the pins of the changes that it ends."""
         spare = self._spare_pins()
-        parcel = await self.outbox.parcel(landing)
+        parcel = await self.outbox.parcel()
         left_behind = self.outbox.due.difference(ending.change.id for ending in parcel.endings)
         pins = [pin.name for pin in spare if pin.approval.id not in left_behind]
         if landing:
-            merged = {id for step in landing.steps for id in step.changes}
-            pins += [pin.name for pin in self._origin.pins if pin.approval.id in merged]
+            ended = set(landing.changes)
+            pins += [pin.name for pin in self._origin.pins if pin.approval.id in ended]
         return Cleanup(pins, parcel)
 
     async def clean_up(self) -> None:

@@ -313,15 +313,23 @@ class Takeover:
         commits = fence.commits if fence.landing == landing.id else await self._found_on_main(landing)
         if commits:
             self._engine.submit(Gate.landed, commits)
-            self._pins.outbox.write_again(id for step in landing.steps for id in step.changes)
+            self._pins.outbox.write_again(landing.changes)
+        elif self._may_be_outdated(landing):
+            self._engine.submit(Gate.not_landed, "after a restore, the origin tells how its changes ended")
         else:
             self._engine.submit(Gate.not_landed, "its push did not happen, and now never can")
 
+    def _may_be_outdated(self, landing: Landing) -> bool:
+        """Lost records may have called it off, and landed the same builds without its rejections."""
+        return bool(landing.sequels) and self._state.known_below is not None
+
     async def _found_on_main(self, landing: Landing) -> list[str]:
         """The fence that told of it may have been deleted."""
+        if self._may_be_outdated(landing):
+            return []
         found = await self._origin.landed_since(landing.base, await self._origin.read_main())
         commits = {(each.build, each.tree): each.commit for each in found}
-        steps = [(step.build, step.tree) for step in landing.steps]
+        steps = [(step.build, step.tree) for step in landing.all_steps]
         return [commits[step] for step in steps] if commits.keys() >= set(steps) else []
 
     async def _mend(self) -> None:

@@ -138,7 +138,7 @@ class Lineage:
         """Those that the record has or is landing, or that it may have lost in a restore."""
         state, ids = self._state, [each.changes[-1].id for each in landings]
         changes = {change.id: change for change in await self._archive.changes(ids)}
-        under_way = {(step.build, step.tree) for step in state.landing.steps} if state.landing else set()
+        under_way = {(step.build, step.tree) for step in state.landing.all_steps} if state.landing else set()
 
         def is_own(landed: Landed) -> bool:
             change = changes.get(landed.changes[-1].id)
@@ -151,7 +151,7 @@ class Lineage:
     async def store_lacks(self, landings: Sequence[Landed]) -> bool:
         """Whether the last that this gate made is neither on record nor under way."""
         own = (each for each in reversed(landings) if not is_cherry_picked(self._mirror, each))
-        under_way = self._state.landing.steps if self._state.landing else ()
+        under_way = self._state.landing.all_steps if self._state.landing else ()
         if not (last := next(own, None)) or any(step.build == last.build for step in under_way):
             return False
         change = last.changes[-1]

@@ -46,7 +46,7 @@ def _carrier(gate: GateView, change: Change, ahead: int) -> Build | None:
 
 def standing(gate: GateView, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
     state, paused, ahead = gate.state, view.paused, (view.position or 1) - 1
-    if state.landing and any(change.id in step.changes for step in state.landing.steps):
+    if state.landing and any(change.id in step.changes for step in state.landing.all_steps):
         return "landing", "the push to main"
     if build and build.live:
         lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]

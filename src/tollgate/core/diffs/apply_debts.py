@@ -83,8 +83,9 @@ def change_left(state: State, change: Change, *, has_landed: bool) -> None:
     """Call it before the bases forget the change. An older base shows one that `has_landed`."""
     if change.state == "merged":
         state.failed_with.pop(change.commit, None)
-    else:
-        _remember_failures(state, change)
+    elif (spans := failed_with(state, change)) is not None:
+        state.failed_with.pop(change.commit, None)
+        keep_failed_with(state, change.commit, spans)
     state.debts.pop(change.id, None)
     state.widened.pop(change.id, None)
     if not has_landed and any(debt.is_to(change.id) for debt in state.debts.values()):
@@ -121,7 +122,8 @@ def _depart(state: State, id: int, spans: Sequence[Span]) -> None:
     state.departed[id] = debts.merged(state.departed.get(id, ()), spans)
 
 
-def _remember_failures(state: State, change: Change) -> None:
+def failed_with(state: State, change: Change) -> list[Span] | None:
+    """What its commit owes if it leaves the queue now. None if that stays as it was. This only reads."""
     tried = filter(None, map(state.candidates.get, change.candidates))
     has_failed = any(
         each.has_failed or any(build.binds for build in state.chain_builds(each)) for each in tried
@@ -135,8 +137,8 @@ def _remember_failures(state: State, change: Change) -> None:
         own = set(change.covers)
         spans = [span for span in spans if span.new not in own or not span.is_borrowed]
         spans += [Span(state.main, change.commit, reached=True)] * (len(own) > 1)
-        state.failed_with.pop(change.commit, None)
-        keep_failed_with(state, change.commit, spans)
+        return spans
+    return None
 
 
 def keep_failed_with(state: State, commit: str, spans: Sequence[Span]) -> None:

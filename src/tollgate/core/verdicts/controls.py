@@ -90,9 +90,11 @@ def was_only_slow(state: State, build: Build) -> bool:
     failure = build.failure
     if failure is None or failure.silence is None:
         return False
+    # Its parent may become main in the very push that would fail it.
+    ahead = state.candidates.get(state.candidates[build.candidate].parent or 0, state.root)
     silences = [
         result.silence or 0.0
-        for main in state.builds_of(state.root)
+        for main in (*state.builds_of(state.root), *state.builds_of(ahead))
         for result in main.results
         if result.shard == failure.shard and result.outcome == "passed"
     ]

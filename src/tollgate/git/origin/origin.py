@@ -150,11 +150,12 @@ class Origin:
         unpin: Sequence[str] = (),
         endings: Sequence[Ending] = (),
         orders: Orders | None = None,
+        own_endings: Callable[[Sequence[str]], Sequence[Ending]] = lambda _: (),
     ) -> tuple[tuple[str, ...], Main]:
         """Moves main from `base` through one commit for each step, or not at all.
 
         After any error, `move_fence` tells whether it happened. Pins that the host won't delete are left.
-        The endings of the landing's own changes get their commits here.
+        `own_endings` gets the commits, and says how the changes that this push decides will have ended.
         """
         await self._mirror.require(change.commit for step in steps for change in step.changes)
         steps = [replace(step, gate=self._owner().gate) for step in steps]
@@ -171,7 +172,7 @@ class Origin:
                 commits, landed = await write_landing(self._mirror, main, steps)
                 kept = landed.history if landed.history != landed.commit else seen.history
                 fence = replace(seen.fence, mark=mark, landing=landing_id, commits=commits)
-                fence = self._carrying(fence, _with_commits(endings, steps, commits), orders)
+                fence = self._carrying(fence, [*endings, *own_endings(commits)], orders)
                 fence = replace(fence, orders=fence.orders and replace(fence.orders, main=""))
                 edits = self._refs.dropping(unpin, with_landing=True) if with_pins else {}
                 try:
@@ -270,17 +271,3 @@ def _time_of(approval: Approval) -> float:
 def _facts_of(approval: Approval) -> Approval:
     """A `Change` is an `Approval` too, with fields that a pin has no use for."""
     return Approval(**{name: getattr(approval, name) for name in Approval.__struct_fields__})
-
-
-def _with_commits(
-    endings: Sequence[Ending], steps: Sequence[LandingStep], commits: Sequence[str]
-) -> list[Ending]:
-    merged_as = {
-        each.id: commit for step, commit in zip(steps, commits, strict=True) for each in step.changes
-    }
-    return [
-        replace(ending, change=replace(ending.change, merged_as=merged_as[ending.change.id]))
-        if ending.change.id in merged_as
-        else ending
-        for ending in endings
-    ]

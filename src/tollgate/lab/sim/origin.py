@@ -211,12 +211,12 @@ class Origin(ABC, Generic[AnyPatch]):
             return "down"
         if self.fence.epoch != epoch or self.main != landing.base:
             return "stale"
-        before, after = self.content(), self.trees[landing.steps[-1].tree]
+        before, after = self.content(), self.trees[landing.all_steps[-1].tree]
         declined = any(name == "*" or (name in after and name not in before) for name in self.refuses)
         return "hook declined" if declined else None
 
     def land(self, landing: Landing) -> None:
-        commits = tuple(self.commit(step.tree) for step in landing.steps)
+        commits = tuple(self.commit(step.tree) for step in landing.all_steps)
         self.landed_on |= zip(commits, (landing.base, *commits), strict=False)
-        self.changes_of |= zip(commits, (step.changes for step in landing.steps), strict=True)
+        self.changes_of |= zip(commits, (step.changes for step in landing.all_steps), strict=True)
         self.fence = Fence(self.fence.epoch, landing.id, commits)

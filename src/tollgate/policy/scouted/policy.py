@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Generator, Iterator
+from functools import partial
 
 import msgspec
 import numpy as np
@@ -9,11 +10,11 @@ import numpy as np
 from tollgate.base.config import Config
 from tollgate.base.wording import named_changes
 from tollgate.core import records as r
-from tollgate.core.model import Build, Change
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state_view import StateView
-from tollgate.policy.landing import land_front
+from tollgate.policy.landing import end_front
 from tollgate.policy.scouted.inference.blame import Beliefs, Inference
 from tollgate.policy.scouted.inference.clock import Clock
 from tollgate.policy.scouted.inference.coverage import cover
@@ -59,8 +60,6 @@ class Scouted:
         self._work: Iterator[int] | None = None
         self._planned_at = -math.inf
         self._news, self._urgent = False, True
-        # Whether the last round's verdict waits only for main to be read.
-        self._awaits_main = False
 
     @property
     def window(self) -> int:
@@ -85,7 +84,7 @@ class Scouted:
     def plan(self, planner: Planner) -> float | None:
         state, now, tuning = self._state, planner.now, self._tuning
         self._window.capacity = planner.capacity
-        land_front(planner, self._clock.straggling)
+        self._end_front(planner)
         # The margin keeps a wake-up that rounding made a hair early from being lost.
         due = not 0 <= now - self._planned_at < 0.99 * self._pause
         if not self._work and (
@@ -95,12 +94,9 @@ class Scouted:
         work = 0
         for done in self._work or ():
             if (work := work + done) >= tuning.work_per_step:
-                # A read of main counts for one step only, and rounds may follow each other without a gap.
-                if self._awaits_main:
-                    self._reject_heads(planner)
                 return now
         self._work = None
-        self._reject_heads(planner)
+        self._end_front(planner)
         if self._urgent:
             return now
         return max(now, self._planned_at + self._pause) if state.live_builds or self._news else None
@@ -185,24 +181,19 @@ class Scouted:
             self._window.waste(wasted, now, run)
             self._failed.clear()
 
-    def _reject_heads(self, planner: Planner) -> None:
-        while self._reject_head(planner):
-            land_front(planner, self._clock.straggling)
-        self._awaits_main = planner.verdict_is_near
+    def _end_front(self, planner: Planner) -> None:
+        end_front(planner, partial(self._to_blame, planner), self._clock.straggling)
 
-    def _reject_head(self, planner: Planner) -> bool:
-        state, tuning = self._state, self._tuning
-        head = state.child(state.root, state.queue[0]) if state.queue else None
-        if not (head and head.builds and self.odds and planner.failures(head)) or state.passed(head):
-            return False
-        link = next((link for links in self.futures for link in links if link.candidate is head), None)
-        if link is None or verdicts.failures_wanted(planner, self.beliefs, self.odds, tuning, link):
-            return False
+    def _to_blame(self, planner: Planner, candidate: Candidate) -> Build | None:
+        tuning, odds = self._tuning, self.odds
+        link = next((link for links in self.futures for link in links if link.candidate is candidate), None)
+        if not (link and odds) or verdicts.failures_wanted(planner, self.beliefs, odds, tuning, link):
+            return None
         if partners := verdicts.partners(self.beliefs, link.change.id, tuning):
             planner.explain(
                 link.change, partners, [f"Builds without {named_changes(partners)} did not fail so."]
             )
-        return planner.reject(verdicts.clearest(planner.failures(head), self.beliefs, link.change.id))
+        return verdicts.clearest(planner.failures(candidate), self.beliefs, link.change.id)
 
     def suspicion(self, change: Change) -> list[str]:
         link = self._left_out.get(change.id)

@@ -1,0 +1,53 @@
+"""How a landing's changes will have ended once it is confirmed. Its push takes that to the origin."""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from tollgate.core.diffs import apply_debts, debts
+from tollgate.core.model import Change, Ending, Landing, Rejection, Step
+from tollgate.core.state import State
+from tollgate.core.verdicts.explanation import explanation
+
+
+def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now: float) -> Iterator[Ending]:
+    """In the queue's order, and without their builds. `commits` has one for each step."""
+    # A whole copy would take seconds. These, and main, are all that one ending changes for the next.
+    then = replace(state, changes=dict(state.changes), queue=list(state.queue))
+    landed, made = set[str](), iter(commits)
+    for part in landing.parts:
+        if isinstance(part, Rejection):
+            yield _failed(then, part, landed, now)
+            continue
+        then.main = next(made)
+        for change in _merged(then, part, now):
+            then.changes[change.id] = change
+            then.queue.remove(change.id)
+            landed.update(change.covers)
+            yield Ending(change)
+
+
+def _ended(then: State, id: int, build: int, now: float) -> Change:
+    change, changes = then.changes[id], then.changes
+    unmet = tuple(need for need in change.needs if need not in changes or changes[need].state != "merged")
+    return replace(change, build=build, ended_at=now, next_change=then.next_change, needs=unmet)
+
+
+def _merged(then: State, step: Step, now: float) -> list[Change]:
+    outcome = {"state": "merged", "merged_as": then.main, "because_of": (), "evidence": ()}
+    ended = (_ended(then, id, step.build, now) for id in step.changes)
+    return [replace(each, note=step.note_for(each.id), **outcome) for each in ended]
+
+
+def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> Ending:
+    """It stays in the copy's queue, where those behind it owe it just as if it had left."""
+    change = then.changes[rejection.change] = _ended(then, rejection.change, rejection.build, now)
+    change.state, change.reason, change.failed_on = "failed", then.builds[rejection.build].reason, then.main
+    change.control, change.note = rejection.control, rejection.note
+    change.landed_meanwhile = tuple(
+        commit for commit in change.covers if commit in landed or not then.may_bring(change, commit)
+    )
+    change.because_of, change.evidence = explanation(then, change, change.because_of, change.evidence)
+    spans = apply_debts.failed_with(then, change)
+    owed = then.failed_with.get(change.commit, ()) if spans is None else debts.merged(spans)
+    return Ending(change, failed_with=owed)

@@ -1,0 +1,145 @@
+"""Ends the changes at the front of the queue. One push holds several landings and the failures between them.
+
+    queue     A    B    X      C    Y      D
+    intent    lands ─   fails  lands fails         its steps, and two sequels
+    records   landed    rejected, landing_intended, landed, rejected
+
+All is decided at the intent, and nothing counts until the push is confirmed. The first `Landed` says so for
+the whole. Each sequel then gets the records that it would have had by itself, so a reader of the record needs
+to know of no other way in which a change ends. If the leader dies among those, the next one writes the rest.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import islice
+
+from msgspec.structs import asdict, replace
+
+from tollgate.core import records as r
+from tollgate.core import rules
+from tollgate.core.effects import Push, ReadMain
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import Build, Change, Landing, Rejection, Sequel, Step
+from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
+from tollgate.core.verdicts.explanation import explanation
+
+# Steps and rejections together.
+MAX_PARTS_PER_PUSH = 500
+# The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
+MAX_PULL_REQUESTS_PER_PUSH = 20
+
+
+class Landings:
+    def __init__(self, ledger: Ledger, pauses: Pauses) -> None:
+        self._ledger, self._state, self._pauses = ledger, ledger.state, pauses
+        self._main_is_fresh = False
+        self.is_reading_main = False
+
+    def begin_pass(self, *, main_is_fresh: bool) -> None:
+        self._main_is_fresh = main_is_fresh
+        if main_is_fresh or self._pauses.find(*MAIN_IN_DOUBT):
+            self.is_reading_main = False
+
+    @property
+    def may_begin(self) -> bool:
+        state, pauses = self._state, self._pauses
+        if state.landing is not None or self._ledger.now < pauses.retry_at:
+            return False
+        return pauses.may_decide(urgent=bool(state.head and state.head.urgent))
+
+    def begin(self, builds: Sequence[Build], max_carry: int, capacity: int) -> bool:
+        state, ledger, pauses = self._state, self._ledger, self._pauses
+        if not self.may_begin:
+            return False
+        # After a refusal, go one by one to find the commit that the host objects to.
+        builds = builds[: 1 if pauses.find("push_refused") else MAX_PARTS_PER_PUSH]
+        parts = self._not_held_back(rules.landing_parts(state, builds, max_carry, pauses.machines, capacity))
+        first, *sequels = _in_sequels(parts)
+        if first.steps:
+            landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, first.steps, tuple(sequels))
+            ledger.write(r.LandingIntended(ledger.now, landing))
+            ledger.effects.append(Push(landing))
+        return bool(first.steps)
+
+    def _not_held_back(self, parts: Iterable[Step | Rejection]) -> Iterator[Step | Rejection]:
+        changes, pauses, pull_requests = self._state.changes, self._pauses, 0
+        is_paused = not pauses.may_decide(urgent=False)
+        for part in parts:
+            if is_paused and not all(changes[id].urgent for id in part.changes):
+                return
+            if isinstance(part, Step):
+                if pull_requests >= MAX_PULL_REQUESTS_PER_PUSH or pauses.held.keys() & part.changes:
+                    return
+                pull_requests += sum(bool(changes[id].pull) for id in part.changes)
+            yield part
+
+    def reject_head(self, build: Build, capacity: int) -> bool:
+        """With no landing ahead of it, there is no lease on main. So main is read instead."""
+        state, pauses = self._state, self._pauses
+        if state.landing is not None:
+            return False
+        rules.check_rejection(state, build, pauses.machines)
+        verdict = rules.verdict_by(state, build, pauses.machines, capacity)
+        if not verdict or pauses.find("push_refused") or not self.may_begin:
+            return False
+        if not self._main_is_fresh:
+            if not self.is_reading_main:
+                self.is_reading_main = True
+                self._ledger.effects.append(ReadMain())
+            return False
+        _reject(self._ledger, verdict.rejection)
+        self._ledger.cancel_void()
+        return True
+
+
+def _in_sequels(parts: Iterable[Step | Rejection]) -> list[Sequel]:
+    """The first has the steps that come before any rejection."""
+    sequels = [Sequel(())]
+    for part in parts:
+        last = sequels[-1]
+        if isinstance(part, Step):
+            sequels[-1] = replace(last, steps=(*last.steps, part))
+        elif last.steps:
+            sequels.append(Sequel((part,)))
+        else:
+            sequels[-1] = Sequel((*last.rejections, part))
+    return sequels
+
+
+def record_push(ledger: Ledger, commits: Sequence[str]) -> None:
+    landing = ledger.state.landing
+    assert landing is not None
+    own = len(landing.steps)
+    ledger.write(r.Landed(ledger.now, landing.id, tuple(commits[:own]), tuple(commits[own:])))
+    record_sequels(ledger)
+
+
+def record_sequels(ledger: Ledger) -> None:
+    """Writes whichever records of a confirmed push are missing. It decides nothing."""
+    state = ledger.state
+    if not (confirmed := state.confirmed):
+        return
+    commits = iter(confirmed.commits)
+    for number, sequel in enumerate(confirmed.sequels, start=1):
+        for rejection in sequel.rejections:
+            if rejection.change == state.queue[0]:
+                _reject(ledger, rejection)
+        own = tuple(islice(commits, len(sequel.steps)))
+        if sequel.steps and sequel.steps[0].changes[0] == state.queue[0]:
+            landing = Landing(f"{confirmed.landing}+{number}", state.main, sequel.steps)
+            if not state.landing:
+                ledger.write(r.LandingIntended(ledger.now, landing))
+            ledger.write(r.Landed(ledger.now, landing.id, own))
+
+
+def _reject(ledger: Ledger, rejection: Rejection) -> None:
+    change = ledger.state.changes[rejection.change]
+    ledger.write(r.Rejected(at=ledger.now, main=ledger.state.main, **asdict(rejection)))
+    explain(ledger, change, change.because_of, change.evidence)
+
+
+def explain(ledger: Ledger, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:
+    is_settled = change.searched and change.finding
+    if change.id in ledger.state.changes and change.state in ("queued", "failed") and not is_settled:
+        told = explanation(ledger.state, change, because_of, evidence)
+        if told != (change.because_of, change.evidence):
+            ledger.write(r.Explained(ledger.now, change.id, *told))
