@@ -100,10 +100,13 @@ LISTED = {
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
-        ("a landing waits for the last", "state.landing is not None or self.now", "self.now"),
-        ("a landing obeys pauses", "if not pauses.may_decide(urgent=all(", "if not dict(urgent=all("),
+    ],
+    "core/landings.py": [
+        ("a landing waits for the last", "state.landing is not None or self._ledger", "self._ledger"),
+        ("a landing obeys pauses", "return pauses.may_decide(urgent=bool(", "return dict(urgent=bool("),
+        ("only the urgent front passes a pause", "if is_paused and not", "if False and not"),
         ("a verdict waits for a landing", "if state.landing is not None:", "if False:"),
-        ("a verdict obeys pauses", " or not pauses.may_decide(urgent=change.urgent)", ""),
+        ("a verdict obeys pauses", " or not self.may_begin:", ":"),
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),
     ],
     "core/pauses.py": [
@@ -120,7 +123,7 @@ LISTED = {
         ("a repeat can't drop its condition", "if parent and parent.state", "if False and parent.state"),
         ("a doomed change brings nothing", "if may_land.issuperset(change.needs):", "if True:"),
         ("a contained change is a parent", "for commit in approval.covers}", "for commit in ()}"),
-        ("no withdrawal during its push", "if landing and any(", "if False and any("),
+        ("no withdrawal during its push", "if landing and change.id in", "if False and change.id in"),
         ("no promotion during a push", "if self._state.landing:", "if False:"),
         ("a promotion takes parents along", "state.with_parents(change)", "[change]"),
         ("only a queued change is withdrawn or promoted", 'if change.state != "queued":', "if False:"),
