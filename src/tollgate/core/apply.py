@@ -57,8 +57,11 @@ def apply(state: State, record: r.Record) -> None:
             state.builds[record.build].priority = record.priority
         case r.Started():
             build = state.builds[record.build]
-            build.state, build.seats = "running", record.seats
+            build.state, build.seats, build.ci = "running", record.seats, record.ci
             build.started_at, build.started_index = record.at, state.index
+        case r.CheckReported():
+            build = state.builds[record.build]
+            build.ci = build.ci and build.ci.after(record.check)
         case r.BuildEnded():
             _end_build(state, record)
         case r.Conflicted():

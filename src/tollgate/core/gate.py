@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core import rules, stalls
+from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
 from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
@@ -292,6 +293,19 @@ class Gate:
         if build.state == "waiting" and len(workers) == len(seats) == len(build.shard_numbers):
             self._at(now).write(r.Started(now, build_id, tuple(seats)))
         return build.seats == tuple(seats)
+
+    def sent_to_ci(self, now: float, build_id: int, run: CiRun) -> bool:
+        """As `build_started`. Push its commit only once this is stored."""
+        build = self._at(now).build(build_id)
+        if build is not None and build.state == "waiting" and build.attempt:
+            self._at(now).write(r.Started(now, build_id, (Seat(run.branch, CI_MACHINE),), run))
+        return build is not None and build.ci == run
+
+    def check_reported(self, now: float, build_id: int, check: Check) -> None:
+        """May be late or repeated."""
+        build = self._at(now).build(build_id)
+        if build is not None and build.live and build.ci and build.ci.after(check) != build.ci:
+            self._at(now).write(r.CheckReported(now, build_id, check))
 
     def shard_prepares(self, now: float, build_id: int, shard: int, preparing: bool) -> None:
         """May be late."""

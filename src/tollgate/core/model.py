@@ -16,6 +16,8 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from tollgate.core.ci_runs import CiRun
+
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
 # Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
@@ -356,6 +358,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     started_index: int = 0
     # One for each of `shard_numbers`.
     seats: tuple[Seat, ...] = ()
+    # Set if it was started on a team's own CI.
+    ci: CiRun | None = None
     # By shard, for those whose job was slow to begin: when it did. None while it is still preparing.
     began: dict[int, float | None] = field(default_factory=dict)
     results: list[ShardResult] = field(default_factory=list)

@@ -7,6 +7,7 @@ from typing import Any, Literal
 import msgspec
 from msgspec import UNSET, Struct, UnsetType
 
+from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import (
     Approval,
     BuildKind,
@@ -275,9 +276,16 @@ class Prioritized(Fact, frozen=True):
     priority: int
 
 
-class Started(Fact, frozen=True):
+class Started(Fact, frozen=True, omit_defaults=True):
     build: int
     seats: tuple[Seat, ...]
+    # The commit that is about to be pushed for a team's own CI.
+    ci: CiRun | None = None
+
+
+class CheckReported(Fact, frozen=True):
+    build: int
+    check: Check
 
 
 class ShardPrepares(Fact, frozen=True):
@@ -445,6 +453,7 @@ Record = (
     | Planned
     | Prioritized
     | Started
+    | CheckReported
     | ShardPrepares
     | SymptomSeen
     | ShardEnded

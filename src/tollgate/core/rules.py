@@ -84,6 +84,7 @@ def result_counts(state: State, build: Build, result: ShardResult) -> bool:
         and build.seat(result.shard).worker == result.worker
         and result.tree == state.candidates[build.candidate].tree
         and all(earlier.shard != result.shard for earlier in build.results)
+        and (build.ci is None or build.ci.has_passed == (result.outcome == "passed"))
     )
 
 

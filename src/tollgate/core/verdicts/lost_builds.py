@@ -14,6 +14,7 @@ from tollgate.core.id_lists import listed
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
 from tollgate.core.state import State
+from tollgate.core.verdicts import ci_losses
 from tollgate.core.verdicts.loss_rate import seconds_run
 
 UNBUILDABLE_ABORTS = 3
@@ -70,6 +71,8 @@ def fails_as_unbuildable(state: State, build: Build, machine: str, machines: int
 
 def is_confirmed(state: State, build: Build, machines: int) -> bool:
     """Whether it was aborted after enough machines had proven themselves, so that no outage explains it."""
+    if build.ci:
+        return ci_losses.is_confirmed(state, state.candidates[build.candidate])
     tries = len(aborts(state, state.candidates[build.candidate], "chain"))
     return _are_several(build.proven_machines, tries, machines)
 
@@ -79,6 +82,8 @@ def stands(state: State, build: Build, machines: int) -> bool:
 
     Otherwise the policy sees no failure and builds again, which confirms it or finds a better machine.
     """
+    if build.ci:
+        return ci_losses.stands(state, state.candidates[build.candidate])
     if is_confirmed(state, build, machines):
         return True
     aborted = aborts(state, state.candidates[build.candidate], "chain")

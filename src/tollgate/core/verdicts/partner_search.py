@@ -157,7 +157,13 @@ class PartnerSearch:
 def is_about_a_probe(state: State, record: r.Record) -> bool:
     match record:
         case (
-            r.Planned() | r.Started() | r.ShardPrepares() | r.SymptomSeen() | r.ShardEnded() | r.BuildEnded()
+            r.Planned()
+            | r.Started()
+            | r.CheckReported()
+            | r.ShardPrepares()
+            | r.SymptomSeen()
+            | r.ShardEnded()
+            | r.BuildEnded()
         ):
             return record.build in state.builds and state.builds[record.build].purpose == "partner"
         case r.Extended() | r.Assembled() | r.Conflicted():

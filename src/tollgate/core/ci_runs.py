@@ -1,0 +1,44 @@
+"""A build as a team's own CI sees it: a commit that no other build has, and the checks reported on it."""
+
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+CheckState = Literal["expected", "running", "passed", "failed", "error"]
+# The gate sees none of the CI's machines, so all its builds are on this one.
+CI_MACHINE = "the CI"
+
+
+class Check(Struct, frozen=True, gc=False):
+    name: str
+    state: CheckState = "expected"
+    url: str = ""
+    # The CI's own word for an error, such as "skipped".
+    said: str = ""
+
+
+class CiRun(Struct, frozen=True, gc=False):
+    commit: str
+    branch: str
+    # One for each check that the configuration names.
+    checks: tuple[Check, ...]
+
+    @property
+    def has_passed(self) -> bool:
+        return all(check.state == "passed" for check in self.checks)
+
+    @property
+    def has_begun(self) -> bool:
+        return any(check.state != "expected" for check in self.checks)
+
+    def having(self, *states: CheckState) -> list[Check]:
+        return [check for check in self.checks if check.state in states]
+
+    def after(self, report: Check) -> "CiRun":
+        """A failure or an error stands for good, so that a rerun by hand can't make a pass of it."""
+        checks = (
+            report if each.name == report.name and each.state not in ("failed", "error") else each
+            for each in self.checks
+        )
+        return replace(self, checks=tuple(checks))
