@@ -10,6 +10,7 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from tests.cluster.harness import DEADLINE_SECONDS, ENVIRONMENT, Api, Gate, Project, until
+from tollgate.dashboard.routes import CROWDED
 
 MARKUP = '<img src=x onerror="document.title=1"> & "quotes"'
 expect.set_options(timeout=DEADLINE_SECONDS * 1000)
@@ -334,6 +335,25 @@ def test_it_moves_to_another_coordinator_when_its_own_is_lost(gate, page, blow):
         expect(page.locator("#page:not(.stale) .endings")).to_contain_text("Add later")
     finally:
         gate.cluster.send([own], signal.SIGKILL)
+
+
+def test_it_takes_overviews_from_a_standby_while_the_leader_is_crowded(gate, page):
+    api = gate.up("--workers", 1, "--coordinators", 2)
+    status = api.status()
+    leader = status["api"].pop(status["leader"])
+    ((name, standby),) = status["api"].items()
+
+    def call_it_crowded(route):
+        reply = route.fetch()
+        route.fulfill(response=reply, headers=reply.headers | {CROWDED: "1"})
+
+    page.route(f"{leader}/v1/overview", call_it_crowded, times=1)
+    with page.expect_response(lambda reply: reply.url == f"{standby}/v1/overview" and reply.status == 200):
+        page.goto(f"{leader}/#token={viewer_token(gate)}")
+    gate.cluster.send([each for each in gate.cluster.nodes() if each.name == name], signal.SIGKILL)
+    Api([leader], api.token).approve(gate.project.branch("later"))
+    expect(page.locator("#page:not(.stale) .endings")).to_contain_text("Add later")
+    expect(page.locator(".elsewhere")).to_have_count(0)
 
 
 def test_the_link_to_a_stand_in_needs_no_sign_in_and_the_banner_goes_with_the_cause(gate, page):

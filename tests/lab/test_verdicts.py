@@ -70,6 +70,12 @@ def test_no_good_change_fails_where_one_part_of_the_rule_stands_in_the_way(world
     assert count(WORLDS[world], setting, range(suspects), "quick").wrong == 0
 
 
+@pytest.mark.xfail(strict=True, reason="under `runs_all_tests`, witnesses can't rule out two causes")
+def test_another_changes_break_and_an_outage_fail_no_slow_tree():
+    world = WORLDS["another's break, set-up, 20 min slower, ends no later"]
+    assert count(world, DECLARED, range(300), "quick").wrong == 0
+
+
 def test_a_flapping_service_seldom_fails_a_slower_tree():
     """In turn, about 29,000 in a million fail."""
     assert count(WORLDS["flapping, 10 min slower"], DECLARED, range(1500), "quick").rate < 2900

@@ -15,12 +15,14 @@ POLICY = (
     "base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
 HEADERS = {"X-Content-Type-Options": "nosniff", "Referrer-Policy": "no-referrer", "Cache-Control": "no-cache"}
+# The leader sends this while it has many readers. A page then takes its overviews from a standby.
+CROWDED = "Tollgate-Crowded"
 # A page that has lost its coordinator reads from another. Its origin may be a load balancer that the gate
 # does not know, so any is allowed. There are no cookies: a page without a token can read nothing.
 CROSS_ORIGIN = {
     "Access-Control-Allow-Origin": "*",
     "Access-Control-Allow-Headers": "Authorization",
-    "Access-Control-Expose-Headers": "Date",
+    "Access-Control-Expose-Headers": f"Date, {CROWDED}",
     "Access-Control-Max-Age": "7200",
 }
 

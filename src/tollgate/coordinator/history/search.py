@@ -54,6 +54,16 @@ class Search(NamedTuple):
             for word in self.words
         )
 
+    def among(self, queued: Sequence[Change], texts: dict[int, str]) -> list[Change]:
+        """`texts` keeps all that can match of each change, since a look at that is ten times quicker."""
+        if len(texts) > 2 * len(queued):
+            texts.clear()
+        for change in [each for each in queued if each.id not in texts]:
+            texts[change.id] = " ".join([str(change.id), *searched_text(change), *hashes(change)])
+        forms = {self.author} if self.author else {str(form) for form in self.words[0] if form}
+        likely = {id for form in forms for id, text in texts.items() if form in text}
+        return [each for each in queued if each.id in likely and self.matches(each)]
+
     def ended(
         self, db: sqlite3.Connection, offset: int, limit: int, without: Sequence[int] = ()
     ) -> tuple[list[int], int]:

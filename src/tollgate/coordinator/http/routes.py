@@ -8,6 +8,7 @@ from msgspec import Meta, Struct
 
 from tollgate.api import schemas as views
 from tollgate.coordinator.service.gate_service import GateService
+from tollgate.coordinator.service.overview import Overview, overview
 from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
 from tollgate.runtime.tokens import Caller, Right
@@ -171,6 +172,12 @@ async def get_log(service: GateService, place: LogPlace, _: None) -> object:
 async def get_status(service: GateService, _: Parameters, __: None) -> object:
     """The state of the gate. It is answered without a leader too, and says why there is none."""
     return await service.queries.status()
+
+
+@route("GET /v1/overview", READ, Overview)
+async def get_overview(service: GateService, _: Parameters, __: None) -> object:
+    """What the dashboard's front page shows. Unlike any other read, it may be a second old."""
+    return await overview(service.queries)
 
 
 @route("POST /v1/pause", ADMIN, views.Status)

@@ -1,21 +1,18 @@
 """The HTTP side of a coordinator. The leader answers, and a standby forwards to it."""
 
-import asyncio
-import contextlib
 import functools
-from collections.abc import Callable, Coroutine
-from typing import Any
 
-import aiohttp
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from tollgate.api.schemas import Status, Workers
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
+from tollgate.coordinator.http.forwarding import Forwarder
 from tollgate.coordinator.http.openapi import openapi
-from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route, get_status
+from tollgate.coordinator.http.readers import Readers
+from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route
+from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
@@ -24,25 +21,17 @@ from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standb
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
-from tollgate.runtime.net import has_hung_up, json_errors, json_response
-from tollgate.runtime.tasks import race
-from tollgate.store.interface import Term
+from tollgate.runtime.net import json_errors, json_response
 
 MOST_BODY_BYTES = 2**16
 MOST_WEBHOOK_BYTES = 2**20
-FORWARDED = "Tollgate-Forwarded"
-# A request that arrives during a failover waits this long for the new leader.
-ELECTION_SECONDS = 3.0
-STATUS_SECONDS = 6.0
-ANSWER_SECONDS = 80.0
-_NOT_FORWARDED = {"host", "connection", "content-length", "content-encoding", "transfer-encoding", "expect"}
-
-OnLeader = Callable[[Leader], Coroutine[Any, Any, web.StreamResponse]]
 
 
 class Api:
     def __init__(self, context: CoordinatorContext, election: Election) -> None:
         self._context, self._election = context, election
+        self._forwarder = Forwarder(context.session, election)
+        self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
@@ -73,78 +62,15 @@ class Api:
         except (UnicodeDecodeError, RecursionError):
             raise TollgateError("the body is not plain JSON in UTF-8") from None
 
-        async def answer(leader: Leader) -> web.Response:
+        async def answer(leader: Leader) -> Reply:
             reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
-            return json_response(reply.body, 201) if isinstance(reply, Created) else json_response(reply)
+            status, reply = (201, reply.body) if isinstance(reply, Created) else (200, reply)
+            return Reply(status, msgspec.json.encode(reply))
 
         with self._context.metrics.requests.labels(f"{route.method} {route.path}").time():
-            if route.answer is not get_status:
-                return await self.via_leader(request, answer)
-            try:
-                return await self._dispatch(request, answer, STATUS_SECONDS)
-            except Unavailable as error:
-                return json_response(self._leaderless(str(error)))
-
-    def _leaderless(self, why: str) -> Status:
-        config = self._context.config
-        return Status(
-            leader=None,
-            paused=why,
-            workers=Workers(),
-            policy=config.queue.policy,
-            branch=config.repo.branch,
-            api=config.cluster.coordinators,
-        )
-
-    async def via_leader(self, request: web.Request, answer: OnLeader) -> web.StreamResponse:
-        election = self._election
-        if not (election.leader or election.other):
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(election.changed.wait(), ELECTION_SECONDS)
-        return await self._dispatch(request, answer, ANSWER_SECONDS)
-
-    async def _dispatch(self, request: web.Request, answer: OnLeader, seconds: float) -> web.StreamResponse:
-        election = self._election
-        if request.method != "GET" and has_hung_up(request):
-            # Its sender has given up, and may have asked for the opposite since.
-            raise Unavailable("the caller has hung up")
-        if election.leader:
-            work = answer(election.leader)
-        elif election.other and FORWARDED not in request.headers:
-            work = self._forward(request, election.other)
-        else:
-            raise Unavailable(election.why_leaderless)
-        return await race(work, self._give_up(election.leader, election.other, seconds))
-
-    async def _give_up(self, leader: Leader | None, other: Term | None, seconds: float) -> web.StreamResponse:
-        election = self._election
-        try:
-            async with asyncio.timeout(seconds):
-                while (leader, other) == (election.leader, election.other):
-                    await election.changed.wait()
-        except TimeoutError:
-            raise Unavailable(f"the leader gave no answer in {seconds:.0f} s") from None
-        raise Unavailable(election.why_leaderless)
-
-    async def _forward(self, request: web.Request, term: Term) -> web.Response:
-        headers = {
-            name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
-        }
-        try:
-            async with self._context.session.request(
-                request.method,
-                term.url + request.raw_path,
-                data=await request.read(),
-                headers=headers | {FORWARDED: "1"},
-                allow_redirects=False,
-            ) as reply:
-                return web.Response(
-                    body=await reply.read(), status=reply.status, content_type=reply.content_type
-                )
-        except aiohttp.ClientSSLError as error:
-            raise Unavailable(f"TLS with the leader, {term.name}, failed: {error.os_error}") from None
-        except (aiohttp.ClientError, TimeoutError):
-            raise Unavailable(f"the leader, {term.name}, does not answer at {term.url}") from None
+            if route.method == "GET":
+                return await self._readers.read(route, request, answer)
+            return (await self._forwarder.via_leader(request, answer)).to(request)
 
     async def _webhook(self, request: web.Request) -> web.StreamResponse:
         """It has a signature, which the bridge checks, in place of a token."""
@@ -155,7 +81,8 @@ class Api:
                 raise NotFound("this gate's configuration has no [gitea] or [github] table")
             return await leader.bridge.handle(request)
 
-        return await self.via_leader(request, answer)
+        reply = await self._forwarder.via_leader(request, answer)
+        return reply.to(request) if isinstance(reply, Reply) else reply
 
     async def _packs(self, request: web.Request) -> web.StreamResponse:
         if not self._election.leader:

@@ -2,8 +2,9 @@
 
 import asyncio
 import math
+from bisect import insort
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from tollgate.api.schemas import (
     BuildView,
@@ -46,6 +47,7 @@ class Queries:
     _archive: Archive
     _history: HistoryQueries
     _pool: Executor
+    _searched_texts: dict[int, str] = field(default_factory=dict)
 
     async def status(self) -> Status:
         async with self._guard.confirmed(caught_up=False):
@@ -108,7 +110,7 @@ class Queries:
             search, state = Search.parse(query, author or ""), self._engine.state
             queued = [] if ended else await self._shown_as_queued()
             if search.narrows:
-                queued = list(filter(search.matches, queued))
+                queued = search.among(queued, self._searched_texts)
             page = ChangePage(
                 changes=list(map(self._views.change, queued[offset : offset + limit])), total=len(queued)
             )
@@ -124,11 +126,17 @@ class Queries:
             return page
 
     async def _shown_as_queued(self) -> list[Change]:
+        state, hidden = self._engine.state, await self._hidden_endings()
+        changes = list(map(state.changes.__getitem__, state.queue))
+        for change in hidden:
+            insort(changes, change, key=lambda each: each.place)
+        return changes
+
+    async def _hidden_endings(self) -> list[Change]:
         state = self._engine.state
         archived = await self._archive.changes([id for id in state.unsaved if id not in state.changes])
-        changes = [state.changes[id] for id in (*state.queue, *state.unsaved) if id in state.changes]
-        changes += (each for each in archived if each.id in state.unsaved)
-        return sorted(changes, key=lambda change: change.place)
+        changes = [state.changes[id] for id in state.unsaved if id in state.changes]
+        return changes + [each for each in archived if each.id in state.unsaved]
 
     async def flakes(self, limit: int) -> Flakes:
         async with self._guard.confirmed():
@@ -184,7 +192,7 @@ class Queries:
 
     async def trends(self) -> Trends:
         async with self._guard.confirmed():
-            hidden = [each for each in await self._shown_as_queued() if each.state != "queued"]
+            hidden = await self._hidden_endings()
             trend = self._engine.state.trend
             return Trends(period_seconds=trend.period_seconds, periods=trend.periods_without(hidden))
 

@@ -6,6 +6,7 @@ const TIMEOUT_MS = 15_000;
 const SILENCE_MS = 2000;
 // The Date header has whole seconds, so a smaller difference between the clocks can't be told.
 const LEAST_SKEW_SECONDS = 3;
+const RELIEF_RETRY_MS = 60_000;
 
 let skewSeconds = 0;
 // A token from a link. It replaces the one that all tabs share only once the gate has taken it.
@@ -14,6 +15,8 @@ let offered = null;
 const HOME = { name: null, url: "" };
 let [source, coordinators] = [HOME, []];
 let [askingHome, homeIsBack] = [false, false];
+// The standby that serves overviews in place of a crowded leader, and when one may next be tried.
+let [relief, reliefFrom, isCrowded] = [null, 0, false];
 
 // Kept across tabs, since each link from a pull request opens a new one.
 export const token = {
@@ -64,32 +67,48 @@ async function askHome() {
   [askingHome, homeIsBack] = [false, Boolean(status?.leader)];
 }
 
+export const getStatus = () => readSummary(async (from) => ({ status: await request(from, "status", {}) }));
+
+export async function getOverview() {
+  const read = (from, timeoutMs) => request(from, "overview", {}, timeoutMs);
+  if (relief) {
+    const overview = await read(relief, SILENCE_MS).catch(() => null);
+    if (overview?.status.leader && overview.status.leader !== relief?.name) return overview;
+    // Behind a load balancer, the browser may reach no standby.
+    [relief, reliefFrom] = [null, overview ? 0 : performance.now() + RELIEF_RETRY_MS];
+  }
+  const overview = await readSummary(read);
+  const standbys = coordinators.filter(({ name }) => name !== overview.status.leader);
+  if (isCrowded && performance.now() >= reliefFrom) relief = standbys[Math.floor(Math.random() * standbys.length)];
+  return overview;
+}
+
 // Moves to another coordinator if the present one is gone, is silent, or is cut off from the leader.
 // It returns to the page's own once that answers again.
-export async function getStatus() {
+async function readSummary(read) {
   if (homeIsBack) [source, homeIsBack] = [HOME, false];
   else if (standIn() && !askingHome) askHome();
-  const ask = async (from) => ({ from, answer: await request(from, "status", {}) });
+  const ask = async (from) => ({ from, answer: await read(from) });
   const first = ask(source);
   let found = await Promise.race([first.catch((error) => error), new Promise((done) => setTimeout(done, SILENCE_MS))]);
   if (found?.lasting) throw found;
-  if (!found?.answer?.leader) {
+  if (!found?.answer?.status.leader) {
     const all = [first, ...[HOME, ...coordinators].filter(({ url }) => url !== source.url).map(ask)];
-    const led = all.map((each) => each.then((reply) => (reply.answer.leader ? reply : Promise.reject(reply))));
+    const led = all.map((each) => each.then((reply) => (reply.answer.status.leader ? reply : Promise.reject(reply))));
     found = await Promise.any(led).catch(() => Promise.any(all)).catch(() => first);
   }
-  const listed = Object.entries(found.answer.api).map(([name, url]) => ({ name, url: `${url}/` }));
+  const listed = Object.entries(found.answer.status.api).map(([name, url]) => ({ name, url: `${url}/` }));
   [source, coordinators] = [found.from, listed.filter(({ url }) => url !== `${location.origin}/`)];
   return found.answer;
 }
 
-async function request({ url }, path, parameters) {
+async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS) {
   const shown = token.get();
   let response;
   try {
     response = await fetch(`${url}v1/${path}${query(parameters)}`, {
       headers: { Authorization: `Bearer ${shown}` },
-      signal: AbortSignal.timeout(TIMEOUT_MS),
+      signal: AbortSignal.timeout(timeoutMs),
       cache: "no-store",
     });
   } catch {
@@ -104,5 +123,6 @@ async function request({ url }, path, parameters) {
   }
   const skew = (Date.parse(response.headers.get("Date")) - Date.now()) / 1000;
   skewSeconds = Math.abs(skew) > LEAST_SKEW_SECONDS ? skew : 0;
+  isCrowded = response.headers.has("Tollgate-Crowded");
   return body;
 }

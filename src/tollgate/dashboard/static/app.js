@@ -25,6 +25,7 @@ const [gate, links, banners, root, filter, signIn, signOut] = ["gate", "pages", 
 
 // A page is { element, load(status, parameters) }. `load` resolves to a function that draws what it read.
 // A `slow` one is read less often, and one that `filters` applies the filter itself.
+// One with `read` gets the status that way, and `load` is given that whole answer too.
 let page, pagePath, timer, typing;
 // Whether the token in the link that led here was refused.
 let outdatedLink = false;
@@ -73,8 +74,10 @@ async function refresh() {
   if (!token.get()) return;
   let status, draw, trouble;
   try {
-    status = await getStatus();
-    if (status.leader) draw = await page.load(status, address().parameters);
+    const { read = getStatus, load } = page;
+    const summary = await read();
+    status = summary.status;
+    if (status.leader) draw = await load(status, address().parameters, summary);
   } catch (error) {
     trouble = understood(error);
   }

@@ -11,10 +11,11 @@ const LAST_PAGE = 10 ** 9;
 export const filterOf = (parameters) => ({ q: parameters.get("q")?.trim(), author: parameters.get("author") });
 export const narrows = (filter) => Boolean(filter.q || filter.author);
 
-// `name` is the parameter that holds this list's page number.
-async function readPage(state, name, path, parameters) {
+// `name` is the parameter that holds this list's page number. `firstPage` is given if it has been read.
+async function readPage(state, name, path, parameters, firstPage) {
   const [filter, number] = [filterOf(parameters), Math.min(LAST_PAGE, Math.max(0, parseInt(parameters.get(name)) || 0))];
-  const { changes, total, unindexed } = await get("changes", { ...filter, state, offset: number * PAGE_ROWS, limit: PAGE_ROWS });
+  const known = !number && firstPage && { ...firstPage, changes: firstPage.changes.slice(0, PAGE_ROWS) };
+  const { changes, total, unindexed } = known || (await get("changes", { ...filter, state, offset: number * PAGE_ROWS, limit: PAGE_ROWS }));
   const first = number * PAGE_ROWS;
   const turn = (label, page, possible) => h("a.button", { href: possible && `#${path}${query({ ...Object.fromEntries(parameters), [name]: page })}` }, label);
   const pager = (total > PAGE_ROWS || number > 0) && [
@@ -27,8 +28,8 @@ async function readPage(state, name, path, parameters) {
   return { changes, unindexed, suffix, nothing, aside: pager || plural(total, "change") };
 }
 
-export async function queueList(path, parameters) {
-  const { changes, suffix, nothing, aside } = await readPage("queued", "page", path, parameters);
+export async function queueList(path, parameters, firstPage) {
+  const { changes, suffix, nothing, aside } = await readPage("queued", "page", path, parameters, firstPage);
   const rows = changes.map((change) =>
     row([
       count(change.position),

@@ -1,6 +1,6 @@
 // The front page: the chain, the queue, the pool and the plots.
 
-import { get } from "./api.js";
+import { ApiError, get, getOverview } from "./api.js";
 import { chain } from "./chain.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, percent, sentence, sum } from "./format.js";
@@ -17,9 +17,9 @@ const DIRECTIONS = { growing: ["amber", "↗"], steady: ["grey", "→"], shrinki
 export function overviewPage() {
   const element = h("div.overview");
 
-  async function load(status, parameters) {
+  async function load(status, parameters, overview) {
     const parts = narrows(filterOf(parameters)) ? results : everything;
-    const content = await parts(status, parameters);
+    const content = await parts(overview, parameters);
     return () => {
       document.title = `${status.paused ? "Paused, " : ""}${count(status.queued)} queued · Tollgate`;
       element.classList.toggle("filtered", parts === results);
@@ -27,30 +27,31 @@ export function overviewPage() {
     };
   }
 
-  return { element, load, filters: true };
+  return { element, load, read: getOverview, filters: true };
 }
 
-async function everything(status, parameters) {
-  const [front, queue, ended, machines, trends] = await Promise.all([
-    get("changes", { limit: CHAIN_LENGTH }),
-    queueList("/", parameters),
-    // The queue is worth showing even if the history or the pool can't be read.
-    get("changes", { state: "ended", limit: LIST_ROWS }).catch((error) => error),
-    get("machines").catch((error) => error),
-    get("trends"),
-  ]);
-  const side = h("div.side", {}, suspects(front.changes), endings(ended), pool(machines));
-  return [tiles(status, front), outlook(status), chain(status, front, () => true), plots(status, trends), queue, side];
+const isUnread = (part) => typeof part === "string";
+
+function required(part) {
+  if (isUnread(part)) throw new ApiError(503, part);
+  return part;
+}
+
+const frontOf = (queue) => ({ changes: required(queue).chain, total: queue.total });
+
+async function everything({ status, queue: firstPage, ended, machines, trends }, parameters) {
+  const front = frontOf(firstPage);
+  const queue = await queueList("/", parameters, firstPage);
+  // The queue is worth showing even if the history or the pool can't be read.
+  const side = h("div.side", {}, suspects(front.changes), endings(isUnread(ended) ? { message: ended } : ended), pool(isUnread(machines) ? { message: machines } : { machines }));
+  return [tiles(status, front), outlook(status), chain(status, front, () => true), plots(status, required(trends)), queue, side];
 }
 
 // What matches comes first, so that a phone shows it without scrolling.
-async function results(status, parameters) {
-  const [front, matching, ...lists] = await Promise.all([
-    get("changes", { limit: CHAIN_LENGTH }),
-    get("changes", { ...filterOf(parameters), limit: CHAIN_LENGTH }),
-    queueList("/", parameters),
-    endedList("/", parameters),
-  ]);
+async function results({ status, queue }, parameters) {
+  const front = frontOf(queue);
+  const [matching, ended] = await Promise.all([get("changes", { ...filterOf(parameters), limit: CHAIN_LENGTH }), endedList("/", parameters)]);
+  const lists = [await queueList("/", parameters, matching), ended];
   const ids = new Set(matching.changes.map((change) => change.id));
   const strip = chain(status, front, (change) => ids.has(change.id));
   return [matching.total ? lists : lists.toReversed(), strip, matching.changes.some((change) => change.suspect) && suspects(matching.changes)];

@@ -1,0 +1,82 @@
+"""Takes a request to the leader, which is this coordinator or another."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Coroutine
+from typing import Any, NoReturn, TypeVar
+
+import aiohttp
+from aiohttp import web
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.http.shared_reads import Reply
+from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.leader import Leader
+from tollgate.runtime.net import has_hung_up
+from tollgate.runtime.tasks import race
+from tollgate.store.interface import Term
+
+FORWARDED = "Tollgate-Forwarded"
+# A request that arrives during a failover waits this long for the new leader.
+ELECTION_SECONDS = 3.0
+ANSWER_SECONDS = 80.0
+_NOT_FORWARDED = {
+    *("host", "connection", "expect", "content-length"),
+    *("accept-encoding", "content-encoding", "transfer-encoding"),
+}
+
+T = TypeVar("T")
+OnLeader = Callable[[Leader], Coroutine[Any, Any, T]]
+
+
+class Forwarder:
+    def __init__(self, session: aiohttp.ClientSession, election: Election) -> None:
+        self._session, self._election = session, election
+
+    async def via_leader(self, request: web.Request, answer: OnLeader[T]) -> T | Reply:
+        election = self._election
+        if not (election.leader or election.other):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(election.changed.wait(), ELECTION_SECONDS)
+        return await self.dispatch(request, answer, ANSWER_SECONDS)
+
+    async def dispatch(self, request: web.Request, answer: OnLeader[T], seconds: float) -> T | Reply:
+        election = self._election
+        if request.method != "GET" and has_hung_up(request):
+            # Its sender has given up, and may have asked for the opposite since.
+            raise Unavailable("the caller has hung up")
+        if election.leader:
+            work: Coroutine[Any, Any, T | Reply] = answer(election.leader)
+        elif election.other and FORWARDED not in request.headers:
+            work = self._forward(request, election.other)
+        else:
+            raise Unavailable(election.why_leaderless)
+        return await race(work, self._give_up(election.leader, election.other, seconds))
+
+    async def _give_up(self, leader: Leader | None, other: Term | None, seconds: float) -> NoReturn:
+        election = self._election
+        try:
+            async with asyncio.timeout(seconds):
+                while (leader, other) == (election.leader, election.other):
+                    await election.changed.wait()
+        except TimeoutError:
+            raise Unavailable(f"the leader gave no answer in {seconds:.0f} s") from None
+        raise Unavailable(election.why_leaderless)
+
+    async def _forward(self, request: web.Request, term: Term) -> Reply:
+        headers = {
+            name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
+        }
+        try:
+            async with self._session.request(
+                request.method,
+                term.url + request.raw_path,
+                data=None if request.method == "GET" else await request.read(),
+                headers=headers | {FORWARDED: "1", "Accept-Encoding": "identity"},
+                allow_redirects=False,
+            ) as reply:
+                return Reply(reply.status, await reply.read(), reply.content_type)
+        except aiohttp.ClientSSLError as error:
+            raise Unavailable(f"TLS with the leader, {term.name}, failed: {error.os_error}") from None
+        except (aiohttp.ClientError, TimeoutError):
+            raise Unavailable(f"the leader, {term.name}, does not answer at {term.url}") from None

@@ -1,0 +1,91 @@
+"""Answers the API's reads, however many there are. journal/readers.md has the reasons for the shares."""
+
+from collections.abc import Awaitable, Callable
+
+import msgspec
+from aiohttp import web
+
+from tollgate.api.schemas import Status, Workers
+from tollgate.base.config import Config
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.http.forwarding import Forwarder, OnLeader
+from tollgate.coordinator.http.read_budget import Budget
+from tollgate.coordinator.http.routes import Route, get_overview, get_status
+from tollgate.coordinator.http.shared_reads import Reply, SharedReads
+from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.leader import Leader
+from tollgate.coordinator.service.overview import Overview
+from tollgate.dashboard.routes import CROWDED
+
+# A standby's copy may come from the leader's, so an overview is at most twice as old.
+OVERVIEW_SECONDS = 0.5
+# How long the leader has for these, which are answered without it too.
+PATIENCE_SECONDS = {get_status: 6.0, get_overview: 12.0}
+# With more reads under way than this, the leader rations its time.
+FEW = 16
+# What it costs to take a request and send a reply that is ready.
+HTTP_SECONDS = 0.0002
+
+
+class Readers:
+    def __init__(self, config: Config, election: Election, forwarder: Forwarder) -> None:
+        self._config, self._election, self._forwarder = config, election, forwarder
+        self._shared, self._count = SharedReads(), 0
+        # Searches have their own line, since one costs as much as a hundred reads of a change.
+        self._http, self._summaries, self._items, self._lists = (
+            Budget(share, self._is_crowded) for share in (0.2, 0.1, 0.15, 0.15)
+        )
+
+    def _is_crowded(self) -> bool:
+        return self._count > FEW and self._election.leader is not None
+
+    async def read(self, route: Route, request: web.Request, answer: OnLeader[Reply]) -> web.Response:
+        self._count += 1
+        try:
+            await self._http.wait_turn()
+            self._http.charge(HTTP_SECONDS)
+            reply = await self._share(route, request, lambda: self._fetch(route, request, answer))
+            response = reply.to(request)
+            if self._is_crowded():
+                response.headers[CROWDED] = "1"
+            return response
+        finally:
+            self._count -= 1
+
+    async def _share(
+        self, route: Route, request: web.Request, fetch: Callable[[], Awaitable[Reply]]
+    ) -> Reply:
+        if route.answer is get_overview:
+            reply = await self._shared.recent(route.path, fetch, OVERVIEW_SECONDS)
+        else:
+            reply = await self._shared.fresh(request.raw_path, fetch)
+        # It may have been another reader's token that the leader refused.
+        return await fetch() if reply.status in (401, 403) else reply
+
+    async def _fetch(self, route: Route, request: web.Request, answer: OnLeader[Reply]) -> Reply:
+        patience = PATIENCE_SECONDS.get(route.answer)
+        budget = self._summaries if patience else self._items if "{id}" in route.path else self._lists
+
+        async def in_its_turn(leader: Leader) -> Reply:
+            await budget.wait_turn()
+            return await budget.metered(answer(leader))
+
+        if not patience:
+            return await self._forwarder.via_leader(request, in_its_turn)
+        try:
+            return await self._forwarder.dispatch(request, in_its_turn, patience)
+        except Unavailable as error:
+            status = self._leaderless(why := str(error))
+            overview = Overview(status=status, queue=why, ended=why, machines=why, trends=why)
+            return Reply(200, msgspec.json.encode(status if route.answer is get_status else overview))
+
+    def _leaderless(self, why: str) -> Status:
+        config = self._config
+        return Status(
+            leader=None,
+            paused=why,
+            workers=Workers(),
+            policy=config.queue.policy,
+            branch=config.repo.branch,
+            api=config.cluster.coordinators,
+        )
