@@ -286,9 +286,10 @@ async def test_with_history_a_job_lists_a_submodules_commits_that_the_change_dro
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can run a job as another account")
-async def test_a_job_of_another_account_fetches_from_its_origin(machine):
+async def test_a_job_of_another_account_fetches_from_its_origin_and_so_does_the_next(machine):
     with tempfile.TemporaryDirectory(dir="/tmp") as name:
         (folder := Path(name)).chmod(0o755)
         other, job = Machine(machine.network, folder), "git ls-remote --symref origin HEAD | head -1"
-        done = await other.run(job, machine.host.change("a"), isolation=Isolation(user="nobody"))
-    assert done == (Verdict(True), "ref: refs/heads/main\tHEAD\n")
+        for name in ("first", "second"):
+            done = await other.run(job, machine.host.change(name), isolation=Isolation(user="nobody"))
+            assert done == (Verdict(True), "ref: refs/heads/main\tHEAD\n")

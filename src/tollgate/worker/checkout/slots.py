@@ -29,6 +29,13 @@ def slot_trees(user: str | None) -> list[Path]:
     return [folder.resolve() / f"tollgate-jobs-{os.getuid()}" for folder in folders]
 
 
+def close_to_others(folder: Path, user: str | None) -> None:
+    """Git writes a checkout as the job's `user`, and so must pass through."""
+    if user:
+        os.chown(folder, -1, pwd.getpwnam(user).pw_gid)
+    folder.chmod(0o710 if user else 0o700)
+
+
 def empty_abandoned_slot(checkout: Path) -> None:
     """A worker that died during a job has left its checkout there, and only the link in its usual place."""
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:

@@ -32,7 +32,7 @@ from tollgate.runtime.private_paths import (
     token_folders,
 )
 from tollgate.worker.checkout.leftovers import clear, remove
-from tollgate.worker.checkout.slots import SCRATCH, Slot
+from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
@@ -178,8 +178,9 @@ class Sandbox:
         own, so it is only for a job that needs it. See journal/other-accounts.md.
         """
         # The checkout lies there between jobs, and during one if no slot is on its disk.
-        checkout.parent.chmod(0o700 if self._isolation.enabled else 0o755)
+        close_to_others(checkout.parent, self.user)
         if not self._isolation.enabled:
+            checkout.parent.chmod(0o755)
             yield Launch(self._launcher(checkout), checkout, [])
             return
         slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
