@@ -1,12 +1,13 @@
 """What a checkout costs a worker whose builds alternate between two trees, and its job's first `git status`.
 
-python -m benchmarks.checkout_cost [--files N] [--differing N]
+python -m benchmarks.checkout_cost [--files N] [--differing N] [--workers N] [--shared]
 """
 
 import asyncio
 import os
 import random
 import statistics
+import subprocess
 import tempfile
 import time
 from collections.abc import Iterable
@@ -16,8 +17,11 @@ import click
 
 from tests.packs.rig import open_network
 from tests.worker.machine import Machine
+from tollgate.base.config import Checkout
+from tollgate.worker.checkout.workspace import Workspace
 
-ROUNDS = 12
+ROUNDS = 8
+TIMED_STATUS = "bash -c 'TIMEFORMAT=%R; time git status --porcelain'"
 
 
 def texts(numbers: Iterable[int], version: str) -> dict[str, str]:
@@ -31,32 +35,44 @@ def clocks() -> tuple[float, float]:
     return time.monotonic(), sum(os.times()[:4])
 
 
-async def measure(folder: Path, files: int, differing: int) -> None:
+async def measure(folder: Path, files: int, differing: int, workers: int, shared: bool) -> None:
     async with open_network(folder) as network:
-        host, machine, draw = network.host, Machine(network, folder), random.Random(1)
+        await network.elect(Checkout(shared=shared))
+        host, first, draw = network.host, Machine(network, folder / "machine"), random.Random(1)
+        machines = [first.neighbour(f"worker-{number}") for number in range(workers)]
         host.set_main(base := host.commit(host.first, texts(range(files), "main")))
         edited = draw.sample(range(files), differing)
-        supplies = [await machine.supply(host.commit(base, texts(edited, version))) for version in "ab"]
+        commits = [host.commit(base, texts(edited, version)) for version in "abc"]
+        supplies = [await first.supply(each) for each in commits]
+        check_out = first.sandbox.layers.check_out if shared else Workspace.check_out
         rows = []
-        for number in range(ROUNDS):
+        for supply in [supplies[0], *supplies[1:] * (ROUNDS // 2)]:
             began, cpu_before = clocks()
-            await machine.check_out(supplies[number % 2])
+            await asyncio.gather(*(check_out(each.workspace, supply, None) for each in machines))
             written, cpu_after = clocks()
-            machine.git("status", "--porcelain")
-            rows.append((written - began, cpu_after - cpu_before, time.monotonic() - written))
+            rows.append((written - began, cpu_after - cpu_before))
             # Git's work depends on where in a second a checkout falls.
             await asyncio.sleep(draw.random())
-    print("first: {:.3f} s, {:.2f} s of CPU, and {:.3f} s for git status".format(*rows[0]))
-    for name, column in zip(("next", "its CPU", "git status"), zip(*rows[2:], strict=True), strict=True):
+        used = await asyncio.to_thread(megabytes, [each.workspace.folder for each in machines])
+        statuses = [(await machines[0].run(TIMED_STATUS, each))[1].strip() for each in commits]
+    print("first: {:.3f} s, {:.2f} s of CPU".format(*rows[0]))
+    for name, column in zip(("next", "its CPU"), zip(*rows[2:], strict=True), strict=True):
         print(f"{name}: median {statistics.median(column):.3f} s, {min(column):.3f} to {max(column):.3f}")
+    print(f"disk: {used:,} MB\na job's first git status, s: {', '.join(statuses)}")
+
+
+def megabytes(folders: list[Path]) -> int:
+    return int(subprocess.check_output(["du", "-sc", "-BMB", *folders]).split()[-2][:-2])
 
 
 @click.command(help=__doc__)
 @click.option("--files", default=500_000, show_default=True)
 @click.option("--differing", default=100, show_default=True)
-def main(files: int, differing: int) -> None:
+@click.option("--workers", default=1, show_default=True, help="They all check out at once.")
+@click.option("--shared", is_flag=True)
+def main(**options) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        asyncio.run(measure(Path(folder), files, differing))
+        asyncio.run(measure(Path(folder), **options))
 
 
 if __name__ == "__main__":

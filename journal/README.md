@@ -83,6 +83,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [pack-streams](pack-streams.md): Getting trees to hundreds of machines
 - [checkouts](checkouts.md): Reusing a checkout safely
 - [verified-checkouts](verified-checkouts.md): Verifying the files that git wrote
+- [shared-checkouts](shared-checkouts.md): One checkout for a machine, and why it is not the default
 - [file-times](file-times.md): Giving a reused checkout a clone's times
 - [like-a-clone](like-a-clone.md): Comparing a checkout with a real clone
 - [lfs-and-submodules](lfs-and-submodules.md): Fetching LFS content and submodules
@@ -109,6 +110,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [whose-commit](whose-commit.md): What the bridge remembers
 - [blind-spells](blind-spells.md): Asking again after the gate could not see the forge
 - [operations](operations.md): The command line and `up`
+- [readers](readers.md): Serving 2,600 dashboards without slowing approvals
 - [dashboard](dashboard.md): The dashboard
 - [expected-time](expected-time.md): Predicting when a verdict comes
 - [expected-time-margins](expected-time-margins.md): Narrowing that range, and making it hold in a backlog

@@ -7,6 +7,7 @@ SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftover
 HOSTS, LFS = "tests/worker/test_hosts.py", "tests/worker/test_lfs_servers.py"
 DROPPED = "tests/worker/test_dropped_content.py"
 CLONE = "tests/worker/test_like_a_clone.py"
+SHARED = "tests/worker/test_shared_checkouts.py"
 IS_NEW = "wanted.is_new or not wanted.via"
 
 # As (file, tests that answer for it, name, code, what stands there without it).
@@ -79,7 +80,7 @@ LISTED = (
         "worker/checkout/worktree.py",
         REUSE,
         "new attributes rewrite the files",
-        "sweep.attributes_changed or ",
+        "plan.attributes_changed or ",
         "",
     ),
     ("worker/checkout/worktree.py", REUSE, "the last second stays in doubt", "folder.doubt(path)", "pass"),
@@ -240,6 +241,15 @@ LISTED = (
         "a lost list holds a landing",
         "if tree in self.unknown:",
         "if False:",
+    ),
+    ("worker/checkout/upper.py", SHARED, "a deleted file is hidden", "in difference.hidden:", "in ():"),
+    ("worker/checkout/upper.py", SHARED, "new attributes need a layer", "plan.attributes_changed", "False"),
+    (
+        "worker/checkout/layers.py",
+        SHARED,
+        "a layer in use stays",
+        "layer not in self._users.values()",
+        "True",
     ),
 )
 

@@ -42,7 +42,11 @@ LISTED = {
     ),
     "worker/sandbox/sandbox.py": (
         (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
-        ("an idle checkout is closed", "0o700 if self._isolation.enabled", "0o755 if True"),
+        (
+            "an idle checkout is closed",
+            "close_to_others(checkout.parent, self.user)",
+            "checkout.parent.chmod(0o755)",
+        ),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
         ("nor one that git signs in with", "if name not in given_to_git", ""),
         ("no variable holds a token", "if not holds_any(value, secrets)", ""),

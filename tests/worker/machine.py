@@ -1,6 +1,7 @@
 """A worker's checkout, on a machine that is fed by a real leader and cell."""
 
 import asyncio
+import copy
 import sys
 import time
 
@@ -32,6 +33,17 @@ class Machine:
         self.cache = network.machine(str(folder / "cache"))
         self.workspace = Workspace(self.cache, folder / node)
         self.workdir = self.workspace.checkout
+        # That of a process whose workers share checkouts. Otherwise each job gets a new one.
+        self.sandbox = None
+
+    def neighbour(self, node, isolation=ISOLATED):
+        """Another worker of the same process."""
+        folder = self.workspace.folder.parent
+        self.sandbox = self.sandbox or Sandbox(isolation, folder, folder / "tokens")
+        other = copy.copy(self)
+        other.workspace = Workspace(self.cache, folder / node)
+        other.workdir = other.workspace.checkout
+        return other
 
     def restart(self):
         self.workspace = Workspace(self.cache, self.workspace.folder)
@@ -53,7 +65,9 @@ class Machine:
         given = Assignment(
             build=1, attempt=attempt, tree=tree, supply=supply, job=job, shard=0, lease_seconds=60
         )
-        runner = ShellRunner(given, self.workspace, Sandbox(isolation, folder, folder / "tokens"))
+        runner = ShellRunner(
+            given, self.workspace, self.sandbox or Sandbox(isolation, folder, folder / "tokens")
+        )
 
         async def prepare():
             await self.workspace.fetch(supply)

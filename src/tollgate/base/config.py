@@ -156,6 +156,10 @@ class Checkout(Section, frozen=True, kw_only=True):
     # All of main's history, and the origin's tags. It is off since each machine then keeps a copy. Turn it on
     # for jobs that run `git log` or `git describe`. Nothing was measured, and no journal entry weighs it.
     history: bool = False
+    # A machine's workers share one checkout, so 32 cost about what one does. It is off since unchanged files
+    # then keep old times, and Make or Cargo could pass a broken change on stale output. Turn it on if your
+    # tools go by content, as Bazel and Go do. See journal/shared-checkouts.md.
+    shared: bool = False
     # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
     local_folders: tuple[str, ...] = ()
 

@@ -53,8 +53,14 @@ class ObjectReader:
 
     def header(self, id: bytes) -> Header | None:
         """None if it is missing."""
-        with self._asking(b"info", [id]) as answers:
-            return _header(answers)
+        return self.headers([id])[0]
+
+    def headers(self, ids: Sequence[bytes]) -> list[Header | None]:
+        found = []
+        for first in range(0, len(ids), IDS_AT_ONCE):
+            with self._asking(b"info", batch := ids[first : first + IDS_AT_ONCE]) as answers:
+                found += [_header(answers) for _ in batch]
+        return found
 
     def sizes(self, ids: Sequence[bytes]) -> list[int]:
         """Raises WrongContent if one is missing."""

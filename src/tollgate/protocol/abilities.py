@@ -28,7 +28,7 @@ _BASIC = {
 }
 BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in names.split())
 # Fields that only save time. A worker that ignores them still gives a right result.
-OPTIONAL = {"focus"}
+OPTIONAL = {"ticket.checkout.shared", "focus"}
 TRUE_BASE = "ticket.true_base"
 _START = inspect.type_info(Start)
 

@@ -3,7 +3,7 @@
 import json
 import re
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Self
 
 from tollgate.coordinator.history.catalog import DIGITS, hashes, searched_text, short_ref
@@ -54,16 +54,6 @@ class Search(NamedTuple):
             for word in self.words
         )
 
-    def among(self, queued: Sequence[Change], texts: dict[int, str]) -> list[Change]:
-        """`texts` keeps all that can match of each change, since a look at that is ten times quicker."""
-        if len(texts) > 2 * len(queued):
-            texts.clear()
-        for change in [each for each in queued if each.id not in texts]:
-            texts[change.id] = " ".join([str(change.id), *searched_text(change), *hashes(change)])
-        forms = {self.author} if self.author else {str(form) for form in self.words[0] if form}
-        likely = {id for form in forms for id, text in texts.items() if form in text}
-        return [each for each in queued if each.id in likely and self.matches(each)]
-
     def ended(
         self, db: sqlite3.Connection, offset: int, limit: int, without: Sequence[int] = ()
     ) -> tuple[list[int], int]:
@@ -110,3 +100,28 @@ class Search(NamedTuple):
 def _phrase(text: str) -> str:
     """Quoted, so that nothing in it is read as the index's own syntax."""
     return '"' + text.replace('"', '""') + '"'
+
+
+class QueueText:
+    """All that can match of the changes in memory, one to a line. Scanning it is the quick way to search."""
+
+    def __init__(self) -> None:
+        self._text, self._ids = "", set[int]()
+
+    def matching(self, search: Search, changes: Mapping[int, Change]) -> list[Change]:
+        """The queued ones, in order. The search must narrow."""
+        if len(self._ids) > 2 * len(changes):
+            self._text, self._ids = "", set()
+        self._ids |= (new := changes.keys() - self._ids)
+        lines = (" ".join([str(id), *searched_text(changes[id]), *hashes(changes[id])]) for id in new)
+        self._text += "".join(line.replace("\0", " ") + "\0" for line in lines)
+        forms = {search.author} if search.author else {str(form) for form in search.words[0] if form}
+        likely = (changes[id] for id in {id for form in forms for id in self._holders(form)} if id in changes)
+        found = (each for each in likely if each.state == "queued" and search.matches(each))
+        return sorted(found, key=lambda each: each.place)
+
+    def _holders(self, form: str) -> Iterator[int]:
+        text, end = self._text, 0
+        while (found := text.find(form, end)) >= 0:
+            start, end = text.rfind("\0", 0, found) + 1, text.index("\0", found)
+            yield int(text[start : text.index(" ", start)])

@@ -19,7 +19,7 @@ from tollgate.api.schemas import (
 )
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
-from tollgate.coordinator.history.search import Search
+from tollgate.coordinator.history.search import QueueText, Search
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
@@ -47,7 +47,7 @@ class Queries:
     _archive: Archive
     _history: HistoryQueries
     _pool: Executor
-    _searched_texts: dict[int, str] = field(default_factory=dict)
+    _queue_text: QueueText = field(default_factory=QueueText)
 
     async def status(self) -> Status:
         async with self._guard.confirmed(caught_up=False):
@@ -108,9 +108,7 @@ class Queries:
         """With `ended` as None, the queued ones come first and the ended ones follow."""
         async with self._guard.confirmed():
             search, state = Search.parse(query, author or ""), self._engine.state
-            queued = [] if ended else await self._shown_as_queued()
-            if search.narrows:
-                queued = search.among(queued, self._searched_texts)
+            queued = [] if ended else await self._shown_as_queued(search)
             page = ChangePage(
                 changes=list(map(self._views.change, queued[offset : offset + limit])), total=len(queued)
             )
@@ -125,10 +123,13 @@ class Queries:
                 page.total += total - sum(each.id in state.unsaved for each in found)
             return page
 
-    async def _shown_as_queued(self) -> list[Change]:
+    async def _shown_as_queued(self, search: Search) -> list[Change]:
         state, hidden = self._engine.state, await self._hidden_endings()
-        changes = list(map(state.changes.__getitem__, state.queue))
-        for change in hidden:
+        if search.narrows:
+            changes = self._queue_text.matching(search, state.changes)
+        else:
+            changes = list(map(state.changes.__getitem__, state.queue))
+        for change in filter(search.matches, hidden):
             insort(changes, change, key=lambda each: each.place)
         return changes
 

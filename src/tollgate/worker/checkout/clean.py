@@ -111,17 +111,14 @@ def _flags(descriptor: int) -> int:
     return 0
 
 
-class Sweep:
-    """`handed_over_ns` is when the last job got the checkout. `permissions` are those of a new directory."""
+class Plan:
+    """Works out the folders of a tree. Those that the last tree had too are the same objects."""
 
-    def __init__(self, trees: Trees, handed_over_ns: int, permissions: Permissions) -> None:
+    def __init__(self, trees: Trees) -> None:
         self.attributes_changed = False
-        self.removed_any = False
         self._trees = trees
-        self._handed_over_ns = handed_over_ns
-        self._permissions = permissions
 
-    def plan(self, last: Folder | None, tree: bytes) -> Folder:
+    def of(self, last: Folder | None, tree: bytes) -> Folder:
         return run_recursive(self._plan(last, tree))
 
     def _plan(self, last: Folder | None, tree: bytes) -> Recursive[Folder]:
@@ -144,6 +141,16 @@ class Sweep:
         if last and last.rules != folder.rules:
             self.attributes_changed = True
         return folder
+
+
+class Sweep:
+    """`handed_over_ns` is when the last job got the checkout. `permissions` are those of a new directory."""
+
+    def __init__(self, trees: Trees, handed_over_ns: int, permissions: Permissions) -> None:
+        self.removed_any = False
+        self._trees = trees
+        self._handed_over_ns = handed_over_ns
+        self._permissions = permissions
 
     def run(self, workdir: Path, root: Folder) -> None:
         remove(workdir / ".git")

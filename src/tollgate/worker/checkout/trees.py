@@ -2,6 +2,7 @@
 
 import stat
 import sys
+from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -79,9 +80,13 @@ class Trees:
 
     def _check_blobs(self, ids: set[bytes]) -> dict[bytes, bytes]:
         """Returns the contents of those that are LFS pointers."""
-        headers = ((id, self._reader.header(id)) for id in ids)
-        blobs = ((id, self.blob(id)) for id, its in headers if not its or its.size <= LARGEST_CHECKED_BLOB)
-        return {id: blob for id, blob in blobs if parse_pointer(blob)}
+        batches, total = defaultdict[int, list[bytes]](list), 0
+        for id, header in zip(ids, self._reader.headers(list(ids)), strict=True):
+            if (size := header.size if header else 0) <= LARGEST_CHECKED_BLOB:
+                total += size
+                batches[total // LARGEST_CHECKED_BLOB].append(id)
+        read = (zip(batch, self._reader.read(batch, b"blob"), strict=True) for batch in batches.values())
+        return {id: blob for batch in read for id, blob in batch if parse_pointer(blob)}
 
     def tree_of(self, commit: str) -> bytes:
         return bytes.fromhex(self.commit(commit)[len("tree ") :][:40].decode())

@@ -11,7 +11,7 @@ import hashlib
 import os
 import stat
 from array import array
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tollgate.git.command import Run
 from tollgate.git.reader import WrongContent, object_id
@@ -19,7 +19,6 @@ from tollgate.git.trees import EXECUTABLE, Entry
 from tollgate.packs.declarations import POINTER_BYTES
 from tollgate.worker.checkout.clean import Folder
 from tollgate.worker.checkout.recursion import Recursive
-from tollgate.worker.checkout.trees import Trees
 
 READ_BYTES = 2**20
 PATHS_AT_ONCE = 200
@@ -37,10 +36,10 @@ def opened(path: str, parent: int | None = None, flags: int = os.O_DIRECTORY) ->
 class Verification:
     """`root` is the open checkout. Files with a ctime from `since_ns` on count as written."""
 
-    def __init__(self, trees: Trees, root: int, since_ns: int) -> None:
+    def __init__(self, entries: Callable[[bytes | None], dict[str, Entry]], root: int, since_ns: int) -> None:
         # Written files that may be LFS pointers, by path.
         self.pointers: dict[str, bytes] = {}
-        self._trees = trees
+        self._entries = entries
         self._root = root
         self._since_ns = since_ns
         # Files that differ from their blobs, as attributes may have asked.
@@ -78,7 +77,7 @@ class Verification:
                 raise WrongContent(f"{path!r} does not have the content of blob {id.hex()}")
 
     def _check_folder(self, folder: Folder, path: str, descriptor: int) -> None:
-        files = {name: entry for name, entry in self._trees.entries(folder.id).items() if entry.is_file}
+        files = {name: entry for name, entry in self._entries(folder.id).items() if entry.is_file}
         if wrong := set(os.listdir(descriptor)) ^ {*files, *folder.folders}:
             name = min(wrong)
             raise WrongContent(f"{path + name!r} is {'missing' if name in files else 'not as in the tree'}")

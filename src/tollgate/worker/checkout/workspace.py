@@ -10,7 +10,7 @@ import errno
 import fcntl
 import os
 import pwd
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -32,6 +32,7 @@ from tollgate.worker.checkout.file_times import times_show_edits
 from tollgate.worker.checkout.leftovers import clear, holds_mount, remove
 from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
 from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.checkout.upper import Lower, Misfit
 from tollgate.worker.checkout.worktree import Memory
 
 log = structlog.get_logger()
@@ -57,11 +58,17 @@ class Workspace:
         self.folder = folder.absolute()
         self.checkout = self.folder / "checkout"
         self._state = self.folder / "checkout.state"
+        self.give_up_more_room: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self._memory = Memory()
         # Of the last checkout.
         self._settings: Checkout | None = None
         self._loans: list[Loan] = []
         self._contents: Contents | None = None
+
+    @property
+    def repositories(self) -> dict[Path, Lower]:
+        """Those of the last checkout, by their paths in it."""
+        return self._contents.repositories if self._contents else {}
 
     @property
     def _loans_folder(self) -> Path:
@@ -78,12 +85,17 @@ class Workspace:
             await self.give_up_all_room()
             await self._fetch(supply)
 
-    async def check_out(self, supply: Supply, user: str | None = None) -> str:
-        """Returns the hash of the tree now in `checkout`. With `user`, git runs as that account."""
+    async def check_out(
+        self, supply: Supply, user: str | None = None, lower: Mapping[Path, Lower] | None = None
+    ) -> str:
+        """Returns the hash of the tree now in `checkout`. With `user`, git runs as that account.
+
+        With `lower`, it writes only what those repositories lack, or raises `Misfit`.
+        """
         account = pwd.getpwnam(user) if user else None
         try:
             async with self._locked() as lock:
-                places = Places(self.checkout, self._state, self._loans_folder, account, lock)
+                places = Places(self.checkout, self._state, self._loans_folder, account, lock, lower or {})
                 for tries_left in reversed(range(TRIES)):
                     if await self._try(places, supply, last=not tries_left):
                         break
@@ -115,13 +127,13 @@ class Workspace:
         if failed and any([await loan.heal() for loan in self._loans]):
             raise MachineFault("the job failed, but the git objects that it was given were damaged")
         if (await self.make_room() or ran_out) and failed:
-            await to_the_end(self._erase)
+            await to_the_end(self.erase)
             # If there is room now, this job may be what took it. That shows if it repeats on other machines.
             raise (TreeFault if may_blame and not is_nearly_full(self.folder) else DiskFull)(
                 "the job failed, with its disk full"
             )
         if left_much:
-            await to_the_end(self._erase)
+            await to_the_end(self.erase)
 
     async def confirm_sources(self, supply: Supply) -> None:
         """Raises Unbuildable if a server has dropped, since the checkout, content that the tree adds."""
@@ -133,7 +145,9 @@ class Workspace:
         """Returns whether the disk was full. Then the idle checkout goes, and if need be the cache."""
         if not self.folder.exists() or not is_full(self.folder):
             return False
-        await to_the_end(self._erase)
+        await to_the_end(self.erase)
+        if is_full(self.folder):
+            await self.give_up_more_room()
         if is_full(self.folder):
             await self.cache.give_up_room()
         # Not before, since the log may be on that disk.
@@ -142,7 +156,8 @@ class Workspace:
 
     async def give_up_all_room(self) -> None:
         """Deletes the idle checkout and the machine's cache, which may hold much that no build needs now."""
-        await to_the_end(self._erase)
+        await to_the_end(self.erase)
+        await self.give_up_more_room()
         await self.cache.give_up_room()
 
     async def _fetch(self, supply: Supply) -> None:
@@ -152,14 +167,17 @@ class Workspace:
         """Returns False once it has mended something, so that another try may succeed."""
         settings = supply.ticket.checkout
         reused = bool(self._memory.root) and self._settings == settings and not holds_mount(self.checkout)
-        reused = reused and await to_the_end(partial(times_show_edits, self.folder))
+        reused = reused and not places.lower and await to_the_end(partial(times_show_edits, self.folder))
         if not reused:
-            await to_the_end(self._erase)
+            await to_the_end(self.erase)
         contents = Contents(self.cache, supply, places)
         self._settings, self._loans, self._contents = settings, contents.loans, contents
         try:
             await contents.write(self._memory)
         except (GitFailed, OSError, DiskFull) as error:
+            if places.lower:
+                # Only a whole checkout may blame a tree.
+                raise Misfit(str(error)) from None
             await self._mend(error, reused=reused, last=last)
             await self._fetch(supply)
             return False
@@ -178,14 +196,14 @@ class Workspace:
             await self.give_up_all_room()
         elif not (tree_at_fault and reused):
             # Half a checkout is of no use, and the disk may be full.
-            await to_the_end(self._erase)
+            await to_the_end(self.erase)
         if tree_at_fault:
             raise Unbuildable(f"git can't check the tree out: {error}") from None
         if last:
             raise error
         log.warning("starting a checkout again", error=str(error)[:300], cache_was_damaged=damaged)
 
-    def _erase(self) -> None:
+    def erase(self) -> None:
         self._memory, self._loans = Memory(), []
         empty_abandoned_slot(self.checkout)
         clear(self.folder, [self.checkout, self._state, self.folder / SCRATCH])

@@ -16,7 +16,7 @@ from pathlib import Path
 from tollgate.git.command import GitFailed, Run, environment, git
 from tollgate.git.trees import Entry
 from tollgate.packs.requests import Pointer
-from tollgate.worker.checkout.clean import Folder, Permissions, Sweep
+from tollgate.worker.checkout.clean import Folder, Permissions, Plan, Sweep
 from tollgate.worker.checkout.clone_times import IndexedFiles
 from tollgate.worker.checkout.index_slices import SECOND
 from tollgate.worker.checkout.leftovers import remove
@@ -65,21 +65,21 @@ class WorkTree:
         self.memory = memory
         # Filled here, and moved into the work tree last.
         self.git_dir = state / "git"
-        self._index = state / "index" / "index"
+        self.index = state / "index" / "index"
         self._account = account
         self._lock = lock
         self._began_ns = 0
 
     async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
         try:
-            return await self._git(self._index, *arguments, stdin=stdin)
+            return await self._git(self.index, *arguments, stdin=stdin)
         finally:
             # A checkout that was cancelled is still of use to the next.
             self.memory.index = self._index_stamp()
 
     async def git_with(self, files: Mapping[str, Entry]) -> Run:
         """Git with another index, which has only these."""
-        (index := self._index.with_name("other")).unlink(missing_ok=True)
+        (index := self.index.with_name("other")).unlink(missing_ok=True)
         index.with_suffix(".lock").unlink(missing_ok=True)
         rows = (f"{mode:o} {id.hex()}\t{path}\0" for path, (mode, id) in files.items())
         await self._git(index, "update-index", "-z", "--index-info", stdin=os.fsencode("".join(rows)))
@@ -96,11 +96,11 @@ class WorkTree:
         # The clock may have been set back.
         since_ns = min(self.memory.handed_over_ns, self._began_ns)
         folder, removed_any = await to_the_end(partial(self._sweep, trees, tree, root))
-        if removed_any and self.memory.tree and self._index.stat().st_size > LARGE_INDEX_BYTES:
+        if removed_any and self.memory.tree and self.index.stat().st_size > LARGE_INDEX_BYTES:
             await self._forget_deleted(self.memory.tree, tree)
         # Unlike `read-tree`, this looks at the files in parallel.
         await self.git("checkout", "--force", "--quiet")
-        verification = Verification(trees, root, since_ns)
+        verification = Verification(trees.entries, root, since_ns)
         await to_the_end(partial(run_recursive, verification.walk(folder)))
         await verification.check_conversions(self.git)
         self.memory.tree = tree
@@ -111,7 +111,7 @@ class WorkTree:
             self.path.unlink()
         if not self.memory.root:
             remove(self.path)
-        for folder in (self.path, self._index.parent):
+        for folder in (self.path, self.index.parent):
             folder.mkdir(parents=True, exist_ok=True)
             self.give_away(folder)
         return opened(str(self.path))
@@ -121,14 +121,9 @@ class WorkTree:
         memory, written_ns = self.memory, self._disk_time()
         assert memory.root, "it was written first"
         # Git-lfs fills its files last.
-        files, late = IndexedFiles(self._index, root, self._lock), set(memory.lfs_pointers)
+        files, late = IndexedFiles(self.index, root, self._lock), set(memory.lfs_pointers)
         dated = files.set_times(self._began_ns, written_ns, late)
-        if self._account:
-            for path in reversed([self.git_dir, *self.git_dir.rglob("*")]):
-                self.give_away(path)
-        # Git replaces an index and never edits one. If anything else does, the stamp shows it.
-        os.link(self._index, self.git_dir / "index", follow_symlinks=False)
-        self.git_dir.rename(self.path / ".git")
+        self._move_git_dir_in()
         memory.root.settle(root, dated.folders)
         # Git counts in whole seconds. It hashes each file whose mtime is in the index's second, and misses
         # what a job does to one within the second of its ctime. Waiting may cost less than either.
@@ -142,21 +137,29 @@ class WorkTree:
         memory.handed_over_ns = now
         memory.doubted_second = now // SECOND if now // SECOND == ended_ns // SECOND else None
 
+    def _move_git_dir_in(self) -> None:
+        if self._account:
+            for path in reversed([self.git_dir, *self.git_dir.rglob("*")]):
+                self.give_away(path)
+        # Git replaces an index and never edits one. If anything else does, the stamp shows it.
+        os.link(self.index, self.git_dir / "index", follow_symlinks=False)
+        self.git_dir.rename(self.path / ".git")
+
     def _sweep(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, bool]:
         memory = self.memory
-        self._index.with_suffix(".lock").unlink(missing_ok=True)
+        self.index.with_suffix(".lock").unlink(missing_ok=True)
         self.give_away(self.git_dir)
         with opened(str(self.git_dir)) as new_folder:
             sweep = Sweep(trees, memory.handed_over_ns, Permissions.of(new_folder))
-        folder = sweep.plan(memory.root, tree)
+        folder = (plan := Plan(trees)).of(memory.root, tree)
         # Half a sweep leaves nothing to go by.
         memory.root = None
         # Attributes decide line endings, but git doesn't rewrite a file when only they change.
-        if sweep.attributes_changed or memory.index != self._index_stamp():
-            self._index.unlink(missing_ok=True)
+        if plan.attributes_changed or memory.index != self._index_stamp():
+            self.index.unlink(missing_ok=True)
             memory.tree = None
-        if memory.doubted_second and self._index.exists():
-            for path in IndexedFiles(self._index, root, self._lock).touched_folders(memory.doubted_second):
+        if memory.doubted_second and self.index.exists():
+            for path in IndexedFiles(self.index, root, self._lock).touched_folders(memory.doubted_second):
                 folder.doubt(path)
             # The sweep removes what was touched, so git need not hash the rest.
             self._renew_index()
@@ -165,12 +168,12 @@ class WorkTree:
         return folder, sweep.removed_any
 
     def _renew_index(self) -> None:
-        os.utime(self._index, follow_symlinks=False)
+        os.utime(self.index, follow_symlinks=False)
         self.memory.index = self._index_stamp()
 
     def _index_stamp(self) -> tuple[int, int, int] | None:
         with contextlib.suppress(FileNotFoundError):
-            found = self._index.lstat()
+            found = self.index.lstat()
             return found.st_ino, found.st_size, found.st_mtime_ns
         return None
 

@@ -30,6 +30,7 @@ MS_BIND, MS_REC = 1 << 12, 1 << 14
 NS_GET_USERNS = 0xB701
 # A larger file is read-only, where a smaller one would be copied.
 LARGEST_COPY_BYTES = 2**20
+NEVER_SKIPPED = ("stage", "use_layer", "lay_over")
 GOLDEN_RATIO = 0.618034
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -94,6 +95,7 @@ class _Mounter:
         self._made = 0
         self._sealed: list[str] = []
         self._disk: Path | None = None
+        self._layer: Path | None = None
         # A home may have more entries than a process may usually open.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         # The paths as they are on the machine, before any mount covers them.
@@ -109,7 +111,9 @@ class _Mounter:
                 getattr(self, action)(path, *filter(None, [text]))
             except FileNotFoundError:
                 # The kernel refuses mounts on what is being deleted a moment before it marks the path.
-                if action == "stage" or (self._still_exists(path) and self._original(path).stat().st_nlink):
+                if action in NEVER_SKIPPED or (
+                    self._still_exists(path) and self._original(path).stat().st_nlink
+                ):
                     raise
         for path in self._sealed:
             with contextlib.suppress(FileNotFoundError):
@@ -220,6 +224,19 @@ class _Mounter:
                 return
         # An account other than root needs Linux 5.11, and a folder with nothing mounted in it.
         self.read(folder)
+
+    def use_layer(self, folder: str) -> None:
+        self._layer = self._original(folder)
+
+    def lay_over(self, folder: str) -> None:
+        """Shows the layer beneath what `folder` holds. Whatever the job writes stays in `folder`."""
+        (work := self._new_name(self._disk)).mkdir()
+        options = f"lowerdir={self._layer},upperdir={self._original(folder)},workdir={work},volatile"
+        for option in self._options_in(self._disk):
+            with contextlib.suppress(OSError):
+                _mount("overlay", folder, "overlay", options=options + option)
+                return
+        raise RuntimeError("the kernel refuses an overlay on this disk")
 
     def _options_in(self, place: Path | None) -> list[str]:
         """An overlay marks folders with attributes, and is mounted even where it can't set them.

@@ -14,9 +14,11 @@ import stat
 import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from functools import cached_property
 from pathlib import Path
 
 import psutil
+import structlog
 from msgspec import Struct
 
 import tollgate
@@ -31,6 +33,7 @@ from tollgate.runtime.private_paths import (
     remember_private,
     token_folders,
 )
+from tollgate.worker.checkout.layers import Layers
 from tollgate.worker.checkout.leftovers import clear, remove
 from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
 from tollgate.worker.checkout.threads import to_the_end
@@ -40,6 +43,8 @@ from tollgate.worker.sandbox.home import give_own_home, home_of, own_places, req
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
+
+log = structlog.get_logger()
 
 # What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
 ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
@@ -118,23 +123,44 @@ class Sandbox:
 
     def check(self) -> None:
         """Raises unless a job can start on this machine."""
-        enabled, root = self._isolation.enabled, Path("/")
-        ours, theirs = line_to_init()
-        with ours, tempfile.TemporaryFile() as errors:
-            with theirs:
-                job = subprocess.Popen([*self._launcher(root), "true"], stdin=theirs.fileno(), stderr=errors)
-            if enabled:
-                furnish(ours, self._mounts(()).steps(), errors.fileno())
-            if not job.wait():
-                return
-            errors.seek(0)
-            why = " ".join(os.fsdecode(errors.read()).split())
+        enabled = self._isolation.enabled
+        if (why := self._why_no_start(self._mounts(()).steps() if enabled else [])) is None:
+            return
         if not enabled:
             raise TollgateError(f"can't start a job: {why}")
         raise TollgateError(
             f"can't isolate jobs on this machine ({why}). Allow user"
             f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
         )
+
+    def _why_no_start(self, steps: list[Step]) -> str | None:
+        ours, theirs = line_to_init()
+        with ours, tempfile.TemporaryFile() as errors:
+            with theirs:
+                command = [*self._launcher(Path("/")), "true"]
+                job = subprocess.Popen(command, stdin=theirs.fileno(), stderr=errors)
+            if steps:
+                furnish(ours, steps, errors.fileno())
+            if not job.wait():
+                return None
+            errors.seek(0)
+            return " ".join(os.fsdecode(errors.read()).split())
+
+    @cached_property
+    def layers(self) -> Layers | None:
+        """None if jobs can't have overlays here. Each then gets a whole checkout, which only costs more."""
+        why: str | None = "jobs are not isolated"
+        if self._isolation.enabled:
+            self._dir.mkdir(exist_ok=True)
+            trial = Path(tempfile.mkdtemp(dir=self._dir))
+            for folder in (lower := trial / "lower", upper := trial / "upper"):
+                folder.mkdir()
+            (mounts := self._mounts((), trial)).allow(Access.WRITE, [upper])
+            why = self._why_no_start(mounts.steps() + _overlay(lower, upper))
+            _delete(trial)
+        if why is not None:
+            log.warning("workers can't share a checkout on this machine", why=why)
+        return Layers() if why is None else None
 
     def secrets(self, command: str = "") -> set[str]:
         """Every credential that this worker knows of now, for masking in the output of `command`."""
@@ -170,12 +196,18 @@ class Sandbox:
 
     @contextlib.asynccontextmanager
     async def launch(
-        self, checkout: Path, shared: Iterable[Path], *, other_accounts: bool = False
+        self,
+        checkout: Path,
+        shared: Iterable[Path],
+        *,
+        other_accounts: bool = False,
+        layer: Path | None = None,
     ) -> AsyncIterator[Launch]:
         """The job may write `checkout` and read `shared`. It must be gone before the block ends.
 
         With `other_accounts`, any account in the sandbox can reach the checkout. That makes it a mount of its
-        own, so it is only for a job that needs it. See journal/other-accounts.md.
+        own, so it is only for a job that needs it. See journal/other-accounts.md. A `layer` has the files
+        that `checkout` lacks.
         """
         # The checkout lies there between jobs, and during one if no slot is on its disk.
         close_to_others(checkout.parent, self.user)
@@ -203,6 +235,7 @@ class Sandbox:
                 mounts.allow(Access.OWN, [slot.folder])
             mounts.allow(Access.WRITE, [slot.checkout if opens else slot.folder])
             steps = mounts.steps() + [("open_up", str(slot.folder), "")] * opens
+            steps += _overlay(layer, slot.checkout) if layer else []
             yield Launch(
                 self._launcher(slot.checkout),
                 slot.checkout,
@@ -258,6 +291,10 @@ class Sandbox:
         mounts.fix_links(link for path in self._isolation.show for link in links_to(path.absolute()))
         mounts.allow(Access.READ, shared)
         return mounts
+
+
+def _overlay(lower: Path, upper: Path) -> list[Step]:
+    return [("use_layer", str(lower), ""), ("lay_over", str(upper), "")]
 
 
 def claims_file() -> Path:

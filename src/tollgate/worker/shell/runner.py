@@ -62,6 +62,8 @@ class ShellRunner(Runner):
         # What its next run needs to itself, as `Claims` names it.
         self._needs: list[int] = []
         self._other_accounts = False
+        self._layers = sandbox.layers if assignment.supply.ticket.checkout.shared else None
+        self._layer: Path | None = None
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -78,7 +80,11 @@ class ShellRunner(Runner):
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self.workspace.folder)
         self._check = SEES_ITS_TREE
-        return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
+        supply, user = self.assignment.supply, self.sandbox.user
+        if not self._layers:
+            return await self.workspace.check_out(supply, user)
+        self._layer = await self._layers.check_out(self.workspace, supply, user)
+        return supply.ticket.tree
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
@@ -116,6 +122,8 @@ class ShellRunner(Runner):
             return verdict
         finally:
             watching.cancel()
+            if self._layers:
+                self._layers.release(self.workspace)
             may_blame = room.had_ample_room or self.assignment.attempt >= PATIENT_ATTEMPTS
             await self.workspace.after_job(
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
@@ -154,7 +162,9 @@ class ShellRunner(Runner):
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
-        async with self.sandbox.launch(self._checkout, shared, other_accounts=self._other_accounts) as launch:
+        async with self.sandbox.launch(
+            self._checkout, shared, other_accounts=self._other_accounts, layer=self._layer
+        ) as launch:
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:

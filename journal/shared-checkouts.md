@@ -1,0 +1,37 @@
+# One checkout for a machine, and why it is not the default
+
+## Problem
+
+Each worker had a whole checkout. In an outside study, a new machine with 32 workers and 100,000 files took 12.8 GB and 170 CPU seconds, and on tmpfs every build wrote all its files again. At three million files, no machine would have the disk.
+
+## Why the default can't share
+
+A job must see [a clone's file times](file-times.md): every file newer than the last job, and in the order of the paths. A file's time is in its inode. Jobs of one machine start at different moments, and a file's time must not change under a running job. So each job needs an inode of its own for every file, and a system call to date it. That is the floor for the default: 1.6 s of CPU for 500,000 files, and all those inodes for each worker.
+
+| Option | Why it fails |
+| --- | --- |
+| Hard links | They share the inode, so they share the time, and a job's edit too. |
+| An overlay, with each file dated through `metacopy` | It makes an inode for every file of every job. The kernel also refuses it to an ordinary account. |
+| Reflinks | They save the blocks and not the inodes, and ext4 and tmpfs have none. |
+| A shared layer dated in the future | Make warns of clock skew, and builds everything again at each call. |
+| A FUSE file system | Every read of every test would pass through Python. |
+
+None of these was built. They were ruled out by argument.
+
+## Design
+
+Bazel, Go and most test runners go by content, and they are what very large repositories use. So sharing is a declaration, `checkout.shared`, like `runs_all_tests`.
+
+- A **layer** is an ordinary verified checkout, of the tree of the first build that needed one. No job can write to it, and it does not change while a job uses it.
+- A job's **upper** folder starts empty. It gets the files that differ, a whiteout for each entry that is gone, and a new `.git`. The difference comes from trees that are checked against their hashes, and each written file is hashed. LFS files and submodules go through the same code as in a whole checkout.
+- The sandbox mounts the overlay on the upper folder itself. So JUnit reports are found where they always were, and clearing up is deleting that folder. Nothing relies on file times to show a job's edits, which is why tmpfs works.
+- **One rule covers all the hard cases.** If attributes or the set of submodules differ, if over 2,000 files and a twentieth of the tree differ, or if anything at all goes wrong, the tree is a *misfit*. It then gets a layer of exactly its tree: an idle one brought up to date, or a new one. Only that whole checkout may blame a tree. At worst each worker has its own layer, as before.
+- Layers belong to a process, and what is known of them is never stored. Sharing between processes would need locks and a record that survives no power loss.
+
+A worker that waits for another's layer counts the time as a wait for content, and writes its own after five minutes. Our first draft held a lock, with which one tree's slow LFS server could have made other trees look unbuildable.
+
+The index is edited twice: `update-index`, and then `checkout-index`. At 500,000 files these took 0.48 and 0.36 s. One `read-tree -m -u` looked cheaper, and took 1.6 s. A split index would avoid both writes, but other git libraries can't read one. That was not tried.
+
+## Results
+
+They have yet to be measured.
