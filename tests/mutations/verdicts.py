@@ -93,8 +93,8 @@ LISTED = {
         ("so does one that lands before a retry", "* (len(own) > 1)", "* False"),
     ],
     ("core/diffs/debts.py", "tests/stories/test_selective_jobs.py"): [
-        ("a change that is left out stays owed", "if id not in held))", "if False))"),
-        ("so does one that is overtaken", "state.queue if is_promoted else", "[] if is_promoted else"),
+        ("a change that is left out stays owed", "left_out.ids()", "()"),
+        ("so does one that is overtaken", "if is_promoted or each", "if each"),
     ],
     ("coordinator/merging/job_bases.py", "tests/cluster/test_selective_jobs.py"): [
         (

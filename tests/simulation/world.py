@@ -29,6 +29,8 @@ class World(world.World):
         for build in self.state.builds.values():
             if self.state.members(build) != list(self.referee.builds[build.id].path)[build.base_depth :]:
                 raise AssertionError(f"after archiving, the state no longer tells what build {build.id} held")
+            if self.state.members(build) != [id for a, b in self.state.runs(build) for id in range(a, b + 1)]:
+                raise AssertionError(f"the archive would give other changes for build {build.id}")
 
     def check_drained(self) -> None:
         self.take_snapshot()

@@ -9,6 +9,7 @@ import msgspec
 from tollgate.core import apply_orders
 from tollgate.core import records as r
 from tollgate.core.diffs import apply_bases, apply_debts
+from tollgate.core.id_sets import IdSet
 from tollgate.core.limits import MOST_OFF_MAIN
 from tollgate.core.model import (
     HUNG,
@@ -31,6 +32,8 @@ REMEMBERED_TIMEOUTS = 100
 
 
 def apply(state: State, record: r.Record) -> None:
+    # They are made at their first use, which must not be in the middle of a transition.
+    _ = state.indexes
     state.index += 1
     # A clock that went back must not hide a stall.
     state.progress_at = min(state.progress_at, record.at)
@@ -204,6 +207,7 @@ def _approve(state: State, record: r.Approved) -> None:
     if not state.queue:
         state.progress_at = record.at
     state.queue.insert(state.position(change), change.id)
+    state.indexes.queued = state.indexes.queued.plus(IdSet(change.id, 1))
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
@@ -272,6 +276,7 @@ def _promote(state: State, record: r.Promoted) -> None:
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
+    state.indexes.failed_places = state.places_by_failed_base()
     # A gate that takes over gets its promotions before it first reads main.
     if state.main:
         _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
@@ -317,6 +322,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     if state.queue[0] == id:
         state.progress_at = at
     del state.queue[state.position(change)]
+    state.indexes.queued = state.indexes.queued.minus(IdSet(id, 1))
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
     if ending in ("failed", "withdrawn"):
         change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
@@ -584,6 +590,7 @@ def _prune(state: State, candidate: Candidate | None) -> None:
     """Drops a void candidate that nothing stands on, and so on towards the root."""
     while candidate and candidate.void and not candidate.branches and not state.builds_of(candidate):
         del state.candidates[candidate.id]
+        state.indexes.forget(candidate.id)
         candidate = _detach(state, candidate)
 
 

@@ -1,10 +1,12 @@
 """What follows from the state, kept at hand so that no event has to search it. None of it is stored."""
 
+from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Hashable
 from typing import TypeVar
 
-from tollgate.core.model import Build
+from tollgate.core.id_sets import IdSet
+from tollgate.core.model import Base, Build, Candidate
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -22,6 +24,27 @@ class Indexes:
         # The builds that were excused since the gate last looked.
         self.excused: list[Build] = []
         self.ladders_dropped = 0
+        self.queued = IdSet()
+        # For each of `State.failed_bases`: the places of its changes, in order.
+        self.failed_places: dict[Base, list[int]] = {}
+        # By candidate, what earlier walks towards the root have found. See `State.held`, `State.runs` and
+        # `apply_bases.bind`.
+        self.held: dict[int, IdSet] = {}
+        self.rows: dict[int, tuple[int, Candidate]] = {}
+        self.bound: dict[int, tuple[Base, Candidate]] = {}
+
+    def forget(self, candidate: int) -> None:
+        for found in (self.held, self.rows, self.bound):
+            found.pop(candidate, None)
+
+    def rebase(self, place: int, old: Base | None, new: Base | None) -> None:
+        if old:
+            places = self.failed_places[old]
+            del places[bisect_left(places, place)]
+            if not places:
+                del self.failed_places[old]
+        if new:
+            insort(self.failed_places.setdefault(new, []), place)
 
     def add(self, build: Build, tree: str | None) -> None:
         self.trees[tree] += 1

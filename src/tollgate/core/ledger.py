@@ -38,6 +38,8 @@ class Ledger:
         self.effects: list[Effect] = []
         # How many workers the live builds hold or wait for.
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
+        # How many records have told of the end of a probe for a partner, or of one of its shards.
+        self.probe_news = 0
         self.looks = Looks(state)
         self._delayed: list[tuple[float, int]] = []
         # The subject of each live control, and the subjects whose controls may no longer be needed.
@@ -66,6 +68,8 @@ class Ledger:
             raise self.broken(error) from error
         self.records.append(record)
         self.looks.observe(record)
+        if isinstance(record, (r.ShardEnded, r.BuildEnded)):
+            self.probe_news += self.state.builds[record.build].purpose == "partner"
         match record:
             case r.Planned():
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])

@@ -17,6 +17,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from tollgate.core.ci_runs import CiRun
+from tollgate.core.id_sets import IdSet
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
@@ -217,15 +218,39 @@ def shows_all(spans: Sequence[Span]) -> bool:
 class Debt(Struct, omit_defaults=True, gc=False):
     """What the failed builds of a queued change showed, besides the landings since their bases."""
 
-    # The changes ahead of it in those builds, as sorted runs of ids with a first and a last.
+    # The changes that may have been ahead of it there, as sorted runs of ids with a first and a last.
     ahead: list[tuple[int, int]] = field(default_factory=list)
     # What they had in `also`, what an earlier change of the same commits failed with, and what had landed
     # since their bases when main moved from outside.
     spans: tuple[Span, ...] = ()
+    # Those that were, as an `IdSet`. A deep chain has too many gaps for runs.
+    first_held: int = 0
+    held_bits: bytes = b""
+
+    @property
+    def held(self) -> IdSet:
+        return IdSet(self.first_held, int.from_bytes(self.held_bits, "little"))
+
+    def hold(self, changes: IdSet) -> bool:
+        """Returns whether any was new."""
+        first, bits = (before := self.held).plus(changes)
+        self.first_held, self.held_bits = first, bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+        return (first, bits) != before
 
     def is_to(self, change: int) -> bool:
-        after = bisect_right(self.ahead, (change, math.inf))
+        byte, bit = divmod(change - self.first_held, 8)
+        if 0 <= byte < len(self.held_bits) and self.held_bits[byte] >> bit & 1:
+            return True
+        after = bisect_right(self.ahead, (change, math.inf)) if self.ahead else 0
         return after > 0 and change <= self.ahead[after - 1][1]
+
+    def among(self, changes: IdSet) -> IdSet:
+        """Those to which it is."""
+        owed = self.held
+        for first, last in self.ahead:
+            first = max(first, changes.first)
+            owed = owed.plus(IdSet(first, (1 << max(0, last + 1 - first)) - 1))
+        return changes.shared_with(owed)
 
 
 class SlowLanding(Struct, frozen=True, gc=False):

@@ -1,12 +1,14 @@
 """All that the record adds up to, and the questions that can be asked of it. Only `apply` changes it."""
 
 from bisect import bisect_left
+from collections import deque
 from collections.abc import Iterator
 from functools import cached_property
 from typing import Any
 
 from msgspec import Struct, field
 
+from tollgate.core.id_sets import IdSet
 from tollgate.core.indexes import Indexes
 from tollgate.core.model import (
     Base,
@@ -32,6 +34,7 @@ from tollgate.core.verdicts.loss_rate import LossRate
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
+HELD_KEPT_EVERY = 16
 
 
 class State(Struct, kw_only=True, dict=True):
@@ -154,12 +157,26 @@ class State(Struct, kw_only=True, dict=True):
 
     @cached_property
     def indexes(self) -> Indexes:
-        """`apply` keeps them up to date, and so asks for them before it changes anything."""
+        """`apply` keeps them up to date."""
+        deque(self.make_indexes(), maxlen=0)
+        return self.indexes
+
+    def make_indexes(self) -> Iterator[None]:
+        """Yields often, so that the caller can share its event loop."""
         indexes = Indexes()
         for build in self.builds.values():
             indexes.add(build, self.candidates[build.candidate].tree)
+            yield
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
-        return indexes
+        indexes.queued = IdSet.of(self.queue)
+        indexes.failed_places = self.places_by_failed_base()
+        self.indexes = indexes
+
+    def places_by_failed_base(self) -> dict[Base, list[int]]:
+        places: dict[Base, list[int]] = {}
+        for id, base in self.failed_bases.items():
+            places.setdefault(base, []).append(self.changes[id].place)
+        return {base: sorted(each) for base, each in places.items()}
 
     @property
     def root(self) -> Candidate:
@@ -221,11 +238,37 @@ class State(Struct, kw_only=True, dict=True):
         """The changes that a build adds to its base, in order. The last is its own."""
         candidates, found = self.candidates, []
         candidate = candidates[build.candidate]
-        # Not through `lineage`: archiving calls this for every build, and this is twice as fast.
         for _ in range(candidate.depth - build.base_depth):
             found.append(candidate.change or 0)
             candidate = candidates[candidate.parent or 0]
         return found[::-1]
+
+    def runs(self, build: Build) -> list[tuple[int, int]]:
+        """Its `members` as runs of consecutive ids, each a first and a last. A known run takes one step."""
+        rows, top, found = self.indexes.rows, self.candidates[build.candidate], list[tuple[int, int]]()
+        while top.depth > build.base_depth:
+            last, length, below = top.change or 0, 0, top
+            while below.depth > build.base_depth and (below.change or 0) == last - length:
+                more, below = rows.get(below.id) or (1, self.candidates[below.parent or 0])
+                length += more
+            rows[top.id] = length, below
+            found.append((last + 1 - min(length, top.depth - build.base_depth), last))
+            top = below
+        return found[::-1]
+
+    def held(self, candidate: Candidate) -> IdSet:
+        """The queued changes in a candidate that is not void."""
+        known, path, root_depth = self.indexes.held, [], self.root.depth
+        while candidate.depth > root_depth and candidate.id not in known:
+            path.append(candidate)
+            candidate = self.candidates[candidate.parent or 0]
+        held, added = known.get(candidate.id, IdSet()), []
+        for each in reversed(path):
+            added.append(each.change or 0)
+            if each.depth % HELD_KEPT_EVERY == 0:
+                held = known[each.id] = held.plus(IdSet.of(added)).shared_with(self.indexes.queued)
+                added = []
+        return held.plus(IdSet.of(added)).shared_with(self.indexes.queued)
 
     def holds(self, build: Build, candidate: Candidate) -> bool:
         """Whether the build's tree holds the candidate's own change."""

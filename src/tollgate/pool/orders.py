@@ -52,7 +52,8 @@ class Orders:
         )
 
     def needs(self, request: Request) -> Abilities:
-        return Abilities().union(*(needs_of(self.start(request, shard)) for shard in request.shards))
+        one_of_each_job = {self._jobs[shard][0].name: shard for shard in request.shards}.values()
+        return Abilities().union(*(needs_of(self.start(request, shard)) for shard in one_of_each_job))
 
     def common_needs(self) -> Abilities:
         """What the configuration makes every build need."""

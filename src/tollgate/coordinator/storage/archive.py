@@ -4,7 +4,6 @@ import hashlib
 import math
 import zlib
 from collections.abc import Iterable, Sequence
-from itertools import pairwise
 from typing import Any, Self, TypeVar
 
 import msgspec
@@ -38,10 +37,11 @@ class BuildRow(Struct, frozen=True):
     @classmethod
     def of(cls, state: State, build: Build) -> Self:
         candidate = state.candidates[build.candidate]
-        ahead = [id for id in state.members(build) if id != build.change]
-        gaps = [id for last, first in pairwise(ahead) if first != last + 1 for id in (last, first)]
-        ends = [*ahead[:1], *gaps, *ahead[-1:]]
-        return cls(build, candidate.tree, candidate.conflicts, tuple(zip(ends[::2], ends[1::2], strict=True)))
+        runs = state.runs(build)
+        if runs and build.change is not None:
+            first, last = runs.pop()
+            runs += [(first, last - 1)] * (first < last)
+        return cls(build, candidate.tree, candidate.conflicts, tuple(runs))
 
     @property
     def ahead(self) -> list[int]:

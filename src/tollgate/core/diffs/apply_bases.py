@@ -1,7 +1,7 @@
 """The transitions of what the state knows about bases. Only `apply` calls these, and `bases` reads them."""
 
 from tollgate.core.diffs import apply_debts, bases
-from tollgate.core.model import Base, Build, Change, SlowLanding, Span
+from tollgate.core.model import Base, Build, Candidate, Change, SlowLanding, Span
 from tollgate.core.records import Configured
 from tollgate.core.state import State
 
@@ -13,6 +13,7 @@ def configured(state: State, record: Configured) -> None:
     state.runs_all_tests = record.runs_all_tests
     if state.runs_all_tests:
         state.failed_bases.clear()
+        state.indexes.failed_places.clear()
         apply_debts.forget_all(state)
 
 
@@ -33,14 +34,29 @@ def bind(state: State, failed: Build) -> None:
     candidate = state.candidates[failed.candidate]
     if state.runs_all_tests or failed.kind != "chain" or candidate.void or candidate is state.root:
         return
-    lineage = list(state.lineage(candidate, state.root.depth))
-    # Any change in it may be the cause, back to the last that has passed.
-    suspects = next(
-        (count for count, each in enumerate(lineage) if count and state.passed(each)), len(lineage)
-    )
-    for each in lineage[:suspects]:
-        _keep_base(state, each.change or 0, Base.of(failed))
-    apply_debts.bind(state, failed, lineage, suspects)
+    suspects = _new_suspects(state, candidate, base := Base.of(failed))
+    for each in suspects:
+        _keep_base(state, each.change or 0, base)
+    apply_debts.bind(state, failed, suspects)
+
+
+def _new_suspects(state: State, top: Candidate, base: Base) -> list[Candidate]:
+    """Any change in it may be the cause, back to the last that has passed. Parents first.
+
+    One break fails every build behind it, so those that an earlier failure has bound as much are left out.
+    """
+    bound, found, sound = state.indexes.bound, [], state.root
+    for each in state.lineage(top, state.root.depth):
+        if each is not top and state.passed(each):
+            sound = each
+            break
+        earlier_base, reached = bound.get(each.id, (base, None))
+        if reached and earlier_base <= base and (reached.depth <= state.root.depth or state.passed(reached)):
+            sound = reached
+            break
+        found.append(each)
+    bound.update(dict.fromkeys((each.id for each in found), (base, sound)))
+    return found[::-1]
 
 
 def planned(state: State, build: Build) -> None:
@@ -50,11 +66,13 @@ def planned(state: State, build: Build) -> None:
 
 
 def _keep_base(state: State, change: int, base: Base) -> None:
-    state.failed_bases[change] = min(base, state.failed_bases.get(change, base))
+    if (old := state.failed_bases.get(change)) is None or base < old:
+        state.indexes.rebase(state.changes[change].place, old, base)
+        state.failed_bases[change] = base
 
 
 def change_left(state: State, change: Change) -> None:
-    state.failed_bases.pop(change.id, None)
+    state.indexes.rebase(change.place, state.failed_bases.pop(change.id, None), None)
 
 
 def caught_up(state: State) -> None:
@@ -76,6 +94,7 @@ def main_replaced(state: State, main: str) -> None:
         spans.append(Span(state.main, state.recovered_landing, of_main=True, is_guess=True))
     apply_debts.bases_lost(state, spans, state.failed_bases)
     state.failed_bases = dict.fromkeys(state.failed_bases, Base(0, main))
+    state.indexes.failed_places = state.places_by_failed_base()
     state.slow_landing = None
 
 

@@ -21,19 +21,14 @@ def planned(state: State, build: Build) -> None:
         each.owes = debts.owed(state, each)
 
 
-def bind(state: State, failed: Build, lineage: Sequence[Candidate], suspects: int) -> None:
-    """`lineage` is the failed build's, from the top. Its first `suspects` may be the cause."""
-    ahead: _Runs = []
-    for distance, candidate in reversed(list(enumerate(lineage))):
-        id = candidate.change or 0
-        is_news = distance < suspects and not candidate.has_failed
-        candidate.has_failed |= is_news
-        if is_news and ahead:
-            debt = state.debts.setdefault(id, Debt())
-            if (runs := _joined([*debt.ahead, *ahead])) != debt.ahead:
-                debt.ahead = runs
+def bind(state: State, failed: Build, suspects: Sequence[Candidate]) -> None:
+    """`suspects` are candidates in the failed build that may be the cause."""
+    for candidate in suspects:
+        if not candidate.has_failed:
+            candidate.has_failed = True
+            id, ahead = candidate.change or 0, state.held(state.candidates[candidate.parent or 0])
+            if ahead.bits and state.debts.setdefault(id, Debt()).hold(ahead):
                 _refresh(state, id, but=candidate)
-        ahead = [*ahead[:-1], (ahead[-1][0], id)] if ahead and ahead[-1][1] == id - 1 else [*ahead, (id, id)]
     if failed.also:
         _owe(state, failed.change or 0, failed.also)
 
@@ -155,7 +150,9 @@ def forget_all(state: State) -> None:
 
 def forget_departed(state: State) -> None:
     """Those that nobody owes any more."""
-    first = min((debt.ahead[0][0] for debt in state.debts.values() if debt.ahead), default=state.next_change)
+    firsts = [debt.ahead[0][0] for debt in state.debts.values() if debt.ahead]
+    firsts += (debt.first_held for debt in state.debts.values() if debt.held_bits)
+    first = min(firsts, default=state.next_change)
     state.departed = {id: spans for id, spans in state.departed.items() if id >= first}
 
 

@@ -78,7 +78,7 @@ def _that_may_bind(state: State, candidate: Candidate, max_carry: int) -> Iterat
                 yield each.oldest_base
     # Those behind it will be built on top of it.
     place = state.changes[candidate.change or 0].place
-    yield from (base for id, base in state.failed_bases.items() if state.changes[id].place > place)
+    yield from (base for base, places in state.indexes.failed_places.items() if places[-1] > place)
 
 
 def required(state: State, candidate: Candidate, max_carry: int) -> Base:

@@ -24,13 +24,10 @@ def owed(state: State, candidate: Candidate) -> tuple[Span, ...]:
     change = state.changes[candidate.change or 0]
     if change.id not in state.debts:
         return ()
-    position = state.position(change)
+    left_out = state.debts[change.id].among(state.indexes.queued.minus(state.held(candidate)))
+    others = sorted(map(state.changes.__getitem__, left_out.ids()), key=lambda each: each.place)
     is_promoted = change.place != change.id
-    if not is_promoted and position < candidate.depth - state.root.depth:
-        return all_owed(state, change, ())
-    held = {each.change for each in state.lineage(candidate, state.root.depth)}
-    others = state.queue if is_promoted else state.queue[:position]
-    return all_owed(state, change, (id for id in others if id not in held))
+    return all_owed(state, change, (each.id for each in others if is_promoted or each.place < change.place))
 
 
 def all_owed(state: State, change: Change, queued: Iterable[int]) -> tuple[Span, ...]:

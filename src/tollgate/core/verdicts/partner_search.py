@@ -5,6 +5,7 @@ are cancelled as soon as something does. They decide nothing, and no policy hear
 carries on from the probes on record. A partner that the policy named with the verdict is checked too.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
@@ -40,6 +41,9 @@ class PartnerSearch:
         self._ledger, self._state, self._planner = ledger, ledger.state, planner
         # By change, oldest first.
         self._searches: dict[int, _Search] = {}
+        # As of the last step: its news, the workers that probes held, and the fewest that one wanted.
+        self._knew: tuple[int, str] | None = None
+        self._held, self._least_wanted = 0, math.inf
         for change in self._state.changes.values():
             self.begin(change)
 
@@ -52,13 +56,40 @@ class PartnerSearch:
         if is_due and change.build in self._state.builds:
             self._searches[change.id] = _Search(change, live=_probes(self._state, change))
             self._ledger.effects.append(ListLanded(change.id))
+            self._knew = None
 
     def listed(self, change: int, landed: Sequence[Landed]) -> None:
         if search := self._searches.get(change):
-            search.landed = landed
+            search.landed, self._knew = landed, None
 
     def step(self, workers: int, *, may_start: bool) -> None:
         """Call it after everything else has been planned."""
+        reserve, spare = int(RESERVE * workers), self._planner.free_workers - self._held
+        is_due = (spare < 0 < self._held) or (may_start and spare - self._least_wanted >= reserve)
+        oldest = next(iter(self._searches.values()), None)
+        if oldest and (is_due or self._knew != self._news or self._is_outdated(oldest)):
+            self._knew = self._news
+            self._step_all(reserve, may_start=may_start)
+            searches = self._searches.values()
+            self._held = sum(build.unfinished for each in searches for build in each.live if build.live)
+            self._least_wanted = min(
+                (len(self._shards(each)) for each in searches if each.wanted), default=math.inf
+            )
+
+    @property
+    def _news(self) -> tuple[int, str]:
+        return self._ledger.probe_news, self._state.job
+
+    def _shards(self, search: _Search) -> Sequence[int]:
+        """Those that its next probe runs."""
+        verdict = self._state.builds[search.change.build or 0]
+        return (
+            (verdict.failure.shard,)
+            if verdict.failure and not search.wanted[0].is_whole
+            else range(verdict.shards)
+        )
+
+    def _step_all(self, reserve: int, *, may_start: bool) -> None:
         for search in list(self._searches.values()):
             search.live = [build for build in search.live if build.live]
             if self._is_outdated(search):
@@ -71,7 +102,7 @@ class PartnerSearch:
             spare += (build := live.pop()).unfinished
             self._ledger.cancel(build, "the queue needs its workers")
         for search in self._searches.values() if may_start else ():
-            spare = self._start_wanted(search, spare, int(RESERVE * workers))
+            spare = self._start_wanted(search, spare, reserve)
 
     def _is_outdated(self, search: _Search) -> bool:
         state, change = self._state, search.change
@@ -118,10 +149,9 @@ class PartnerSearch:
         """Returns how many workers are then spare."""
         verdict = self._state.builds[search.change.build or 0]
         while search.wanted and verdict.failure:
-            is_whole = search.wanted[0].is_whole or verdict.shards == 1
-            only = () if is_whole else (verdict.failure.shard,)
-            if spare - (len(only) or verdict.shards) < reserve:
+            if spare - len(shards := self._shards(search)) < reserve:
                 break
+            only = tuple(shards) if len(shards) < verdict.shards else ()
             search.live.append(build := self._start(search, search.wanted.pop(0), verdict, only))
             spare -= build.unfinished
         return spare

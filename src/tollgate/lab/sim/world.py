@@ -27,7 +27,7 @@ from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import Order
 
 CELL = "cell"
-# A long queue is compared with the referee's whenever either changes, and otherwise so many ids a step.
+# A long queue is compared with the referee's after each ending and promotion, and else so many ids a step.
 IDS_COMPARED_PER_STEP = 100
 NO_TICKET = Ticket("", "", "", 0, "")
 state_decoder = msgspec.json.Decoder(State)
@@ -228,12 +228,12 @@ class World:
 
     def _compare_queues(self) -> None:
         queue, referee = self.state.queue, self.referee
-        changes = referee.seen["approved"] + referee.seen["promoted"] + len(referee.endings)
+        changes = referee.seen["promoted"] + len(referee.endings)
         self._uncompared += IDS_COMPARED_PER_STEP
         if (
             changes != self._queue_changes
             or self._uncompared >= len(queue)
-            or len(queue) != len(referee.queue)
+            or (len(queue), queue[-1:]) != (len(referee.queue), referee.queue[-1:])
         ):
             self._uncompared, self._queue_changes = 0, changes
             promise(2, queue == referee.queue, "the queue is not what the record says")

@@ -1,0 +1,76 @@
+"""What keeps the work for one event small, however deep the chain."""
+
+import pytest
+
+from tests.stories.timed import RUN, TimedStory
+from tollgate.core import ledger
+from tollgate.core import records as r
+from tollgate.core.policy import Idle
+from tollgate.core.verdicts import ladder_trial
+
+
+@pytest.fixture
+def voided(gate, monkeypatch):
+    """A's withdrawal has voided six builds, and the gate has not taken a step since."""
+    monkeypatch.setattr(ledger, "CANCELLED_AT_ONCE", 2)
+    gate.approve(*"ABCDEF")
+    gate.world.withdraw(gate.ids["A"])
+    yield gate
+    gate.settle()
+    assert gate.running == ["B", "BC", "BCD", "BCDE", "BCDEF"]
+    gate.play()
+
+
+def test_void_builds_are_cancelled_in_several_steps_before_anything_is_planned(voided):
+    world, live = voided.world, []
+    for _ in range(3):
+        live.append(len(world.state.live_builds))
+        world.step()
+    assert live == [4, 2, 0]
+
+
+def test_a_void_build_that_is_yet_to_be_cancelled_takes_no_result(voided):
+    run = voided.run("ABCDEF")
+    for shard in run.shards:
+        voided.world.report_result(run, run.end(shard, "passed", 1))
+    assert [(each.state, each.results) for each in voided.builds("ABCDEF")] == [("cancelled", [])]
+
+
+def test_a_new_leader_cancels_the_rest(voided):
+    voided.world.step()
+    voided.fail_over()
+    assert voided.builds("ABCDEF")[0].state == "cancelled"
+
+
+def test_a_trial_with_no_news_is_worked_out_again_only_after_a_while(monkeypatch):
+    gate, looks, evidence = TimedStory("classic"), [], ladder_trial.evidence
+    gate.approve("A")
+    gate.finish()
+    gate.approve("B", effect="breaks")
+    gate.until(lambda: gate.records(r.LadderOpened))
+    gate.settle()
+    monkeypatch.setattr(ladder_trial, "evidence", lambda *given: looks.append(1) or evidence(*given))
+    gate.world.step()
+    assert not looks
+    gate.world.time += 0.05 * RUN
+    gate.world.step()
+    assert looks
+    gate.finish()
+    gate.expect(merged="A", failed="B")
+
+
+def test_a_policy_that_hears_of_excused_builds_is_not_made_anew(begin):
+    class Hearing(Idle):
+        def excused(self, builds):
+            heard.extend(builds)
+
+    gate, heard = begin(Hearing), []
+    gate.approve("A")
+    policy, tree = gate.world.gate.policy, gate.planner.extend(gate.world.state.root, gate.change("A"))
+    builds = [gate.planner.start(tree, "chain", 0, "a try") for _ in range(7)]
+    gate.settle()
+    gate.fails(*"A" * 6)
+    gate.passes("A")
+    assert sorted(each.id for each in heard) == [each.id for each in builds[:6]]
+    assert gate.world.gate.policy is policy
+    gate.withdraw("A")
