@@ -37,6 +37,8 @@ BATCH_SECONDS = 0.45
 GAP_PER_FETCH_SECOND = 2
 # With this many in hand, they are large enough without that.
 CROWD = 50
+# Under a pace, a batch is closed this long before it must be, so that its pins don't miss a landing's push.
+SPARE_SECONDS = 0.2
 MOST_WAITING = 20_000
 MOST_QUEUED = 50_000
 
@@ -123,6 +125,8 @@ class Admission:
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
         self._moment = _Moment((), 0)
+        # What the last batch took until its pins were ready.
+        self._inspection_seconds = 0.0
 
     async def submit(
         self,
@@ -241,7 +245,8 @@ class Admission:
             batch = await self._to_admit.take()
             while batch := _pending(batch):
                 try:
-                    async with self._mirror.pace.turn(), self._lander.main_lock:
+                    await self._mirror.pace.until_free(sooner=SPARE_SECONDS + 2 * self._inspection_seconds)
+                    async with self._lander.main_lock:
                         # Those that came while it waited for its turn share the push.
                         batch += self._to_admit.take_ready(BATCH - len(batch))
                         faults = await self._engine.faults.serve_batch(batch, self._admit, _work_of)
@@ -253,6 +258,7 @@ class Admission:
 
     async def _admit(self, batch: list[_Applicant]) -> None:
         """Those left without an answer overlap with another, or find the batch full, and go in the next."""
+        began = time.monotonic()
         await self._answer_from_record(_pending(batch))
         if not (unanswered := _pending(batch)):
             return
@@ -289,6 +295,7 @@ class Admission:
                 keys.add(key)
                 commits.update(result.covers)
                 accepted.append((applicant, self._approval(applicant, result)))
+        self._inspection_seconds = time.monotonic() - began
         await self._pin_and_record(accepted, list(repeats.values()), queued)
 
     async def _answer_from_record(self, batch: list[_Applicant]) -> None:

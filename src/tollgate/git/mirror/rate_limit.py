@@ -29,7 +29,7 @@ class PushRateLimit:
             yield
             return
         async with self._line:
-            await self._until_free()
+            await self.until_free()
             self._holder = asyncio.current_task()
             try:
                 yield
@@ -39,7 +39,7 @@ class PushRateLimit:
     async def spend(self) -> None:
         """Call just before each push."""
         async with self.turn():
-            await self._until_free()
+            await self.until_free()
             self._free_at = time.monotonic() + self.gap_seconds
 
     def note_end(self) -> None:
@@ -52,6 +52,7 @@ class PushRateLimit:
         """The last leader may have pushed until a moment ago."""
         self._free_at = max(self._free_at, time.monotonic() + self.gap_seconds)
 
-    async def _until_free(self) -> None:
-        while (wait := self._free_at - time.monotonic()) > 0:
+    async def until_free(self, *, sooner: float = 0.0) -> None:
+        """Or until so many seconds before that. It keeps no place in the line."""
+        while (wait := self._free_at - sooner - time.monotonic()) > 0:
             await asyncio.sleep(wait)

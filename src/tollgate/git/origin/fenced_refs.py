@@ -18,6 +18,7 @@ from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Owner, read_fenc
 from tollgate.git.origin.pins import Edits, Pins
 from tollgate.git.origin.push import push
 from tollgate.git.origin.replicas import Replicas
+from tollgate.git.origin.shared_pushes import SharedPushes
 
 
 class Fenced(Unavailable):
@@ -48,6 +49,7 @@ class FencedRefs:
         self._generation = mirror.generation
         # In a row, of those that were meant to succeed.
         self.failed_pushes = 0
+        self.pushes = SharedPushes(mirror.pace, self._push)
 
     @property
     def lags(self) -> bool:
@@ -135,13 +137,13 @@ class FencedRefs:
         self._seen = None
         self._own_fences.add(new.commit)
         self._replicas.push_begins()
-        await self.push([*refspecs, *self.pins.refspecs(edits)], leases)
+        await self.pushes.lead([*refspecs, *self.pins.refspecs(edits)], leases)
         self.pins.apply(edits)
         self._seen, self._own_fences, self.newest_endings = new, {new.commit}, fence.endings
         self._own_epoch = fence.mark.epoch
         self._replicas.pushed(new.commit, move and move[1])
 
-    async def push(self, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
+    async def _push(self, refspecs: Sequence[str], leases: Mapping[str, str]) -> None:
         try:
             await push(self._mirror, refspecs, leases)
         except Unavailable:

@@ -182,7 +182,7 @@ class Origin:
                     main, seen = await self._refs.read()
                     if seen == before and await self._mirror.ancestry.holds(main.commit, landed.commit):
                         raise OriginDown(f"the origin took only part of an atomic push: {error}") from None
-                    if not edits and seen == before and main.commit == base:
+                    if not (edits or error.was_shared) and seen == before and main.commit == base:
                         break
                 else:
                     self._refs.main = landed
@@ -192,6 +192,10 @@ class Origin:
             if seen.fence.landing == landing_id:
                 return seen.fence.commits, main
             raise refusal
+
+    async def push_refs(self, refspecs: Sequence[str]) -> None:
+        """For refs that need no lease. Under a pace they share the next push. No ref may be in two calls."""
+        await self._refs.pushes.ride(refspecs)
 
     async def pin(
         self, epoch: int, index: int, approvals: Sequence[Approval], other_keys: Sequence[OtherKey] = ()
@@ -203,7 +207,7 @@ class Origin:
         pins = [Pin(epoch, index, _facts_of(each), gate, key, _time_of(each)) for each, key in wanted]
         if edits := self.pins.adding(pins):
             try:
-                await self._refs.push(self.pins.refspecs(edits))
+                await self.push_refs(self.pins.refspecs(edits))
             except OriginDown:
                 # It may have happened, and then `unpin` must find them.
                 self.pins.apply(edits)
@@ -232,8 +236,10 @@ class Origin:
                 fence = self._carrying(replace(seen.fence, mark=mark), endings, orders)
                 try:
                     await self._refs.push_fenced(seen, fence, seen.history, edits)
-                except PushRefused:
+                except PushRefused as error:
                     before, seen = seen, (await self._refs.read())[1]
+                    if error.was_shared:
+                        continue
                     if seen == before and not (edits and (endings or orders)):
                         raise
                     with_pins &= seen != before

@@ -20,6 +20,8 @@ class PushRefused(Unavailable):
 
     # What became of the refs, in git's words.
     states: Set[str] = frozenset()
+    # It took the refs of others along, to which the host may have objected.
+    was_shared = False
 
 
 async def push(mirror: Mirror, refspecs: Sequence[str], leases: Mapping[str, str] | None = None) -> None:
