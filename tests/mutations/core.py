@@ -153,7 +153,7 @@ LISTED = {
         ("an arrival voids what stood on it", "_void(state, tops, f", "(state, tops, f"),
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
-        ("a pass of some shards clears nothing", "if not (build.only or build.focus) and (", "if ("),
+        ("a pass of some shards clears nothing", " and not (build.only or build.focus)", ""),
         ("a failed test binds before its build ends", "if record.symptom.test:", "if False:"),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],

@@ -73,7 +73,7 @@ LISTED = {
         ("the widest base keeps what is modified", ".write_edited(kept)", ".write_edited({})"),
     ],
     ("core/diffs/apply_debts.py", "tests/stories/test_selective_jobs.py"): [
-        ("a retry keeps what failed", "        _remember_failures(state, change)", "        pass"),
+        ("a retry keeps what failed", "        keep_failed_with(state, change.commit, spans)", ""),
         ("a retry shows those that were queued ahead", "change, state.queue) if", "change, ()) if"),
         ("a failure binds what it borrowed", "    if failed.also:", "    if False:"),
         ("it bars a pass in another future", "_refresh(state, id, but=candidate)", "pass"),
