@@ -67,7 +67,7 @@ LISTED = {
         ("data is replaced only on request", "identity and not replace", "False"),
         ("a restore waits out the lease", "    if lease:\n", "    if False:\n"),
         ("a restore needs the lease as it was", "list(zip(keys, seen, strict=True))", "[]"),
-        ("a restore's writes are in order", "[(IDENTITY, last)]", "[]"),
+        ("a restore's removals come before its rows", "expect=[(IDENTITY, marker)], ", ""),
         ("a restore ends the backup's term", ".term, ended=True)", ".term)"),
         (
             "a restore leaves its mark",

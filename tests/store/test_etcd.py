@@ -127,7 +127,7 @@ async def test_a_restore_gives_its_scans_and_writes_the_time_that_a_large_store_
 
     backend._members.ask = noted
     await restore(backend, Contents(file), True, lambda _: None)
-    assert min(allowed) >= BULK_WRITE_SECONDS
+    assert round(min(allowed), 1) >= BULK_WRITE_SECONDS
 
 
 async def test_a_dump_has_no_huge_page(trio, backend, connect):

@@ -9,12 +9,14 @@ import hashlib
 import tempfile
 import time
 import zlib
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import AsyncIterator, Callable, Collection, Iterator
+from itertools import pairwise
 from pathlib import Path
 
 import msgspec
 
 from tollgate.base.errors import Conflict, TollgateError
+from tollgate.runtime.tasks import all_of
 from tollgate.store import layout
 from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after, spans_to_delete
 from tollgate.store.disk import sync
@@ -22,6 +24,9 @@ from tollgate.store.interface import RESTORED_KEY, RestoreMark
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 
 FIRST_LINE = b"tollgate store backup, format %d\n" % layout.VERSION
+SOMEONE_ELSE_WRITES = "a coordinator or another restore is writing to the store: stop it first"
+MOST_WRITES_AT_ONCE, QUICK_WRITE_SECONDS = 16, 1.0
+SCANS_AT_ONCE = 6
 
 Progress = Callable[[str], None]
 
@@ -44,11 +49,13 @@ class Contents:
         self.path, self.summary = path, Summary()
         keys = {IDENTITY, SNAPSHOT, TERM, *map(layout.archive_key, (RESTORED_KEY, *wanted))}
         self._rows: dict[bytes, bytes] = {}
+        self.page_starts: list[bytes] = []
         self._log = range(0)
         self._snapshot = hashlib.sha256()
         try:
             for page in _pages(path):
                 self.summary.count(page)
+                self.page_starts += [key for key, _ in page[:1]]
                 self._rows |= (row for row in page if row[0] in keys)
                 for row in page:
                     self._add(*row)
@@ -129,31 +136,68 @@ async def restore(
     backend: Backend, contents: Contents, replace: bool, progress: Progress, *, dry_run: bool = False
 ) -> Summary:
     """Until it has finished, coordinators refuse the store. One that is cut short can be run again."""
-    path, summary = contents.path, contents.summary
     marker = await _claim(backend, replace, progress)
-
-    async def write(put: list[Row], *delete: tuple[bytes, bytes]) -> None:
-        """Each write changes the marker, so that a late copy of one can't undo a later one."""
-        nonlocal marker
-        last, marker = marker, dict(put).get(IDENTITY) or _identity(restoring=True)
-        await _swap(backend, [(IDENTITY, last)], [*dict([*put, (IDENTITY, marker)]).items()], list(delete))
-
     progress("removing the old rows")
-    for start, end in ((EVERY_KEY[0], IDENTITY), (just_after(IDENTITY), EVERY_KEY[1])):
-        async for span in spans_to_delete(backend, start, end, is_bulk=True):
-            await write([], span)
-    written = 0
-    for batch in batches(_restored_rows(path)):
-        await write(batch)
-        written += len(batch)
-        progress(f"writing rows: {10 * written // summary.rows * 10}%")
-    await write(
-        [
-            (layout.archive_key(RESTORED_KEY), contents.mark(dry_run=dry_run)),
-            (IDENTITY, _identity(restoring=False)),
-        ]
+    # Listing them takes longest. They are likely to be spread as the backup's are.
+    cuts = contents.page_starts[:: len(contents.page_starts) // SCANS_AT_ONCE + 1][1:]
+    parts = pairwise(sorted({*EVERY_KEY, IDENTITY, just_after(IDENTITY), *cuts}))
+    await all_of(
+        _write_all(backend, marker, _removals(backend, *part)) for part in parts if part[0] != IDENTITY
     )
-    return summary
+    # A late copy of a removal must not undo what follows.
+    removing, marker = marker, _identity(restoring=True)
+    await _swap(backend, [(IDENTITY, removing)], [(IDENTITY, marker)], [])
+    await _write_all(backend, marker, _additions(contents, progress))
+    last = [
+        (layout.archive_key(RESTORED_KEY), contents.mark(dry_run=dry_run)),
+        (IDENTITY, _identity(restoring=False)),
+    ]
+    await _swap(backend, [(IDENTITY, marker)], last, [])
+    return contents.summary
+
+
+async def _removals(backend: Backend, start: bytes, end: bytes) -> AsyncIterator[Write]:
+    async for span in spans_to_delete(backend, start, end, is_bulk=True):
+        yield Write(delete=[span])
+
+
+async def _additions(contents: Contents, progress: Progress) -> AsyncIterator[Write]:
+    written = 0
+    for batch in batches(_restored_rows(contents.path)):
+        yield Write(put=batch)
+        written += len(batch)
+        progress(f"writing rows: {10 * written // contents.summary.rows * 10}%")
+
+
+async def _write_all(backend: Backend, marker: bytes, writes: AsyncIterator[Write]) -> None:
+    """In any order. Several at once share etcd's syncs, but on a slow link they would only share its time."""
+    at_once, under_way = 1, set[asyncio.Task[None]]()
+
+    async def commit(write: Write) -> None:
+        nonlocal at_once
+        began = time.monotonic()
+        if not await backend.commit(
+            msgspec.structs.replace(write, expect=[(IDENTITY, marker)], is_bulk=True)
+        ):
+            raise Conflict(SOMEONE_ELSE_WRITES)
+        is_quick = time.monotonic() - began < QUICK_WRITE_SECONDS
+        at_once = min(at_once + 1, MOST_WRITES_AT_ONCE) if is_quick else max(at_once // 2, 1)
+
+    async def until_fewer_than(count: int) -> None:
+        while len(under_way) >= count:
+            for task in (await asyncio.wait(under_way, return_when=asyncio.FIRST_COMPLETED))[0]:
+                under_way.remove(task)
+                task.result()
+
+    try:
+        async for write in writes:
+            under_way.add(asyncio.create_task(commit(write)))
+            await until_fewer_than(at_once)
+        await until_fewer_than(1)
+    finally:
+        for task in under_way:
+            task.cancel()
+        await asyncio.gather(*under_way, return_exceptions=True)
 
 
 async def _claim(backend: Backend, replace: bool, progress: Progress) -> bytes:
@@ -180,7 +224,7 @@ async def _swap(
 ) -> None:
     done = await backend.commit(Write(expect=expect, put=put, delete=delete, is_bulk=True))
     if not done and await backend.get([IDENTITY]) != [dict(put)[IDENTITY]]:
-        raise Conflict("a coordinator or another restore is writing to the store: stop it first")
+        raise Conflict(SOMEONE_ELSE_WRITES)
 
 
 def _identity(restoring: bool) -> bytes:
