@@ -2,7 +2,7 @@
 
     python -m benchmarks.dispatch --ahead 2000 [--undeclared]
 
-The repository and the changes are those of the workload `target`. No policy runs, and no job.
+The repository and the changes are those of a workload. No policy runs, and no job.
 Each line is one step, with the CPU time of the leader's own process, and the bytes that machines must fetch.
 """
 
@@ -90,8 +90,8 @@ def compatible(whole: Workload, count: int) -> Workload:
     return Workload(whole.header, tuple(kept.values()))
 
 
-async def measure(folder: Path, ahead: int, undone: float, undeclared: bool) -> None:
-    workload = compatible(load_workload("target", 1), ahead + BEHIND)
+async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared: bool) -> None:
+    workload = compatible(load_workload(name, 1), ahead + BEHIND)
     repository, chance = Repository(folder / "authors.git", workload, is_lean=True), random.Random(1)
     commits = []
     for approval in workload.approvals:
@@ -128,16 +128,17 @@ async def measure(folder: Path, ahead: int, undone: float, undeclared: bool) -> 
 
 
 @click.command(help=__doc__)
-@click.option("--ahead", default=2000, show_default=True, type=click.IntRange(BURST + LANDED, 10_000))
+@click.option("--workload", default="target", show_default=True)
+@click.option("--ahead", default=2000, show_default=True, type=click.IntRange(2 * LANDED, 10_000))
 @click.option("--undone", default=0.01, show_default=True, help="The share of changes that the next undoes.")
 @click.option("--undeclared", is_flag=True, help="The job does not declare runs_all_tests.")
-def main(ahead: int, undone: float, undeclared: bool) -> None:
+def main(workload: str, ahead: int, undone: float, undeclared: bool) -> None:
     with (
         tempfile.TemporaryDirectory(prefix="tollgate-dispatch-") as folder,
         mock.patch.dict(POLICIES, classic=Idle),
         mock.patch.multiple(rig, FakePool=InstantPool, PATIENCE_SECONDS=900),
     ):
-        uvloop.run(measure(Path(folder), ahead, undone, undeclared))
+        uvloop.run(measure(Path(folder), workload, ahead, undone, undeclared))
 
 
 if __name__ == "__main__":

@@ -1,13 +1,15 @@
-"""Plays a workload on a local cluster with etcd, and then in the simulator. Prints one line of JSON.
+"""Plays a workload on a local cluster with etcd, and in the simulator. Prints one line of JSON.
 
     TMPDIR=/dev/shm python benchmarks/real_day.py field --files 500000 [--kill-leader-at 180]
     TMPDIR=/dev/shm python benchmarks/real_day.py field-tenfold --minutes 40 --branches 10000 --speed 15
+    TMPDIR=/dev/shm python benchmarks/real_day.py target --machines 80 --lean --speed 5
 
 It ends with the last verdict, so that the searches for partners after it do not thin out the CPU's averages.
 Those hold workers, so it does not count leaked ones.
 """
 
 import math
+import multiprocessing
 from pathlib import Path
 
 import click
@@ -23,8 +25,9 @@ from tollgate.lab.bench.run import LocalBench, Watcher, default_shape, work_fold
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.workload import MINUTE, Fault, Workload
+from tollgate.policy.registry import POLICIES
 
-MACHINES, MOST_NODES_PER_PROCESS = 20, 500
+MOST_NODES_PER_PROCESS = 500
 
 
 def add_branches(origin: Git, count: int) -> None:
@@ -49,6 +52,11 @@ def cut_to_size(whole: Workload, minutes: float, files: int | None, kill_leader_
     return Workload(header, tuple(sorted(events, key=lambda each: each.at)))
 
 
+def simulated_waits(workload: Workload, queue: Queue, undeclared: bool) -> dict[str, float]:
+    report = Simulation(workload, sim_config(workload, queue, runs_all_tests=not undeclared)).run()
+    return {"sim_p50": report.wait_p50, "sim_p99": report.wait_p99}
+
+
 @click.command(help=__doc__)
 @click.argument("name", metavar="WORKLOAD")
 @click.option("--seed", default=1, show_default=True)
@@ -57,11 +65,30 @@ def cut_to_size(whole: Workload, minutes: float, files: int | None, kill_leader_
 @click.option("--branches", default=0, help="Add so many to the origin.")
 @click.option("--kill-leader-at", type=float, help="A minute of the workload.")
 @click.option("--speed", default=60.0, show_default=True)
+@click.option("--policy", type=click.Choice(sorted(POLICIES)), default=Queue().policy, show_default=True)
+@click.option("--machines", default=20, show_default=True, help="Each has its own copy of the trees.")
+@click.option("--lean", is_flag=True, help="Make the files that nobody edits alike, to save room.")
+@click.option("--simulate/--no-simulate", default=True, help="Play the day in the simulator too.")
 @undeclared_option
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
-def main(name, seed, minutes, files, branches, kill_leader_at, speed, undeclared, out) -> None:
+def main(
+    name,
+    seed,
+    minutes,
+    files,
+    branches,
+    kill_leader_at,
+    speed,
+    policy,
+    machines,
+    lean,
+    simulate,
+    undeclared,
+    out,
+) -> None:
+    queue = Queue(policy=policy)
     workload = cut_to_size(load_workload(name, seed), minutes, files, kill_leader_at)
-    per_machine = -(-workload.header.workers // MACHINES)
+    per_machine = -(-workload.header.workers // machines)
     shape = replace(
         default_shape(workload, "etcd"),
         workers_per_machine=per_machine,
@@ -69,15 +96,19 @@ def main(name, seed, minutes, files, branches, kill_leader_at, speed, undeclared
     )
 
     async def play(folder: Path, watcher: Watcher) -> Result:
-        local = LocalBench(workload, speed, shape, Queue(), folder, watcher, runs_all_tests=not undeclared)
+        local = LocalBench(
+            workload, speed, shape, queue, folder, watcher, runs_all_tests=not undeclared, is_lean=lean
+        )
         add_branches(Git(local.origin), branches)
         async with local:
             return await local.play(waits_for_probes=False)
 
-    with work_folder(out) as folder, watching() as watcher:
-        result = run_to_end(play(folder, watcher))
-    simulated = Simulation(workload, sim_config(workload, runs_all_tests=not undeclared)).run()
-    figures = result.figures() | {"sim_p50": simulated.wait_p50, "sim_p99": simulated.wait_p99}
+    with multiprocessing.Pool(1) as aside:
+        simulated = aside.starmap_async(simulated_waits, [(workload, queue, undeclared)] * simulate)
+        with work_folder(out) as folder, watching() as watcher:
+            result = run_to_end(play(folder, watcher))
+        figures = result.figures() | {"builds": len(result.history.builds)}
+        figures.update(*simulated.get())
     del figures["workers_leaked"]
     print_json(figures)
     raise SystemExit(1 if result.report.violations or result.report.unfinished else 0)

@@ -96,12 +96,16 @@ class Assembler:
 
     def _let_go(self) -> None:
         """Of the merges that nothing will be built on, so that the mirror may delete them."""
-        candidates = self._state.candidates
-        needed = {self._path_to(candidates[build.candidate])[0] for build in self._state.live()}
+        candidates, needed = self._state.candidates, set[int]()
+        for build in self._state.live():
+            id = build.candidate
+            while id in candidates and id not in needed:
+                needed.add(id)
+                id = 0 if id in self._merged else candidates[id].parent or 0
         self._merged = {
             id: merged
             for id, merged in self._merged.items()
-            if merged in needed or (id in candidates and not candidates[id].void)
+            if id in needed or (id in candidates and not candidates[id].void)
         }
         self._last_kept = max(len(self._merged), FEW_MERGES)
 

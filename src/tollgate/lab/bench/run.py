@@ -172,6 +172,7 @@ class LocalBench:
         security: Security | None = None,
         *,
         runs_all_tests: bool = True,
+        is_lean: bool = False,
     ) -> None:
         plan = plan_faults(workload, shape)
         network = Network(names) if (names := cuttable(plan)) else None
@@ -179,7 +180,7 @@ class LocalBench:
         self._folder = folder
         self._watcher = watcher
         watcher.progress("building the repository")
-        self._repository = Repository(folder / "authors.git", workload)
+        self._repository = Repository(folder / "authors.git", workload, is_lean=is_lean)
         self.origin = folder / "origin.git"
         self._repository.make_origin(self.origin)
         self._script = str(folder / "script.json")

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import psutil
@@ -22,17 +22,32 @@ class RoleUsage(msgspec.Struct, kw_only=True):
     busiest_cores: float
     # The most that one process used between two samples.
     peak_cores: float
+    # Without the programs that they start, which other cores can run. In all, and the most as above.
+    own_cores: float
+    peak_own_cores: float
     # The largest resident size of one process, shared pages included.
     peak_mib: int
+
+
+@dataclass
+class _Cpu:
+    reading: float = 0.0
+    seconds: float = 0.0
+    peak_cores: float = 0.0
+
+    def read(self, reading: float, after_seconds: float) -> None:
+        used = max(0.0, reading - self.reading)
+        self.reading += used
+        self.seconds += used
+        self.peak_cores = max(self.peak_cores, used / max(after_seconds, SAMPLE_SECONDS))
 
 
 @dataclass
 class _Account:
     role: str
     pid: int = 0
-    last_cpu: float = 0.0
-    cpu: float = 0.0
-    peak_cores: float = 0.0
+    whole: _Cpu = field(default_factory=_Cpu)
+    own: _Cpu = field(default_factory=_Cpu)
     peak_bytes: int = 0
 
 
@@ -43,7 +58,7 @@ class UsageMeter:
         self._began = self._sampled = time.monotonic()
         self._sample()
         for account in self._accounts.values():
-            account.cpu = account.peak_cores = 0.0
+            account.whole, account.own = _Cpu(account.whole.reading), _Cpu(account.own.reading)
 
     async def watch(self) -> None:
         while True:
@@ -59,9 +74,11 @@ class UsageMeter:
         return {
             role: RoleUsage(
                 processes=len(accounts),
-                cores=round(sum(each.cpu for each in accounts) / seconds, 3),
-                busiest_cores=round(max(each.cpu for each in accounts) / seconds, 3),
-                peak_cores=round(max(each.peak_cores for each in accounts), 3),
+                cores=round(sum(each.whole.seconds for each in accounts) / seconds, 3),
+                busiest_cores=round(max(each.whole.seconds for each in accounts) / seconds, 3),
+                peak_cores=round(max(each.whole.peak_cores for each in accounts), 3),
+                own_cores=round(sum(each.own.seconds for each in accounts) / seconds, 3),
+                peak_own_cores=round(max(each.own.peak_cores for each in accounts), 3),
                 peak_mib=max(each.peak_bytes for each in accounts) >> 20,
             )
             for role, accounts in by_role.items()
@@ -81,22 +98,22 @@ class UsageMeter:
             family = [table[node.pid]]
             for process in family:
                 family.extend(children[process.pid])
-            cpu, size = _measure(family)
+            cpu, own, size = _measure(family)
             account = self._accounts[node.name]
             if account.pid != node.pid:
-                account.pid, account.last_cpu = node.pid, 0.0
-            used = max(0.0, cpu - account.last_cpu)
-            account.last_cpu += used
-            account.cpu += used
-            account.peak_cores = max(account.peak_cores, used / max(self._sampled - since, SAMPLE_SECONDS))
+                account.pid, account.whole.reading, account.own.reading = node.pid, 0.0, 0.0
+            account.whole.read(cpu, self._sampled - since)
+            account.own.read(own, self._sampled - since)
             account.peak_bytes = max(account.peak_bytes, size)
 
 
-def _measure(family: list[psutil.Process]) -> tuple[float, int]:
-    cpu, size = 0.0, 0
+def _measure(family: list[psutil.Process]) -> tuple[float, float, int]:
+    """The CPU seconds of all, those of the first alone, and the bytes of all."""
+    cpu, own, size = 0.0, 0.0, 0
     for process in family:
         with contextlib.suppress(*GONE, psutil.AccessDenied):
             times = process.cpu_times()
             cpu += times.user + times.system + times.children_user + times.children_system
+            own += times.user + times.system if process is family[0] else 0.0
             size += process.memory_info().rss
-    return cpu, size
+    return cpu, own, size
