@@ -14,13 +14,13 @@ from tollgate.worker.shell.runner import ShellRunner
 ISOLATED = Isolation()
 
 
-def shell_runner(folder, command, isolation=ISOLATED, lease=60, kind="chain", **job):
+def shell_runner(folder, command, isolation=ISOLATED, lease=60, kind="chain", focus=None, **job):
     worker = folder / "worker"
     (worker / "checkout").mkdir(parents=True, exist_ok=True)
     job = Job(command=f"export OUTSIDE={shlex.quote(str(folder))}; {command}", shards=3, **job)
     supply = Supply(Ticket("abc", "abc", "0", 0, base="def", kind=kind), None)
     assignment = Assignment(
-        build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease
+        build=7, attempt=1, tree="abc", supply=supply, job=job, shard=2, lease_seconds=lease, focus=focus
     )
     cache = ObjectCache(worker / "cache", None, None)
     return ShellRunner(assignment, Workspace(cache, worker), Sandbox(isolation, worker, folder / "tokens"))

@@ -10,6 +10,7 @@ import regex
 from lxml import etree
 
 from tollgate.base.config import Job
+from tollgate.core.model import Focus
 from tollgate.worker.shell.presets import PRESETS, Preset, Pytest
 
 LONGEST_LINE_BYTES = 4096
@@ -21,6 +22,8 @@ COLOUR = re.compile(r"\x1b(\[[0-9;:]*m|\(B|\][^\x07\x1b]*(\x07|\x1b\\))")
 CURSOR_MOVE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
 # As TAP marks a test that may fail.
 TOLERATED = re.compile(r"\s# TODO\b", re.IGNORECASE)
+# With this line, any job can confirm a test that it was asked for.
+PASSED_LINE = "[tollgate] PASSED "
 
 
 class LimitedPattern:
@@ -47,7 +50,7 @@ class LimitedPattern:
 class FailureWatch:
     """Reads each line of a job's output, without its colours and cut to a bounded length."""
 
-    def __init__(self, job: Job, report: Callable[[str], None]) -> None:
+    def __init__(self, job: Job, report: Callable[[str], None], focus: Focus | None = None) -> None:
         self.preset = PRESETS[job.test_output]() if job.test_output else None
         # The last that was named. A job goes on after a failure that it tolerates or retries, and ends with
         # one that counts.
@@ -58,6 +61,12 @@ class FailureWatch:
         self._test_pattern = LimitedPattern(job.test_pattern) if job.test_pattern else None
         self._report = report
         self._partial = b""
+        # By test that it was asked for: whether that has passed. One failure outweighs any passes.
+        self._asked: dict[str, bool | None] = dict.fromkeys(focus.tests if focus else ())
+
+    @property
+    def confirmed(self) -> tuple[str, ...]:
+        return tuple(test for test, has_passed in self._asked.items() if has_passed)
 
     @property
     def gave_up(self) -> bool:
@@ -65,7 +74,7 @@ class FailureWatch:
 
     def feed(self, data: bytes) -> None:
         """Empty `data` is the end of the output."""
-        if not (self.preset or self._test_pattern or self._failure_pattern):
+        if not (self.preset or self._test_pattern or self._failure_pattern or self._asked):
             return
         *lines, partial = (self._partial + data).split(b"\n")
         self._partial = partial[:LONGEST_LINE_BYTES] + partial[LONGEST_LINE_BYTES:][-LONGEST_LINE_BYTES:]
@@ -81,9 +90,19 @@ class FailureWatch:
         for test in filter(None, names):
             self.broken_test = self.broken_test if self.failed else test
             self._report(test)
+            if test in self._asked:
+                self._asked[test] = False
+        for test in filter(None, map(self._passed_in, _drawings(start))) if self._asked else ():
+            if self._asked.get(test, False) is None:
+                self._asked[test] = True
         if self._failure_pattern and not self.failed and (match := self._failure_pattern.search(start)):
             self.failed = True
             self.broken_test = match.groupdict().get("test") or self.broken_test
+
+    def _passed_in(self, line: str) -> str | None:
+        if line.startswith(PASSED_LINE):
+            return line.removeprefix(PASSED_LINE)
+        return self.preset.passed_in_line(line) if self.preset else None
 
     def _test_in(self, line: str) -> str | None:
         if self._test_pattern and (match := self._test_pattern.search(line)):

@@ -19,6 +19,10 @@ class Preset(ABC):
     @abstractmethod
     def name_in_report(self, report: Path, classname: str, name: str) -> str: ...
 
+    def passed_in_line(self, line: str) -> str | None:
+        """A test that has just run and passed, and was neither skipped nor replayed."""
+        return None
+
     def adapt(self, environment: dict[str, str], checkout: Path) -> dict[str, str]:
         return environment
 
@@ -88,8 +92,13 @@ class Bazel(Preset):
         rf"|{_LABEL} +(?:\(.*cached\) )?(?:FAILED|TIMEOUT)\b"
     )
 
+    _PASSED = re.compile(rf"{_LABEL} +PASSED in ")
+
     def name_in_line(self, line: str) -> str | None:
         return (match[1] or match[2]) if (match := self._LINE.match(line)) else None
+
+    def passed_in_line(self, line: str) -> str | None:
+        return match[1] if (match := self._PASSED.match(line)) else None
 
     def name_in_report(self, report: Path, classname: str, name: str) -> str:
         # The report's folder names the target. So does the one test case that Bazel itself writes.
@@ -114,6 +123,10 @@ class Go(Preset):
     _TIMED_OUT = re.compile(r'(?:\t\t|\{.*"Output":"\\t\\t)((?:Test|Example|Fuzz)[^\s/]*)\S* \(\d[\w.]*s\)')
     _JSON_PACKAGE = re.compile(r'"Package":"([^"]+)"')
     _PACKAGE = re.compile(r'FAIL\t(\S+)|\{.*"Action":"fail","Package":"([^"]+)"')
+    _PASSED = re.compile(
+        r'--- PASS: ([^\s/]+) |ok  \t(\S+)\t(?!\(cached)|\{.*"Action":"pass",.*"(?:Test":"([^"/]+)'
+        r'|Package":"([^"]+))","Elapsed"'
+    )
 
     def __init__(self) -> None:
         # The packages in which a test has failed. Only JSON names them, and only JSON interleaves them.
@@ -129,6 +142,9 @@ class Go(Preset):
             return None if explained else match[1] or match[2]
         return None
 
+    def passed_in_line(self, line: str) -> str | None:
+        return next(filter(None, match.groups())) if (match := self._PASSED.match(line)) else None
+
     def name_in_report(self, report: Path, classname: str, name: str) -> str:
         return name.partition("/")[0]
 
@@ -136,14 +152,19 @@ class Go(Preset):
 class Gradle(Preset):
     """`SumTest > adds`: the outermost class without its package, which Gradle leaves out, and the test."""
 
-    _LINE = re.compile(r"(?:Gradle Test [^>]*> )*([^\s>].*?) > (.+) FAILED *$")
+    _LINE = re.compile(r"(?:Gradle Test [^>]*> )*([^\s>].*?) > (.+) (FAILED|PASSED) *$")
     # The name of a parameterized test may hold the separator, in brackets.
     _SEPARATOR = re.compile(r" > (?![^\[]*\])")
 
     def name_in_line(self, line: str) -> str | None:
-        if match := self._LINE.match(line):
-            return self.name_in_report(Path(), match[1], match[2])
-        return None
+        return self._named(line, "FAILED")
+
+    def passed_in_line(self, line: str) -> str | None:
+        return self._named(line, "PASSED")
+
+    def _named(self, line: str, outcome: str) -> str | None:
+        match = self._LINE.match(line)
+        return self.name_in_report(Path(), match[1], match[2]) if match and match[3] == outcome else None
 
     def name_in_report(self, report: Path, classname: str, name: str) -> str:
         outermost = re.sub(r"^(\w+\.)+|\$.*", "", classname)

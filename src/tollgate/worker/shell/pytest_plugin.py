@@ -1,7 +1,8 @@
-"""A pytest plugin that prints each failed test's name at once. It runs in the job's Python, of any age.
+"""A pytest plugin that prints each failed test's name at once, and runs the tests that the gate asks for.
 
-It goes on the job's PYTHONPATH in a wheel, where pytest finds it by an entry point. Unlike an option
-in PYTEST_ADDOPTS, that breaks nothing when a job sets its own path, and adds nothing to `--collect-only`.
+It runs in the job's Python, of any age. It goes on the job's PYTHONPATH in a wheel, where pytest finds it by
+an entry point. Unlike an option in PYTEST_ADDOPTS, that breaks nothing when a job sets its own path, and adds
+nothing to `--collect-only`.
 """
 
 import os
@@ -10,25 +11,65 @@ from typing import Any
 
 import pytest
 
+NO_TESTS = 5
+
 
 def pytest_configure(config: Any) -> None:
     # A run that a test has started must print what that test expects.
     if "PYTEST_CURRENT_TEST" not in os.environ and not config.option.collectonly:
         config.pluginmanager.register(FailurePrinter(config))
+        only, first = os.environ.get("TOLLGATE_ONLY_TESTS", ""), os.environ.get("TOLLGATE_FIRST_TESTS", "")
+        if only or first:
+            config.pluginmanager.register(Focus(config, (only or first).split("\n"), then_rest=not only))
+
+
+def _say(config: Any, outcome: str, test: str) -> None:
+    terminal = config.pluginmanager.getplugin("terminalreporter")
+    if terminal:
+        # A row of dots may be unfinished, and the output may be a pipe.
+        terminal.write("\n[tollgate] " + outcome + " " + test + "\n")
+        sys.stdout.flush()
 
 
 class FailurePrinter:
     def __init__(self, config: Any) -> None:
-        self._plugins = config.pluginmanager
+        self._config = config
 
     @pytest.hookimpl(tryfirst=True)
     def pytest_runtest_logreport(self, report: Any) -> None:
-        if not report.failed:
-            return
-        terminal = self._plugins.getplugin("terminalreporter")
-        if terminal:
-            # A row of dots may be unfinished, and the output may be a pipe.
-            terminal.write("\n[tollgate] FAILED " + report.nodeid + "\n")
-            sys.stdout.flush()
+        if report.failed:
+            _say(self._config, "FAILED", report.nodeid)
 
     pytest_collectreport = pytest_runtest_logreport
+
+
+class Focus:
+    def __init__(self, config: Any, names: "list[str]", *, then_rest: bool) -> None:
+        """A name may be that of a file, which could not be imported."""
+        self._config, self._names, self._then_rest = config, names, then_rest
+
+    def _names_of(self, test: Any) -> "list[str]":
+        return [name for name in self._names if test.nodeid == name or test.nodeid.startswith(name + "::")]
+
+    @pytest.hookimpl(hookwrapper=True, tryfirst=True)
+    def pytest_collection_modifyitems(self, items: Any) -> Any:
+        # It chooses last: what the job itself leaves out may need another step's set-up.
+        yield
+        rest = [item for item in items if not self._names_of(item)]
+        items[:] = list(filter(self._names_of, items)) + (rest if self._then_rest else [])
+        if not self._then_rest:
+            self._config.hook.pytest_deselected(items=rest)
+
+    def pytest_sessionstart(self) -> None:
+        coverage = self._config.pluginmanager.getplugin("_cov")
+        if coverage and not self._then_rest:
+            coverage.options.cov_fail_under = 0
+
+    def pytest_runtest_logreport(self, report: Any) -> None:
+        for name in self._names_of(report) if report.when == "call" and report.passed else ():
+            _say(self._config, "PASSED", name)
+
+    def pytest_sessionfinish(self, session: Any) -> None:
+        # The tests may belong to a later step of the job.
+        if session.exitstatus == NO_TESTS and not self._then_rest:
+            session.exitstatus = 0

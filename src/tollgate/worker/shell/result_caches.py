@@ -7,21 +7,18 @@ Only a job that moves those files itself gets a variable. See journal/same-job.m
 """
 
 import re
-import shlex
 import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from tollgate.worker.sandbox.sandbox import Launch
-from tollgate.worker.sandbox.ssh_settings import account_homes
 from tollgate.worker.shell.job_scripts import lines_with
+from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
 # These tools read no such file, and their variables mean nothing else.
 _FORCE = "export TURBO_FORCE=true NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
-# Other jobs may be reading the file.
-_PUT = 'put() { mkdir -p "${1%/*}" && printf "%s\\n" "$2" >"$1.$$" && mv -f "$1.$$" "$1"; }'
 _BAZEL_LINE = "test --nocache_test_results"
 _GRADLE_SCRIPT = f"""// Written by Tollgate. It acts only in the gate's builds of main, and may be deleted.
 for (def folder = gradle.startParameter.currentDir; folder; folder = folder.parentFile) {{
@@ -42,27 +39,18 @@ _MOVES_GRADLE = re.compile(r"GRADLE_USER_HOME *\W?[:=]|gradle.user.home")
 _READS_GO_FLAGS = re.compile(r"\benv +GOFLAGS\b(?!=)")
 
 
-def switches(launch: Launch, command: str, environment: Mapping[str, str], user: str | None) -> str:
-    """For the job's own shell, before its command. A file that can't be written fails nothing."""
-    home = Path(environment.get("HOME") or Path.home())
-    said = lines_with(_WORDS, command, launch.checkout)
-    edits = [
-        *_go(launch, environment, home, said),
-        *_gradle(launch, environment, {home} if user else account_homes()),
-    ]
+def switches(files: ToolFiles, command: str) -> str:
+    """For the job's own shell, before its command."""
+    said = lines_with(_WORDS, command, files.launch.checkout)
+    edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
+    edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE]
     if _MOVES_GO.search(said):
         # Go ignores a word that it does not know, but makes it part of each result's key.
         variables += _extend("GODEBUG", ",", f"tollgate={time.time_ns()}", said)
     if _MOVES_GRADLE.search(said):
         variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
-    if launch.is_own(settings := home / ".bazelrc"):
-        edits.append(f"printf '\\n{_BAZEL_LINE}\\n' >>{_quote(settings)}")
-    else:
-        # Bazel reads this variable only from release 9.
-        edits.append(f"echo {_BAZEL_LINE} >.git/bazelrc")
-        variables.append('export BAZELRC="${BAZELRC:+$BAZELRC,}$PWD/.git/bazelrc"')
-    return "\n".join(["(", _PUT, f"touch {MARKER}", *edits, ") 2>/dev/null", *variables, ""])
+    return edits + "\n".join([*variables, ""])
 
 
 def _extend(name: str, separator: str, word: str, said: str) -> Iterator[str]:
@@ -74,25 +62,13 @@ def _extend(name: str, separator: str, word: str, said: str) -> Iterator[str]:
 def _go(launch: Launch, environment: Mapping[str, str], home: Path, said: str) -> Iterator[str]:
     configs, caches = home / ".config", home / ".cache"
     settings = Path(environment.get("GOENV") or Path(environment.get("XDG_CONFIG_HOME") or configs, "go/env"))
-    yield f'setting() {{ sed -n "s/^$1=//p" {_quote(settings)} | tail -n 1; }}'
+    yield f'setting() {{ sed -n "s/^$1=//p" {quote(settings)} | tail -n 1; }}'
     # As `go clean -testcache` does. A wrapper may hide the variables, so each cache that Go could choose.
     chosen = Path(environment.get("XDG_CACHE_HOME") or caches, "go-build")
-    yield f"""for cache in "$GOCACHE" "$(setting GOCACHE)" {_quote(chosen)} {_quote(caches / "go-build")}; do
+    yield f"""for cache in "$GOCACHE" "$(setting GOCACHE)" {quote(chosen)} {quote(caches / "go-build")}; do
         test -d "$cache" && put "$cache/testexpire.txt" {time.time_ns()}
     done"""
     if settings.is_absolute() and not _READS_GO_FLAGS.search(said) and launch.is_own(settings):
         # For a cache that the job chooses itself. The team's flags come last, so that their -count wins.
-        yield f"""flags=$(setting GOFLAGS); mkdir -p {_quote(settings.parent)}
-        printf '\\nGOFLAGS=-count=1 %s\\n' "$flags" >>{_quote(settings)}"""
-
-
-def _gradle(launch: Launch, environment: Mapping[str, str], homes: set[Path]) -> Iterator[str]:
-    chosen = filter(None, [environment.get("GRADLE_USER_HOME")])
-    for folder in {*(home / ".gradle" for home in homes), *map(Path, chosen)}:
-        if folder.is_absolute():
-            write = f"put {_quote(folder / 'init.d/tollgate.gradle')} {shlex.quote(_GRADLE_SCRIPT)}"
-            yield write if launch.is_own(folder) else f"test -d {_quote(folder)} && {write}"
-
-
-def _quote(path: Path) -> str:
-    return shlex.quote(str(path))
+        yield f"""flags=$(setting GOFLAGS); mkdir -p {quote(settings.parent)}
+        printf '\\nGOFLAGS=-count=1 %s\\n' "$flags" >>{quote(settings)}"""

@@ -26,6 +26,7 @@ from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import switches
 from tollgate.worker.shell.room import RoomWatch
+from tollgate.worker.shell.tool_files import ToolFiles
 
 KERNEL_COUNTERS = Path("/proc/vmstat")
 READ_BYTES = 64 * 1024
@@ -140,7 +141,7 @@ class ShellRunner(Runner):
         began = self._running_flag.stat().st_mtime
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
-        watch = FailureWatch(self.assignment.job, self.report_failure)
+        watch = FailureWatch(self.assignment.job, self.report_failure, self.assignment.focus)
         job = asyncio.create_task(self._launch_job(log, watch, stop))
         try:
             passed = await asyncio.shield(job)
@@ -152,9 +153,9 @@ class ShellRunner(Runner):
         if watch.gave_up:
             log(SLOW_PATTERN)
         if passed:
-            return Verdict(True)
+            return Verdict(True, None, watch.confirmed)
         if watch.broken_test or not (reports := self.assignment.job.junit):
-            return Verdict(False, watch.broken_test)
+            return Verdict(False, watch.broken_test, watch.confirmed)
         return Verdict(
             False,
             await asyncio.to_thread(broken_test_in_reports, self._checkout, reports, watch.preset, began),
@@ -174,10 +175,10 @@ class ShellRunner(Runner):
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
         if watch.preset:
             environment = watch.preset.adapt(environment, launch.checkout)
-        first = self._check
+        files = ToolFiles(launch, environment, self.sandbox.user)
+        first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
         if self.assignment.supply.ticket.kind == "main":
-            command, user = self.assignment.job.command, self.sandbox.user
-            first = await asyncio.to_thread(switches, launch, command, environment, user) + first
+            first = await asyncio.to_thread(switches, files, self.assignment.job.command) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
