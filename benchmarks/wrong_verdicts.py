@@ -14,7 +14,7 @@ from typing import get_args
 import click
 
 from tollgate.lab.verdicts.rates import Method, Tally, count
-from tollgate.lab.verdicts.worlds import GROUPS, RULES, Setting, World
+from tollgate.lab.verdicts.worlds import GROUPS, RULES, SHORT_RULES, Setting, World
 
 BATCH = 100
 
@@ -36,7 +36,9 @@ def cell(tally: Tally) -> str:
 @click.command()
 @click.option("--group", "groups", type=click.Choice(list(GROUPS)), multiple=True, default=list(GROUPS))
 @click.option("--worlds", default="", help="Only those whose names match this regular expression.")
-@click.option("--rule", "rules", type=click.Choice(list(RULES)), multiple=True, default=list(RULES))
+@click.option(
+    "--rule", "rules", type=click.Choice([*RULES, *SHORT_RULES]), multiple=True, default=list(RULES)
+)
 @click.option("--queue", type=click.Choice(["busy", "quiet"]), default="busy")
 @click.option(
     "--suspects", default=150_000, help="For each cell. With none failed, 150,000 show 20 a million."
@@ -49,7 +51,7 @@ def main(groups, worlds, rules, queue, suspects, seconds, first_seed, method, jo
     chosen = {
         name: each for group in groups for name, each in GROUPS[group].items() if re.search(worlds, name)
     }
-    settings = [replace(RULES[rule], busy=queue == "busy") for rule in rules]
+    settings = [replace((RULES | SHORT_RULES)[rule], busy=queue == "busy") for rule in rules]
     seeds = range(first_seed, first_seed + suspects)
     print("| World | " + " | ".join(rules) + " |\n|" + " --- |" * (len(rules) + 1))
     with ProcessPoolExecutor(jobs) as pool:

@@ -49,7 +49,7 @@ LISTED = {
         ("a large pool demands a ladder", "found or needs_ladder(state, head, capacity)", "found"),
     ],
     ("core/rules.py", "tests/stories/test_ladders.py"): [
-        ("a pool that shrinks keeps its ladders", " or suspect.id in state.ladders", ""),
+        ("a pool that shrinks keeps its ladders", " or bool(ladder and ladder.whole_tries)", ""),
     ],
     ("audit/ladders.py", AUDIT): [
         ("the verdict cites its ladder", "is_on_record and cited ==", "is_on_record or cited =="),

@@ -10,6 +10,7 @@ from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, History, Ladder
 
 FAILURES, MORE_PER_FAILED_CONTROL, CHAIN_FAILURES = 12, 4, 2
+FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS = 4, 9
 # As a share of a run: how far apart two starts must be.
 MARGIN = 0.2
 
@@ -26,12 +27,16 @@ def check_ladder(history: History, findings: Findings, verdict: Event, deciding:
         verdict[each] for each in ("first_failure", "control", "second_failure")
     ]
     if findings.require("ladder", stands, f"{what}, but its tree had no ladder with those builds") and ladder:
-        _Check(history, findings, ladder, deciding, what).run(history.builds[verdict["last_control"]])
+        check = _ShortCheck if "short" in ladder.opened["setup"] else _Check
+        check(history, findings, ladder, deciding, what).run(history.builds[verdict["last_control"]])
 
 
 def _is_on_record(history: History, ladder: Ladder, verdict: Event) -> bool:
     ids = [verdict[name] for name in ("first_failure", "control", "second_failure", "last_control")]
-    return all(id in history.builds for id in (*ids, *ladder.cited.get("witnesses", ())))
+    return all(
+        id in history.builds
+        for id in (*ids, *ladder.cited.get("witnesses", ()), *ladder.cited.get("again", ()))
+    )
 
 
 def _told(build: Build, causes: Iterable[str]) -> int:
@@ -46,7 +51,7 @@ def _began(build: Build) -> tuple[int, float]:
 
 def _passed_at(build: Build) -> float:
     """The record of its pass, if it ran every shard."""
-    is_whole_pass = build.state == "passed" and not build.planned.get("only")
+    is_whole_pass = build.state == "passed" and not (build.planned.get("only") or "focus" in build.planned)
     return build.endings[0]["index"] if is_whole_pass else math.inf
 
 
@@ -159,4 +164,49 @@ class _Check:
         self._require(
             self._is_control(last, self._deciding) and told < _passed_at(last) < math.inf,
             "the same tests did not pass on its exact prefix after that",
+        )
+
+
+class _ShortCheck(_Check):
+    """For a ladder of short runs, which ask for one test."""
+
+    def _ended(self, build: Build) -> float:
+        return build.endings[0]["index"] if build.endings else math.inf
+
+    def _confirms(self, build: Build) -> bool:
+        passed = {test for event in build.results for test in event["result"].get("confirmed", ())}
+        return passed >= self._causes and not _told(build, self._causes)
+
+    def _fails(self, build: Build) -> bool:
+        return build.state == "failed" and bool(_told(build, self._causes))
+
+    def run(self, last: Build) -> None:
+        ladder, terms, cited = self._ladder, self._setup["short"], self._ladder.cited
+        sentries = [each for each in ladder.without if each.planned["purpose"] == "sentry"]
+        passes = [each for each in sentries if each.state == "passed" and self._confirms(each)]
+        failures = list(filter(self._fails, ladder.with_it))
+        in_time = [each for each in ladder.with_it if self._ended(each) < ladder.proved_index]
+        self._require(not any(map(self._confirms, in_time)), "its test passed in its ladder")
+        flakes = sum(map(self._shows, sentries))
+        needed = max(terms["runs"], UNSTEADY_SHORT_RUNS if flakes else FEWEST_SHORT_RUNS) + flakes
+        self._require(
+            min(len(passes), len(failures)) >= needed,
+            f"its test did not fail {needed} times with it, and pass as often without it",
+        )
+        machines = {seat["machine"] for each in failures if each.started for seat in each.started["seats"]}
+        self._require(len(machines) >= terms["machines"], "its test failed on too few machines")
+        turns = [
+            self._history.builds[id] for id in (cited["control"], cited["second"], *cited.get("again", ()))
+        ]
+        self._require(
+            [(each in passes, each in failures) for each in turns] == [(True, False), (False, True)] * 2
+            and all(self._ended(one) < _began(other)[0] for one, other in pairwise(turns)),
+            "its test did not pass without it and fail with it twice in turn",
+        )
+        self._require(self._fails(self._deciding), "that build did not fail as its ladder did")
+        self._require(
+            last in passes
+            and self._is_control(last, self._deciding)
+            and _told(self._deciding, self._causes) < self._ended(last),
+            "the same test did not pass on its exact prefix after that",
         )

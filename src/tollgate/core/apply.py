@@ -490,7 +490,8 @@ def _plan(state: State, record: r.Planned) -> None:
 def _open_ladder(state: State, record: r.LadderOpened) -> None:
     ladder = Ladder(setup=record.setup, opened_at=record.at, opened_index=state.index)
     if before := state.ladders.get(record.candidate):
-        ladder.tries, ladder.setbacks = before.tries + 1, before.setbacks + (before.setback != "dropped")
+        ladder.tries, ladder.spent = before.whole_tries, before.spent_tests
+        ladder.setbacks = before.setbacks + (before.setback != "dropped" and not before.setup.short)
     state.ladders[record.candidate] = ladder
 
 

@@ -17,7 +17,7 @@ from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
 from tollgate.core.verdicts.ladder_planner import LadderPlanner, Lead
-from tollgate.core.verdicts.ladder_trial import LadderTrial
+from tollgate.core.verdicts.short_trial import trial_of
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
@@ -38,7 +38,7 @@ class Planner:
         self._ledger, self._pauses = ledger, pauses
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses, config.shards)
-        self.ladders = LadderPlanner(ledger, pauses, config.shards)
+        self.ladders = LadderPlanner(ledger, pauses, config.shards, self.focusing_shards)
         self._pass_began = 0
         self._landings = Landings(ledger, pauses)
         # By candidate: when to call `suspect` again, and with which priority and copies.
@@ -93,7 +93,9 @@ class Planner:
 
     def needs_ladder(self, candidate: Candidate) -> bool:
         """Whether its verdict rests on a ladder, which makes any further failures needless."""
-        return rules.needs_ladder(self._state, candidate, self.capacity)
+        return self.ladders.serves_short(candidate) or rules.needs_ladder(
+            self._state, candidate, self.capacity
+        )
 
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
@@ -199,6 +201,7 @@ class Planner:
             if build.priority > priority:
                 self.prioritize(build, priority)
         base = bases.of_trial(state, candidate, self.max_carry)
+        self._aim(candidate, failed, base, priority, leads)
         if self.needs_ladder(candidate):
             needs = self._climb(candidate, failed, base, priority, leads)
         else:
@@ -207,24 +210,32 @@ class Planner:
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
         if needs.controls_first and self.ladders.serves(candidate):
             # Its deciding builds must begin after the controls, which may have been put off.
-            needs = LadderTrial(state, candidate, failed).needs(base, self.now)._replace(controls_first=True)
+            needs = trial_of(state, candidate, failed).needs(base, self.now)._replace(controls_first=True)
         for _ in range(needs.builds):
             self._start_deciding(candidate, priority, base)
         if debts.may_have_flaked(state, candidate):
             self.start(candidate, "chain", priority, "a second try")
         return due if needs.controls_first else self._start_controls(candidate, needs, priority, copies)
 
-    def _climb(
+    def _aim(
         self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, leads: Sequence[Lead]
-    ) -> Needs:
-        """Opens a ladder if it has none that serves, and says what else its verdict needs."""
+    ) -> None:
+        """Ends a ladder that is beside the point, and opens a short one if that may serve."""
         state, ladders = self._state, self.ladders
         if ladders.serves(suspect):
-            trial = LadderTrial(state, suspect, failed)
+            trial = trial_of(state, suspect, failed)
             if trial.is_mistaken:
                 ladders.close(suspect.id, "mistaken")
             elif trial.is_outdated:
                 ladders.close(suspect.id, "dropped")
+        if not ladders.serves(suspect):
+            ladders.open_short(suspect, leads, priority, base, thorough=self.affords_ladders)
+
+    def _climb(
+        self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, leads: Sequence[Lead]
+    ) -> Needs:
+        """Opens a whole ladder if it has none that serves, and says what else its verdict needs."""
+        state, ladders = self._state, self.ladders
         tries = [each for each in state.chain_builds(suspect) if not each.excused]
         failures = sum(each.failure is not None for each in tries)
         # A second try at a hang would cost a whole limit.
@@ -232,7 +243,7 @@ class Planner:
         if is_due and not ladders.serves(suspect) and ladders.may_open(suspect):
             ladders.open(suspect, leads, priority, base)
         if ladders.serves(suspect):
-            return LadderTrial(state, suspect, failed).needs(base, self.now)
+            return trial_of(state, suspect, failed).needs(base, self.now)
         builds = int(failures < PROMPT_TRIES and not any(each.live for each in tries))
         # A control tells early whether main is red.
         own = controls.of(state, suspect) if failures and suspect.parent == state.root_id else None
@@ -278,7 +289,7 @@ class Planner:
         """Whether a chain build that has failed should run on, to fail as its ladder's builds do."""
         suspect = self._state.candidates[build.candidate]
         is_awaited = build.kind == "chain" and self.ladders.serves(suspect)
-        return is_awaited and LadderTrial(self._state, suspect, ()).may_yet_fail_alike(build)
+        return is_awaited and trial_of(self._state, suspect, ()).may_yet_fail_alike(build)
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:

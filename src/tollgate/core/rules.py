@@ -21,8 +21,8 @@ from tollgate.core.model import (
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages, proof
 from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.ladder_trial import LadderTrial
 from tollgate.core.verdicts.proof import Proof
+from tollgate.core.verdicts.short_trial import trial_of
 
 # A pool that can run so many builds at once fails a change only by a ladder.
 LADDERS_FROM = 100
@@ -210,11 +210,12 @@ class Verdict(NamedTuple):
 
 
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
-    """A tree that has had one needs one in any pool, since runs in turn would overlook what it showed.
+    """A tree that has had a whole one needs one in any pool: runs in turn would overlook what it showed.
 
     One that fails only with the files of other changes in its diff is tried in turn.
     """
-    is_due = capacity >= LADDERS_FROM or suspect.id in state.ladders
+    ladder = state.ladders.get(suspect.id)
+    is_due = capacity >= LADDERS_FROM or bool(ladder and ladder.whole_tries)
     return is_due and not debts.passes_by_itself(state, suspect)
 
 
@@ -241,7 +242,7 @@ def verdict(
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
     ladder = state.ladders.get(head.id)
-    found = LadderTrial(state, head, failed).proof() if ladder and ladder.cited else None
+    found = trial_of(state, head, failed).proof() if ladder and ladder.cited else None
     if not (found or needs_ladder(state, head, capacity)):
         found = proof.find(state, head, failed)
     return Verdict(found.deciding, found) if found else None

@@ -295,7 +295,7 @@ class State(Struct, kw_only=True, dict=True):
         """The waiting and running builds, oldest first."""
         return [self.builds[build] for build in sorted(self.live_builds)]
 
-    def builds_of(self, owner: Candidate | Change) -> list[Build]:
+    def builds_of(self, owner: Candidate | Change | Ladder) -> list[Build]:
         return [self.builds[build] for build in owner.builds if build in self.builds]
 
     def chain_builds(self, candidate: Candidate) -> list[Build]:

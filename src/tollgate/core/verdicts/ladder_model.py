@@ -7,8 +7,8 @@ from msgspec import Struct, field
 from tollgate.core.model import Base, Build, Span
 
 # Why one ended without a proof: its tree passed, its sentries failed, its builds failed in another way or
-# were lost, or it was no longer wanted.
-Setback = Literal["passed", "sentries_failed", "mistaken", "dropped"]
+# were lost, it was no longer wanted, or its short runs told nothing.
+Setback = Literal["passed", "sentries_failed", "mistaken", "dropped", "unfit"]
 
 
 class FirstFailure(Struct, frozen=True, gc=False):
@@ -36,6 +36,13 @@ class Witness(Struct, frozen=True, gc=False):
         return Witness(build.id, build.started_at or 0, build.started_index, build.ended_index, build.seconds)
 
 
+class ShortTerms(Struct, frozen=True, gc=False):
+    """What a short ladder takes at least: so many runs on each side, and failures on so many machines."""
+
+    runs: int
+    machines: int
+
+
 class Setup(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     """What its builds are given, and which failure they should repeat."""
 
@@ -45,6 +52,8 @@ class Setup(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     only: tuple[int, ...] = ()
     firsts: tuple[FirstFailure, ...]
     priority: int = 0
+    # Set if they are short runs of the one test in `firsts`. See `short_ladder`.
+    short: ShortTerms | None = None
 
 
 class Cited(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -55,6 +64,8 @@ class Cited(Struct, frozen=True, omit_defaults=True, gc=False):
     second: int
     # If the second began before the control had passed: the early and the late witness that allow that.
     witnesses: tuple[int, ...] = ()
+    # Of a short ladder: a pass that followed the second failure, and a failure that followed that.
+    again: tuple[int, ...] = ()
 
 
 class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -63,9 +74,11 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
     setup: Setup
     opened_at: float
     opened_index: int
-    # How many came before it, and how many of those had a setback other than being dropped.
+    # How many whole ones came before it, and how many of those had a setback other than being dropped.
     tries: int = 0
     setbacks: int = 0
+    # The tests on which short ones before it came to nothing.
+    spent: tuple[str, ...] = ()
     # Its builds with the suspect, and its sentries, oldest first.
     builds: list[int] = field(default_factory=list)
     witnesses: list[Witness] = field(default_factory=list)
@@ -79,6 +92,15 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def causes(self) -> set[str]:
         return {first.cause for first in self.setup.firsts}
+
+    @property
+    def whole_tries(self) -> int:
+        return self.tries + (not self.setup.short)
+
+    @property
+    def spent_tests(self) -> tuple[str, ...]:
+        """Once it has ended."""
+        return (*self.spent, *self.causes) if self.setup.short and self.setback != "dropped" else self.spent
 
     def told_by(self, build: Build) -> int:
         """The record that told that this build failed as a first failure did, or 0."""

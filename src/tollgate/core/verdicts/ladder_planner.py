@@ -2,22 +2,24 @@
 
 import math
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from itertools import filterfalse
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tollgate.core import records as r
+from tollgate.core import rules
 from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate
+from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate, Focus, Span
 from tollgate.core.pauses import Pauses
-from tollgate.core.verdicts import controls, ladder_trial, rungs
+from tollgate.core.verdicts import controls, ladder_trial, rungs, short_ladder, short_rounds
 from tollgate.core.verdicts.control_planner import as_control
 from tollgate.core.verdicts.controls import Width
 from tollgate.core.verdicts.ladder import FAILURES, Evidence, lacks
 from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
+from tollgate.core.verdicts.short_trial import ShortTrial
 
 # A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
 SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
@@ -27,6 +29,10 @@ REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 MOST_BUILDS = 120
 MOST_CAUSES = 4
 RECENT_FAILURES = 12
+# A tree gets short ladders on at most so many tests.
+MOST_SHORT_TESTS = 3
+# Short runs that were too slow rest for so many whole runs, and so many times longer with each repeat.
+SLOW_REST_FACTOR, LONGEST_SLOW_REST = 4, 64
 
 
 class Lead(NamedTuple):
@@ -40,10 +46,13 @@ class Lead(NamedTuple):
 
 
 class LadderPlanner:
-    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int) -> None:
+    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int, focusing: Collection[int]) -> None:
         self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
+        self._focusing = focusing
+        # When short runs were last too slow, and for how many whole runs they then rest.
+        self._slow_at, self._slow_rest = 0.0, 0
         # By candidate: each ladder that may have live builds, and when to look at it again.
-        self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if ladder.is_open}
+        self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if _is_active(ladder)}
         self._wake_at = dict.fromkeys(self._open, -math.inf)
         # A clock that goes back must not put a rung off.
         self._stepped_at = -math.inf
@@ -62,6 +71,9 @@ class LadderPlanner:
     def serves(self, suspect: Candidate) -> bool:
         """Whether it has a ladder that is complete, or may yet be."""
         return (ladder := self._state.ladders.get(suspect.id)) is not None and not ladder.setback
+
+    def serves_short(self, suspect: Candidate) -> bool:
+        return self.serves(suspect) and self._state.ladders[suspect.id].setup.short is not None
 
     def may_open(self, suspect: Candidate) -> bool:
         state, before = self._state, self._state.ladders.get(suspect.id)
@@ -85,15 +97,49 @@ class LadderPlanner:
         """It does nothing if no lead is a failure of a build that holds the suspect."""
         state, before = self._state, self._state.ladders.get(suspect.id)
         # After a setback, what this very tree has shown counts for more than a policy's guess.
-        is_first = not before or (before.setback == "dropped" and not before.setbacks)
-        holding = (each for each in leads if each.build.job == state.job and state.holds(each.build, suspect))
-        firsts = _firsts(holding) if is_first else ()
+        firsts = _firsts(self._holding(suspect, leads)) if not before or _refutes_nothing(before) else ()
         shard = leads[0].shard if firsts and self._shards > 1 else None
         if not (firsts := firsts or _firsts(self._own_leads(suspect))):
             return
         only = (shard,) if shard is not None and 0 <= shard < self._shards else ()
         also = debts.to_blame(state, suspect, base.depth)
-        setup = Setup(base=base, also=also, only=only, firsts=firsts, priority=priority)
+        self._begin(suspect, Setup(base=base, also=also, only=only, firsts=firsts, priority=priority))
+
+    def open_short(
+        self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base, *, thorough: bool
+    ) -> None:
+        """It does nothing unless a test has newly failed that its job can run alone."""
+        state, before = self._state, self._state.ladders.get(suspect.id)
+        spent = before.spent_tests if before else ()
+        rests = 0 <= self._ledger.now - self._slow_at < self._slow_rest * state.trend.median_run_seconds
+        if not self._focusing or rests or len(spent) >= MOST_SHORT_TESTS or state.health == "red":
+            return
+        # A tree that has passed a whole run is at worst unsteady, which takes a whole ladder to show.
+        own = [each for each in state.builds_of(suspect) if each.kind != "main" and not each.focus]
+        if any(each.state == "passed" and (each.is_of_ladder or not each.only) for each in own):
+            return
+        failed = [Lead(each, test) for each in own if not each.excused for test in each.named_at]
+        votes = Counter(each.cause for each in failed)
+        votes.update({each.cause for each in leads})
+        named = (each for each in (*leads, *failed) if each.cause not in (HUNG, "", *spent))
+        for lead in sorted(named, key=lambda each: (-votes[each.cause], each.cause in state.flaky_tests)):
+            shard = lead.build.sign_of(lead.cause)[1]
+            if shard in self._focusing and (firsts := _firsts(self._holding(suspect, [lead]))):
+                is_unsteady = before is not None or lead.cause in state.flaky_tests
+                terms = short_ladder.terms(self._pauses.machines, thorough=thorough, is_unsteady=is_unsteady)
+                also = debts.to_blame(state, suspect, base.depth)
+                setup = Setup(
+                    base=base, also=also, only=(shard,), firsts=firsts, priority=priority, short=terms
+                )
+                self._begin(suspect, setup)
+                return
+
+    def _holding(self, suspect: Candidate, leads: Iterable[Lead]) -> Iterable[Lead]:
+        state = self._state
+        return (each for each in leads if each.build.job == state.job and state.holds(each.build, suspect))
+
+    def _begin(self, suspect: Candidate, setup: Setup) -> None:
+        state = self._state
         self._stop(suspect.id, "its ladder has ended")
         # If a change ahead hangs, those of each try would run for hours. Main's own must end, to show it red.
         for control in controls.of(state, suspect) if suspect.parent != state.root_id else ():
@@ -120,7 +166,10 @@ class LadderPlanner:
                 continue
             if (build.is_of_ladder or build.subject) and (id := state.suspect_of(build)) in self._open:
                 self._wake_at[id] = -math.inf
-            elif isinstance(record, r.BuildEnded) and self._is_witness(build):
+                continue
+            if (ladder := self._open.get(build.candidate)) and ladder.setup.short:
+                self._wake_at[build.candidate] = -math.inf
+            if isinstance(record, r.BuildEnded) and self._is_witness(build):
                 self._offer(witness := Witness.of(build), self._open)
                 if not self._latest or self._latest.started_index < witness.started_index:
                     self._latest = witness
@@ -134,13 +183,13 @@ class LadderPlanner:
 
     def _offer(self, witness: Witness, candidates: Iterable[int]) -> None:
         for id in filter(self._stands, candidates):
-            if lacks(self._open[id], witness):
+            if not self._open[id].setup.short and lacks(self._open[id], witness):
                 self._ledger.write(r.Witnessed(self._ledger.now, id, witness))
                 self._wake_at[id] = -math.inf
 
     def _stands(self, candidate: int) -> bool:
         ladder = self._open[candidate]
-        return ladder.is_open and self._state.ladders.get(candidate) is ladder
+        return _is_active(ladder) and self._state.ladders.get(candidate) is ladder
 
     def step(self) -> float | None:
         """Returns when to call it again."""
@@ -166,6 +215,55 @@ class LadderPlanner:
         return min((at for at in self._wake_at.values() if now < at < math.inf), default=None)
 
     def _advance(self, suspect: Candidate) -> None:
+        (self._advance_short if self._open[suspect.id].setup.short else self._advance_whole)(suspect)
+
+    def _advance_short(self, suspect: Candidate) -> None:
+        state, now = self._state, self._ledger.now
+        trial = ShortTrial(state, suspect, rules.failures(state, suspect, self._pauses.machines))
+        evidence, ladder = trial.evidence, trial.evidence.ladder
+        outcome = "passed" if trial.has_passed else evidence.outcome()
+        self._wake_at[suspect.id] = short_rounds.too_slow_at(evidence, state.trend.median_run_seconds)
+        if isinstance(outcome, str) or len(ladder.builds) >= MOST_BUILDS:
+            self.close(suspect.id, outcome if isinstance(outcome, str) else "unfit")
+            return
+        if self._wake_at[suspect.id] <= now:
+            if self._slow_at <= ladder.opened_at:
+                self._slow_rest = min(SLOW_REST_FACTOR * max(self._slow_rest, 1), LONGEST_SLOW_REST)
+            self._slow_at = now
+            self.close(suspect.id, "unfit")
+            return
+        if outcome and not ladder.cited:
+            self._ledger.write(r.Proved(now, suspect.id, outcome))
+            self._slow_rest = 0
+        if not self._pauses.may_build:
+            self._wake_at[suspect.id] = -math.inf
+        elif not ladder.cited:
+            due = short_rounds.starts(evidence, now)
+            self._wake_at[suspect.id] = min(self._wake_at[suspect.id], due.wake_at)
+            for is_sentry in [True] * due.sentries + [False] * due.with_it:
+                self._start_short(suspect, ladder.setup.base, ladder.setup.also, is_sentry=is_sentry)
+        elif last := trial.next_last_control(now):
+            if last[0] <= now:
+                self._start_short(suspect, Base.of(last[1]), last[1].also, is_sentry=True)
+            else:
+                self._wake_at[suspect.id] = last[0]
+
+    def _start_short(
+        self, suspect: Candidate, base: Base, also: tuple[Span, ...], *, is_sentry: bool
+    ) -> None:
+        ledger, setup = self._ledger, self._open[suspect.id].setup
+        if is_sentry:
+            why = f"runs the failed test of change {suspect.change} without it"
+            ahead = self._state.candidates[suspect.parent or 0]
+            planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, base)
+            planned = replace(planned, purpose="sentry", subject=suspect.change)
+        else:
+            why = "It runs only the failed test"
+            planned = ledger.planned(suspect, "scout", self._shards, setup.priority, why, base)
+            planned = replace(planned, purpose="ladder")
+        ledger.begin(replace(planned, also=also, only=setup.only, focus=Focus((setup.firsts[0].cause,))))
+
+    def _advance_whole(self, suspect: Candidate) -> None:
         state, ledger, evidence = self._state, self._ledger, ladder_trial.evidence(self._state, suspect)
         outcome = "passed" if state.passed(suspect) else evidence.outcome()
         if isinstance(outcome, Cited):
@@ -226,7 +324,7 @@ class LadderPlanner:
         """From the failures of this very tree: what most of them agree on, or else any failure."""
         state = self._state
         builds = (each for each in state.builds_of(suspect) if each.kind != "main" and not each.excused)
-        troubled = (each for each in builds if each.told_of("") or each.told_of(HUNG))
+        troubled = (each for each in builds if (each.told_of("") or each.told_of(HUNG)) and not each.focus)
         failed = [each for each in troubled if not controls.was_only_slow(state, each)][-RECENT_FAILURES:]
         hung = [each for each in failed if each.told_of(HUNG)]
         # Those that name nothing may have met an outage.
@@ -237,6 +335,18 @@ class LadderPlanner:
         least = 1 if len(failed) == 1 else max(2, named / 3)
         causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
         return [Lead(each, cause) for cause in causes for each in failed]
+
+
+def _is_active(ladder: Ladder) -> bool:
+    """A short one that is complete still starts its last control."""
+    return ladder.is_open or bool(ladder.setup.short and not ladder.setback)
+
+
+def _refutes_nothing(ended: Ladder) -> bool:
+    """Whether a policy's leads are as good as before any ladder."""
+    return not ended.setbacks and (
+        ended.setback != "passed" if ended.setup.short else ended.setback == "dropped"
+    )
 
 
 def _may_land(build: Build) -> bool:

@@ -26,14 +26,13 @@ STRAGGLES = 1.1
 
 def evidence(state: State, suspect: Candidate) -> Evidence:
     ladder = state.ladders[suspect.id]
-    own = [state.builds[id] for id in ladder.builds if id in state.builds]
     later = (each for each in controls.of(state, suspect) if not 0 < each.started_index < ladder.opened_index)
     fit = [
         each
         for each in later
         if _runs_its_tests(state, each, ladder) and not controls.is_long_shot(state, each)
     ]
-    return Evidence(ladder, own, fit, state.trend.median_run_seconds)
+    return Evidence(ladder, state.builds_of(ladder), fit, state.trend.median_run_seconds)
 
 
 def _runs_its_tests(state: State, control: Build, ladder: Ladder) -> bool:

@@ -147,6 +147,10 @@ class Attempt:
     seconds: float = 0.0
     purpose: str = "queue"
     is_whole: bool = True
+    # The tests that it asks for by name, and those of them that its job saw pass.
+    focus: tuple[str, ...] = ()
+    confirmed: tuple[str, ...] = ()
+    machines: tuple[str, ...] = ()
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)

@@ -7,6 +7,7 @@ from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 
 HUNG = "(a timeout)"
 FAILURES, MORE_PER_FAILED_SENTRY, MARGIN = 12, 4, 0.2
+FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, SHORT_MACHINES = 4, 9, 3
 
 
 def told(build: Attempt, cause: str) -> int:
@@ -37,13 +38,18 @@ class LadderReferee:
         # The candidates that have had a ladder's build.
         self._climbed = set[int]()
 
-    def opened(self, path: Path, setup: Json, records: int) -> None:
+    def opened(self, path: Path, setup: Json, records: int, machines: int) -> None:
         for first in setup["firsts"]:
             build = self._builds[first["build"]]
             is_real = told(build, first["cause"]) and build.started_at == first["started_at"]
             promise(
                 3, is_real and path.last in build.path, f"build {build.id} is no failure with {path.last}"
             )
+        if terms := setup.get("short"):
+            is_strict = terms["runs"] >= FEWEST_SHORT_RUNS and terms["machines"] >= min(
+                SHORT_MACHINES, machines
+            )
+            promise(3, is_strict, f"the short ladder of change {path.last} asks for too little")
         self._ladders[path] = _Ladder(setup, records)
 
     def closed(self, path: Path) -> None:
@@ -54,9 +60,12 @@ class LadderReferee:
             return
         ladder = self._ladders[build.path.plus([build.subject]) if build.subject else build.path]
         is_alike = build.base == ladder.setup["base"]["commit"] and not ladder.cited
-        promise(3, is_alike, f"build {build.id} is not of its ladder's base and time")
+        is_last_control = ladder.cited and build.subject and build.focus
+        promise(3, is_alike or is_last_control, f"build {build.id} is not of its ladder's base and time")
+        asked = (ladder.setup["firsts"][0]["cause"],) if "short" in ladder.setup else ()
+        promise(3, build.focus == asked, f"build {build.id} runs other tests than its ladder")
         (ladder.sentries if build.subject else ladder.with_it).append(build)
-        if not build.subject:
+        if not (build.subject or build.focus):
             self._climbed.add(build.candidate)
 
     def check_in_turn(self, deciding: Attempt) -> None:
@@ -67,15 +76,37 @@ class LadderReferee:
     def proved(self, path: Path, cited: Json, *, runs_all_tests: bool) -> None:
         ladder, what = self._ladders[path], f"the ladder of change {path.last}"
         promise(3, all(each.state != "passed" for each in ladder.with_it), f"{what} has a pass")
+        sentries = (each for each in ladder.sentries if each.state != "lost" or ladder.told(each))
+        in_a_row = any(ladder.told(one) and ladder.told(other) for one, other in pairwise(sentries))
+        promise(3, not in_a_row, f"an outage began during {what}")
+        if "short" in ladder.setup:
+            self._check_short(ladder, cited, what)
+        else:
+            self._check_whole(path, cited, what, runs_all_tests=runs_all_tests)
+        ladder.cited = cited
+
+    def _check_short(self, ladder: _Ladder, cited: Json, what: str) -> None:
+        terms, test = ladder.setup["short"], ladder.setup["firsts"][0]["cause"]
+        failures = [each for each in ladder.with_it if each.reason == "tests" and test in each.failed]
+        passes = [each for each in ladder.sentries if each.state == "passed" and test in each.confirmed]
+        flakes = sum(test in each.failed for each in ladder.sentries)
+        needed = max(terms["runs"], UNSTEADY_SHORT_RUNS) + flakes if flakes else terms["runs"]
+        promise(3, min(len(failures), len(passes)) >= needed, f"chance may explain {what}")
+        machines = {machine for each in failures for machine in each.machines}
+        promise(3, len(machines) >= terms["machines"], f"a sick machine may explain {what}")
+        turns = [self._builds[id] for id in (cited["control"], cited["second"], *cited["again"])]
+        alternate = all(each in side for each, side in zip(turns, [passes, failures] * 2, strict=True))
+        in_turn = all(one.ended < other.started for one, other in pairwise(turns))
+        promise(3, alternate and in_turn, f"two outages may explain {what}")
+
+    def _check_whole(self, path: Path, cited: Json, what: str, *, runs_all_tests: bool) -> None:
+        ladder = self._ladders[path]
         failures, flakes = (
             list(filter(ladder.told, ladder.with_it)),
             list(filter(ladder.told, ladder.sentries)),
         )
         enough = len(failures) >= FAILURES + MORE_PER_FAILED_SENTRY * len(flakes)
         promise(3, enough, f"chance may explain {what}")
-        sentries = (each for each in ladder.sentries if each.state != "lost" or ladder.told(each))
-        in_a_row = any(ladder.told(one) and ladder.told(other) for one, other in pairwise(sentries))
-        promise(3, not in_a_row, f"an outage began during {what}")
         first, control, second = (self._builds[cited[name]] for name in ("first", "control", "second"))
         causes = [each["cause"] for each in ladder.setup["firsts"] if each["build"] == first.id]
         promise(3, second in failures and any(told(second, each) for each in causes), f"{what} has no repeat")
@@ -94,7 +125,6 @@ class LadderReferee:
             is_late = ladder.opened < late.started < second.started
             is_apart = second.started_at >= control.started_at + margin
             promise(3, passed and is_early and is_late and is_apart, f"one outage may explain {what}")
-        ladder.cited = cited
 
     def check_verdict(self, record: Json, deciding: Attempt, last: Attempt) -> None:
         change, ladder = record["change"], self._ladders.get(deciding.path)
@@ -103,6 +133,12 @@ class LadderReferee:
         named = [record[name] for name in ("first_failure", "control", "second_failure")]
         same = named == [ladder.cited[name] for name in ("first", "control", "second")]
         promise(3, same, f"the verdict on change {change} cites other builds than its ladder")
+        if "short" in ladder.setup:
+            failed = deciding.reason == "tests" and ladder.told(deciding)
+            promise(3, failed, f"build {deciding.id} did not fail its ladder's test")
+            is_last = last in ladder.sentries and last.confirmed and last.ended > failed
+            promise(3, is_last, f"an outage may be going on since build {last.id}")
+            return
         is_later = deciding.started > self._builds[record["control"]].planned
         promise(3, is_later and deciding.started > ladder.opened, f"build {deciding.id} began too early")
         counts = {

@@ -282,6 +282,9 @@ class Referee:
             not record.get("only"),
         )
         build.planned = self._records
+        if focus := record.get("focus"):
+            promise(4, build.kind == "scout" or build.purpose == "sentry", f"build {id} may not name tests")
+            build.focus, build.is_whole = tuple(focus["tests"]), False
         self._builds_of[path].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         self._ladders.planned(build)
@@ -294,6 +297,8 @@ class Referee:
         promise(4, build.state == "live" and not build.workers, f"build {build.id} started twice or late")
         build.workers, build.started = [seat["worker"] for seat in record["seats"]], self._records
         build.started_at = record["at"]
+        if build.focus:
+            build.machines = tuple(seat["machine"] for seat in record["seats"])
         promise(
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
@@ -341,6 +346,10 @@ class Referee:
         promise(4, real, f"build {build.id} took a result that is not its own")
         build.outcomes.add((result["shard"], result["outcome"]))
         build.seconds = max(build.seconds, result["seconds"])
+        if confirmed := tuple(result.get("confirmed", ())):
+            ran = {test for run in self._workers.history[build.id] for test in run.confirmed}
+            promise(4, ran.issuperset(confirmed), f"build {build.id} confirms a test that did not pass")
+            build.confirmed += confirmed
         if result["outcome"] == "timeout":
             build.silent = build.silent or self._records
         elif result["outcome"] == "failed":
@@ -465,7 +474,9 @@ class Referee:
         self._intent = None
 
     def _on_ladder_opened(self, record: Json) -> None:
-        self._ladders.opened(self._paths[record["candidate"]], record["setup"], self._records)
+        self._ladders.opened(
+            self._paths[record["candidate"]], record["setup"], self._records, self.terms.machines
+        )
 
     def _on_proved(self, record: Json) -> None:
         path, cited = self._paths[record["candidate"]], record["cited"]
@@ -513,6 +524,7 @@ class Referee:
             3, first and control and last, f"an outage may have failed change {change}: it has no control"
         )
         assert first and control and last
+        promise(3, control.is_whole and last.is_whole and not first.focus, "runs in turn must be whole")
         ahead = set(first.path) - {change}
         is_own = first.kind != "main" and first.path.last == change and ahead <= set(build.path)
         promise(3, is_own and ahead <= set(control.path), f"another change may have failed build {first.id}")

@@ -46,14 +46,15 @@ _decoder = msgspec.msgpack.Decoder(State)
 
 
 @cache
-def _config(*, declared: bool) -> Config:
-    return Config(repo=Repo(url="model"), jobs=(Job(command="test", shards=SHARDS, runs_all_tests=declared),))
+def _config(setting: Setting) -> Config:
+    job = Job(command="test", shards=SHARDS, runs_all_tests=setting.declared, runs_named_tests=setting.short)
+    return Config(repo=Repo(url="model"), jobs=(job,))
 
 
 @cache
 def _stored_state(world: World, setting: Setting) -> bytes:
     """A queue on a green main, and what the gate has learnt by then."""
-    gate = Gate(_config(declared=setting.declared), state := State(), Idle, 0, 1, "leader")
+    gate = Gate(_config(setting), state := State(), Idle, 0, 1, "leader")
     gate.main_read(0, "main", "0")
     for id in range(1, 1 + (BUSY_QUEUE if setting.busy else QUIET_QUEUE)):
         gate.requests.approve(0, Approval(id=id, commit=f"c{id}", key=f"k{id}", covers=(f"c{id}",)))
@@ -108,7 +109,7 @@ class Play:
     # The gate.
 
     def _elect(self) -> None:
-        config, epoch = _config(declared=self._setting.declared), self.state.epoch + 1
+        config, epoch = _config(self._setting), self.state.epoch + 1
         self._gate = Gate(
             config, self.state, lambda *args: self._make_policy(*args), self.now, epoch, "leader"
         )
@@ -214,7 +215,8 @@ class Play:
         self._seat(build)
         world, now, is_first = self._world, self.now, build is self._first
         tree: Tree = "with" if self._holds(build, self._suspect) else "without"
-        course = self._runs.first if is_first else self._runs.course(tree)
+        draw = self._runs.short_course if build.is_short else self._runs.course
+        course = self._runs.first if is_first else draw(tree)
         if 1 in build.shard_numbers:
             self._at(now + course.rest_ends, partial(self._end, build, 1, "passed"))
         if world.quiet and tree == "with":
@@ -237,6 +239,8 @@ class Play:
             return
         if self._is_broken(build) or (build is self._first and self._runs.is_by_chance):
             until = math.inf
+        elif self._world.cause != "sick" and build.is_short:
+            until = self._runs.short_bad_until(self.now, tree)
         elif self._world.cause != "sick" and not (self._world.blind and tree == "without" and build.only):
             until = self._runs.bad_until(self.now, tree)
         fate = self._runs.fate(build.started_at or 0, course, tree, until, patience)
@@ -259,13 +263,15 @@ class Play:
     ) -> None:
         if not build.live:
             return
+        confirms = build.is_short and self._runs.confirms("without" if build.subject else "with")
         result = ShardResult(
             shard=shard,
             worker=f"w{shard}",
             tree=self.state.candidates[build.candidate].tree or "",
             outcome=outcome,
             seconds=seconds or self.now - (build.started_at or 0),
-            test=TEST if outcome == "failed" and self._world.named else None,
+            test=TEST if outcome == "failed" and (self._world.named or self._setting.short) else None,
+            confirmed=(TEST,) if outcome == "passed" and confirms else (),
             silence=None if outcome == "failed" else silence,
         )
         self._gate.shard_ended(self.now, build.id, result)

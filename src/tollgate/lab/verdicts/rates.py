@@ -10,6 +10,7 @@ from scipy.special import gammaincinv  # type: ignore[import-untyped]
 from tollgate.lab.verdicts.ladders_alone import LaddersAlone, can_play
 from tollgate.lab.verdicts.play import Play
 from tollgate.lab.verdicts.runs import Ending, Runs
+from tollgate.lab.verdicts.short_alone import short_ladder_alone
 from tollgate.lab.verdicts.worlds import Setting, World
 
 MILLION = 1e6
@@ -17,7 +18,8 @@ MILLION = 1e6
 # plain: every suspect goes through the gate as it comes.
 # gate: chance is tilted against the suspect, and one is skipped if its outages end too soon for any proof.
 # quick: the same, but ladders are played without the gate where that is possible.
-Method = Literal["plain", "gate", "quick"]
+# short: only the short ladder is played, and no proof that would follow it. So it tells what that one adds.
+Method = Literal["plain", "gate", "quick", "short"]
 
 
 @dataclass(frozen=True)
@@ -49,9 +51,11 @@ def play(world: World, setting: Setting, seed: int, method: Method) -> tuple[End
     """One suspect's ending, and its weight."""
     random = Random(seed)
     runs = Runs(world, random, tilted=method != "plain")
-    if method != "plain" and not runs.outlasts_a_pass:
+    if method == "short":
+        return short_ladder_alone(world, setting, runs), runs.weight
+    if method != "plain" and not setting.short and not runs.outlasts_a_pass:
         return "cleared", 1
-    if method == "quick" and can_play(world, setting):
+    if method == "quick" and not setting.short and can_play(world, setting):
         return LaddersAlone(world, setting, runs).run(), 1
     return Play(world, setting, runs, random).run(), runs.weight
 

@@ -14,6 +14,7 @@ MINUTE, START = 60.0, 10_000.0
 GIVEN_UP_AT = START + 12 * 60 * MINUTE
 # A shard takes this long, give or take a tenth. A pass is the slowest of four, so its median is longer.
 RUN = 35 * MINUTE
+SHORT_RUN = 3 * MINUTE
 SHORTEST, USUAL = 0.9 * RUN, 1.07 * RUN
 # A silence is a symptom after the first of these. A job is stopped once it is past both of the others.
 SILENT_AFTER, STOPPED_SILENT, STOPPED_AFTER = 5 * MINUTE, 10 * MINUTE, 60 * MINUTE
@@ -86,6 +87,26 @@ class Runs:
         longer = 0 if world.catches_up else delay - saved
         ends = max(length + longer, exposed)
         return Course(exposed, exposed if world.exposure == "test" else ends, ends, rest + longer)
+
+    def short_course(self, tree: Tree) -> Course:
+        """A tree's delay is no shorter for it."""
+        world, length = self._world, SHORT_RUN * self._random.uniform(0.9, 1.1)
+        if world.alone == "ignored":
+            return self.course(tree)
+        length *= self._random.uniform(1.5, 3) if world.uneven and self._random.random() < 0.01 else 1
+        exposed = self._delay(tree) + length * {"test": 1, "start": 0, "set-up": 0.2}[world.exposure]
+        longest = max(self._delay("with"), self._delay("without"))
+        ends = length + (longest if world.catches_up else self._delay(tree))
+        return Course(exposed, ends, ends, ends)
+
+    def short_bad_until(self, at: float, tree: Tree) -> float | None:
+        if self._world.alone in ("passes", "fails"):
+            return math.inf if self._world.alone == "fails" else None
+        return None if self._world.blind and tree == "without" else self.bad_until(at, tree)
+
+    def confirms(self, tree: Tree) -> bool:
+        """Whether a short run that passes says that it ran the test."""
+        return self._world.alone != "ignored" and not (self._world.blind and tree == "without")
 
     def _delay(self, tree: Tree) -> float:
         world = self._world

@@ -46,6 +46,9 @@ class World:
     failovers: bool = False
     # No build has passed yet, so the gate does not know how long one takes.
     young: bool = False
+    # A job that is asked for the one test may run all the same. Alone, that test may never meet the trouble,
+    # or fail on any tree.
+    alone: Literal["", "ignored", "passes", "fails"] = ""
 
     @property
     def has_change_ahead(self) -> bool:
@@ -61,6 +64,8 @@ class Setting:
     # A busy queue starts two other builds a minute, and runs three copies of a control. A quiet one starts
     # one in ten minutes, and runs one copy.
     busy: bool = True
+    # Whether the job names its failed test, and can be asked for that one.
+    short: bool = False
 
     @property
     def has_ladders(self) -> bool:
@@ -68,6 +73,7 @@ class Setting:
 
 
 RULES = {"in-turn": Setting(99), "default": Setting(300), "declared": Setting(300, declared=True)}
+SHORT_RULES = {"short-small": Setting(99, short=True), "short-large": Setting(300, short=True)}
 
 _SET_UP: dict[str, Any] = {"exposure": "set-up"}
 _LEVEL: dict[str, Any] = {"exposure": "set-up", "catches_up": True}
@@ -178,5 +184,17 @@ TRAPS = {
     f"{twist}: {name}": replace(FAILURES[name], **how) for twist, how in _TWISTS.items() for name in _TWISTED
 }
 
-GROUPS = {"failures": FAILURES, "hangs": HANGS, "traps": TRAPS}
-WORLDS = FAILURES | HANGS | TRAPS
+_ALONE: dict[str, dict[str, Any]] = {
+    "the request is ignored": {"alone": "ignored"},
+    "passes alone": {"alone": "passes"},
+    "fails alone": {"alone": "fails"},
+}
+# What short runs invite.
+SHORT_TRAPS = {
+    f"{told}: {name}": replace(FAILURES[name], named=True, **how)
+    for told, how in _ALONE.items()
+    for name in ("one outage", "flapping", "flaky 25%", "flaky 50%")
+}
+
+GROUPS = {"failures": FAILURES, "hangs": HANGS, "traps": TRAPS, "short": SHORT_TRAPS}
+WORLDS = FAILURES | HANGS | TRAPS | SHORT_TRAPS

@@ -212,7 +212,7 @@ class Allocator:
             if planner.needs_ladder(candidate):
                 copies = min(copies, tuning.control_copies + late)
             bar = tuning.prove_at[planner.room < tuning.reserve * planner.capacity]
-            is_due = planner.affords_ladders and link.likely * link.chance >= bar
+            is_due = (planner.affords_ladders or planner.focusing_shards) and link.likely * link.chance >= bar
             leads = verdicts.leads(self._state, round.beliefs, round.odds, link.change.id) if is_due else ()
             planner.suspect(candidate, link.position, copies, leads)
             wanted = verdicts.failures_wanted(planner, round.beliefs, round.odds, tuning, link)
