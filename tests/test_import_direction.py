@@ -29,10 +29,11 @@ LAYERS = {
     "cell": "runtime packs protocol",
     "worker": "core runtime git packs protocol",
     "forge": "runtime api git",
+    "ci": "core runtime api git pool forge",
     "dashboard": "",
-    "coordinator": "core policy runtime api store git packs protocol pool forge dashboard",
+    "coordinator": "core policy runtime api store git packs protocol pool forge ci dashboard",
     "audit": "runtime api",
-    "local": "runtime api store git worker forge",
+    "local": "runtime api store git worker forge ci",
     "lab": "core policy runtime api packs protocol pool worker audit local",
 }
 # Inside a folder, a part may import only those to its left. "." stands for the loose files.

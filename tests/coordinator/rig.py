@@ -183,6 +183,7 @@ class WatchedMirror(Mirror):
         marks |= {"lost": ["/@lost/"]}
         marks |= {"unpin": [self.fence_ref, self.pins_folder]}
         marks |= {"fence": [self.fence_ref], "pin": [self.pins_folder], "block": [":refs/tollgate/pins"]}
+        marks |= {"ci": ["/tollgate-ci/"]}
         kind = next(kind for kind, each in marks.items() if all(mark in refspecs for mark in each))
         await self.checkpoints.around([f"push {kind}"], lambda: Mirror.push(self, *arguments))
 

@@ -188,15 +188,20 @@ class Team(ABC):
         repo: str = "",
         settings: str = "",
         connected: bool = False,
+        ci: str = "",
     ) -> None:
-        """`job`, `repo` and `settings` are more keys for the job, for [repo] and for the forge's table."""
+        """`job`, `repo` and `settings` are more keys for the job, for [repo] and for the forge's table.
+
+        With the keys `ci`, a CI runs the builds, and there is no job.
+        """
         (tokens := self.gate.folder / "tokens").mkdir(parents=True)
         own_repo, forge = self._prepare(tokens)
         (self.gate.folder / "tollgate.toml").write_text(
             f'[repo]\nmerge_method = "{method}"\ncommitter_email = "gate@example.com"\n{own_repo}\n{repo}\n'
-            f"[{self.forge}]\nsync_seconds = {sync_seconds}\n{forge}\n{settings}\n[[jobs]]\n{job}\n"
+            f"[{self.forge}]\nsync_seconds = {sync_seconds}\n{forge}\n{settings}\n"
+            + (f"[ci]\n{ci}\n" if ci else f"[[jobs]]\n{job}\n")
         )
-        self.gate.cli("up", "--job", self.gate.job, *options)
+        self.gate.cli("up", *(() if ci else ("--job", self.gate.job)), *options)
         if connected:
             self.connect()
             # Unless it is started again, a gate that seldom syncs would not notice.

@@ -4,7 +4,9 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
+from tollgate.base.validation import form
 from tollgate.core import id_lists
+from tollgate.core.ci_runs import CiRun
 from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, PauseKind, Purpose, Reason
 from tollgate.core.trend import Period
 
@@ -69,6 +71,20 @@ class ResumeRequest(Request, frozen=True):
     def __post_init__(self) -> None:
         if self.all and self.pause:
             raise ValueError("give `pause` or `all`, not both")
+
+
+class CheckReport(Request, frozen=True):
+    commit: Annotated[str, form(r"^[0-9a-fA-F]{40}$(?!\n)", "the full id of the commit that was tested")]
+    name: Annotated[str, Meta(max_length=255, description="One of `ci.checks`.")]
+    state: Literal["running", "passed", "failed", "error"]
+    url: Annotated[str, Meta(description="The run's page. Only an http or https link is kept.")] | None = None
+    tests: Annotated[list[str], Meta(description="Tests that have failed. The first 20 count.")] | None = None
+
+
+class CheckReceipt(Struct, kw_only=True):
+    build: int | None
+    # False if the build had already ended, so that the CI may stop it.
+    counted: bool
 
 
 class ChangeView(Struct, kw_only=True):
@@ -167,6 +183,8 @@ class BuildView(Struct, kw_only=True):
     started_at: float | None
     ended_at: float | None
     shards: list[ShardView]
+    # Its commit, branch and checks, if it ran on a team's own CI.
+    ci: CiRun | None = None
 
 
 class Story(Struct, kw_only=True):

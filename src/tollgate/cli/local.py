@@ -121,7 +121,8 @@ def up(
     shape = _shape(LocalCluster.open(folder).manifest.shape if exists else None, config, sizes)
     if shape.store == "etcd":
         find_etcd()
-    preflight.check_isolation(config)
+    if not config.ci:
+        preflight.check_isolation(config)
     log_to_stderr(logging.ERROR)
 
     moved: list[Node] = []
@@ -203,11 +204,15 @@ def _hiding_its_sources(config: Config, config_file: Path | None, folder: Path) 
 
 
 def _shape(old: Shape | None, config: Config, sizes: dict[str, Any]) -> Shape:
+    if config.ci:
+        if sizes["workers"]:
+            raise TollgateError("with [ci] the gate has no workers: set ci.max_builds in place of --workers")
+        return msgspec.structs.replace(old or Shape(), **_given(sizes) | {"workers": 0})
     needed = max(config.shards, config.queue.min_workers or 0)
-    workers = sizes["workers"] or (old.workers if old else max(4, needed))
+    workers = sizes["workers"] or (old and old.workers) or max(4, needed)
     crowded = workers > MOST_WORKER_PROCESSES
     shape = old or Shape()
-    if old is None or crowded != (old.workers > MOST_WORKER_PROCESSES):
+    if not (old and old.workers) or crowded != (old.workers > MOST_WORKER_PROCESSES):
         # Several machines, since a timeout counts only once it has repeated on another.
         per_machine = min(max(1, workers // 4), 12)
         sizes = {
@@ -242,6 +247,8 @@ def _describe(cluster: LocalCluster, as_json: bool) -> None:
         "origin": shown_url(manifest.origin),
         "logs": str(cluster.folder / "logs"),
     }
+    if (ci := cluster.config.ci) and not ci.account:
+        facts["ci_token_file"] = str(cluster.folder / "tokens" / "ci")
     if as_json:
         print_json(facts | {"api": manifest.api})
         return

@@ -81,6 +81,10 @@ async def show(gate: Gate, change: int) -> None:
     for build in builds:
         if build["id"] == view["build"]:
             _print_decider(build)
+        elif build["id"] == view.get("current_build") and build.get("ci"):
+            click.echo()
+            say(f"Build {build['id']} is on the CI.")
+            _print_checks(build)
 
 
 def _print_summary(summary: Mapping[str, Any]) -> None:
@@ -183,6 +187,9 @@ def _print_decider(build: Mapping[str, Any]) -> None:
     say(f"Build {build['id']} decided it, on {prefix(build)}{tree}.")
     if build["conflicts"]:
         print_table([], [("conflict", path) for path in build["conflicts"]])
+    if build.get("ci"):
+        _print_checks(build)
+        return
     for shard in build["shards"]:
         if has_failed(shard):
             ending = shard["outcome"] or "stopped after a test failed"
@@ -191,6 +198,14 @@ def _print_decider(build: Mapping[str, Any]) -> None:
                 say(f"  failed: {test}")
             for line in _telling_lines(harmless(shard["excerpt"]).splitlines(), shard["test"]):
                 click.echo(f"  | {line}")
+
+
+def _print_checks(build: Mapping[str, Any]) -> None:
+    run = build["ci"]
+    say(f"Its commit is {run['commit']}, on {run['branch']}.")
+    print_table([], [(each["name"], each["said"] or each["state"], each["url"]) for each in run["checks"]])
+    for test in tests_of(build["shards"][0]):
+        say(f"  failed: {test}")
 
 
 def _telling_lines(lines: list[str], test: str | None) -> list[str]:

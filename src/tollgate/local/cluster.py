@@ -402,7 +402,7 @@ class LocalCluster:
             config.cluster, coordinators=urls("coordinator"), cells=urls("cell"), stores=urls("store")
         )
         config = replace(config, cluster=members)
-        create_tokens(Path(config.security.tokens_dir))
+        create_tokens(Path(config.security.tokens_dir), with_ci=bool(config.ci))
         save_config(self.folder / CONFIG_FILE, config)
         self._write_manifest(config)
 

@@ -24,6 +24,8 @@ class Shape(Struct, frozen=True, kw_only=True):
 
     @property
     def cell_count(self) -> int:
+        if not self.workers:
+            return self.cells or 0
         return self.cells or max(-(-self.workers // WORKERS_PER_CELL), min(self.coordinators, 2))
 
 

@@ -43,6 +43,8 @@ class Finding(Struct):
 
 
 async def check_jobs(config: Config) -> str:
+    if config.ci:
+        return f"a build waits for {', '.join(config.ci.checks)} on your CI"
     for job in config.jobs:
         runner_named(job.runner)
     return f"a build runs {', '.join(job.name for job in config.jobs)} on {config.shards} worker(s)"
@@ -58,7 +60,7 @@ def check_isolation(config: Config) -> None:
 
 async def check_nodes(config: Config) -> str:
     cluster = config.cluster
-    if not (cluster.coordinators and cluster.cells):
+    if not (cluster.coordinators and (cluster.cells or config.ci)):
         raise TollgateError("list at least one node in each of cluster.coordinators and cluster.cells")
     for nodes in (cluster.coordinators, cluster.cells, cluster.stores):
         for url in nodes.values():

@@ -12,8 +12,8 @@ from typing import Literal, NamedTuple, get_args
 
 from tollgate.base.errors import TollgateError, Unavailable
 
-# `cluster` is what coordinators, cells and store guards show each other.
-Right = Literal["viewer", "approver", "admin", "worker", "cluster"]
+# `cluster` is what coordinators, cells and store guards show each other. `ci` only reports checks.
+Right = Literal["viewer", "approver", "admin", "worker", "cluster", "ci"]
 NAME = re.compile(r"\s*name\s*:\s*([^#]{1,100})", re.IGNORECASE)
 
 
@@ -24,11 +24,11 @@ class Caller(NamedTuple):
     right: Right
 
 
-def create_tokens(folder: Path) -> None:
+def create_tokens(folder: Path, *, with_ci: bool = False) -> None:
     """Gives each right that has no token yet a new one, which only the owner can read."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     for right in get_args(Right):
-        if not (folder / right).exists():
+        if (with_ci or right != "ci") and not (folder / right).exists():
             write_token(folder / right)
 
 

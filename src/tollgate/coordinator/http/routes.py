@@ -9,6 +9,7 @@ from msgspec import Meta, Struct
 from tollgate.api import schemas as views
 from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.overview import Overview, overview
+from tollgate.core.ci_runs import CiRun
 from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
 from tollgate.runtime.tokens import Caller, Right
@@ -31,6 +32,10 @@ class Id(Parameters, frozen=True):
 
 class Name(Parameters, frozen=True):
     name: str
+
+
+class Commit(Parameters, frozen=True):
+    commit: Annotated[str, Meta(max_length=64)]
 
 
 class Page(Parameters, frozen=True):
@@ -166,6 +171,18 @@ async def get_build(service: GateService, path: Id, _: None) -> object:
 async def get_log(service: GateService, place: LogPlace, _: None) -> object:
     """A piece of one shard's log. Ask again from `next` until `done`."""
     return await service.queries.log(place.id, place.shard, place.offset)
+
+
+@route("POST /v1/checks", ("ci",), views.CheckReceipt)
+async def report_check(service: GateService, _: Parameters, body: views.CheckReport) -> object:
+    """Report a check of a build that a team's own CI runs. 200 once it is stored."""
+    return await service.require_inbox().report(body)
+
+
+@route("PUT /v1/checks/{commit}", ADMIN, CiRun)
+async def try_checks(service: GateService, path: Commit, _: None) -> object:
+    """For `tollgate check`: take reports on a commit that is no build's, and show those so far."""
+    return service.require_inbox().trial(path.commit)
 
 
 @route("GET /v1/status", READ, views.Status)

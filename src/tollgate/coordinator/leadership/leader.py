@@ -8,12 +8,14 @@ import asyncio
 from collections.abc import Sequence
 from typing import assert_never
 
+from tollgate.ci.executor import CiExecutor
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.dry_run import DryRunOutbox, DryRunPins
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.outbox import Outbox
@@ -127,11 +129,16 @@ class Leader:
         self.service = self._make_service(context, term, archive)
         self.bridge = self._make_bridge(context, term) if config.forge else None
         self.service.approvals.bridge = self.bridge
+        if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
+            self.pool.read_from(self.bridge.checks)
         clearance = self.bridge.clearance if self.bridge else None
         self._notes = Notes(store, term, state, self.publisher, clearance)
 
     def _make_executor(self, context: CoordinatorContext, term: Term) -> Executor:
         config, reports = context.config, PoolReports(self.engine)
+        if config.ci:
+            state = self.engine.state
+            return CiExecutor(config.ci, state, reports, context.mirror, self.origin, self._holds_branch)
         return WorkerExecutor(
             config,
             context.tokens,
@@ -141,6 +148,9 @@ class Leader:
             self.publisher,
             self._require_main,
         )
+
+    def _holds_branch(self) -> bool:
+        return self._takeover.branch is BranchState.HOLDING
 
     def _require_main(self) -> Main:
         return self._assembler.require_main()
@@ -163,7 +173,7 @@ class Leader:
             lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
         )
         commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool)
-        return GateService(approvals, commands, queries)
+        return GateService(approvals, commands, queries, pool.inbox if isinstance(pool, CiExecutor) else None)
 
     def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
         config, tokens = context.config, context.tokens

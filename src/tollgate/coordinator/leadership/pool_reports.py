@@ -1,8 +1,9 @@
-"""Passes the pool's news to the core, and answers its questions from the core's view."""
+"""Passes an executor's news to the core, and answers its questions from the core's view."""
 
 from collections.abc import Sequence
 
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import Seat, ShardResult, Symptom
 from tollgate.core.verdicts.hangs import HangLimit
@@ -12,11 +13,20 @@ class PoolReports:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
 
+    def now(self) -> float:
+        return self._engine.now()
+
     def pool_changed(self, live_workers: int, machines: int) -> None:
         self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines))
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self._engine.submit(Gate.build_started, build, seats)
+
+    def sent_to_ci(self, build: int, run: CiRun) -> bool:
+        return self._engine.submit(Gate.sent_to_ci, build, run)
+
+    def check_reported(self, build: int, check: Check) -> None:
+        self._engine.submit(Gate.check_reported, build, check)
 
     def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
         self._engine.submit(Gate.shard_prepares, build, shard, preparing)

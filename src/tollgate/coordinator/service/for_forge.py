@@ -19,7 +19,7 @@ from tollgate.store.interface import Store, Term
 
 class ServiceForForge:
     def __init__(self, service: GateService) -> None:
-        approvals, commands, queries = service
+        approvals, commands, queries, _ = service
         self.approve_pull_request = approvals.approve_pull_request
         self.withdraw, self.hold = commands.withdraw, commands.hold
         self.change, self.by_key, self.changes = queries.change, queries.by_key, queries.changes

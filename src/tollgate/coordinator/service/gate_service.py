@@ -2,6 +2,8 @@
 
 from typing import NamedTuple
 
+from tollgate.base.errors import NotFound
+from tollgate.ci.inbox import Inbox
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.queries import Queries
@@ -11,3 +13,9 @@ class GateService(NamedTuple):
     approvals: Approvals
     commands: Commands
     queries: Queries
+    inbox: Inbox | None
+
+    def require_inbox(self) -> Inbox:
+        if not self.inbox:
+            raise NotFound("this gate takes no checks: its configuration has no [ci] table")
+        return self.inbox

@@ -19,6 +19,7 @@ from tollgate.api.schemas import (
 )
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
+from tollgate.ci.wording import log_of
 from tollgate.coordinator.history.search import QueueText, Search
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
@@ -168,6 +169,9 @@ class Queries:
             if shard not in build.shard_numbers:
                 has = ", ".join(map(str, build.only)) or f"0 to {build.shards - 1}"
                 raise NotFound(f"build {id} has shards {has}")
+        if build.ci:
+            text = log_of(build.ci, has_ended=not build.live)
+            return LogChunk(text[offset:], max(offset, len(text)), done=not build.live)
         if not build.seats:
             return LogChunk("", offset, done=not build.live)
         return await self._pool.read_log(id, shard, build.seat(shard).worker, offset)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from tollgate.api.schemas import BuildView, ChangeView, MainFailure, ShardView
 from tollgate.base.config import Config
 from tollgate.base.wording import failure_cause
+from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
@@ -127,7 +128,10 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
             job = _job_names(config, build)[result.shard]
             what = "ran out of time" if result.outcome == "timeout" else "failed"
             test = f", at {result.test}" if result.test else ""
-            summary = f"Build {build.id} of main alone {what} in job {job}, shard {result.shard}{test}"
+            where = (
+                wording.names(build.ci.having("failed")) if build.ci else f"job {job}, shard {result.shard}"
+            )
+            summary = f"Build {build.id} of main alone {what} in {where}{test}"
             return MainFailure(build=build.id, job=job, shard=result.shard, test=result.test, summary=summary)
         if build.aborted_on:
             summary = f"Build {build.id} of main alone could not be run: {build.note}"
@@ -139,7 +143,7 @@ def _job_names(config: Config, build: Build) -> list[str]:
     """By shard. They are not known for a build that ran under other job definitions."""
     if build.job != config.job_digest:
         return [""] * build.shards
-    return [job.name for job in config.jobs for _ in range(job.shards)]
+    return ["ci"] if config.ci else [job.name for job in config.jobs for _ in range(job.shards)]
 
 
 def describe_build(config: Config, row: BuildRow) -> BuildView:
@@ -178,4 +182,5 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         started_at=build.started_at,
         ended_at=build.ended_at,
         shards=shards,
+        ci=build.ci,
     )

@@ -150,6 +150,12 @@ class Mirror:
         """The origin's main right now. It fetches nothing and waits for nothing."""
         return await self._remote.tip(self.branch)
 
+    async def peek_branches(self, prefix: str) -> dict[str, str]:
+        """The commits of the origin's branches whose plain names start so, right now."""
+        folder = f"refs/heads/{prefix}"
+        tips = await self._remote.tips(f"{folder}*")
+        return {ref.removeprefix("refs/heads/"): tip for ref, tip in tips.items() if ref.startswith(folder)}
+
     async def peek_fence(self) -> str | None:
         """The origin's fence right now. Call it from one task only.
 

@@ -75,12 +75,18 @@ class Remote:
         self._negotiate_until = time.monotonic() + NEGOTIATING_SECONDS
 
     async def tip(self, branch: str) -> str | None:
+        return (await self.tips(branch)).get(branch)
+
+    async def tips(self, pattern: str) -> dict[str, str]:
+        """By ref. Git also lists each branch whose name merely ends so."""
         try:
-            listing = await self._talk(self._maintenance.fetched, ("ls-remote", "--heads", _NAME, branch), {})
+            listing = await self._talk(
+                self._maintenance.fetched, ("ls-remote", "--heads", _NAME, pattern), {}
+            )
         except GitFailed as error:
             raise OriginDown(f"can't read the origin: {error}") from None
-        refs = {name: commit for commit, name in map(bytes.split, listing.splitlines())}
-        return refs.get(branch.encode(), b"").decode() or None
+        rows = map(bytes.split, listing.splitlines())
+        return {name.decode(errors="replace"): commit.decode() for commit, name in rows}
 
     async def head(self) -> tuple[str, str]:
         try:

@@ -1,0 +1,196 @@
+"""Gives builds to a team's CI, for one term: each is put on record, and then pushed as a branch of its own.
+
+    ready ─> queue ─> record ─> push ─> the CI ─> forge or inbox ─> follower ─> core
+                                                                                 │
+                                          cancel the run, delete the branch <─ release
+
+The record comes first, so a new leader knows every commit on which a report can count.
+"""
+
+import asyncio
+import contextlib
+import functools
+import heapq
+import math
+from collections.abc import Callable, Iterable, Sequence
+
+import structlog
+
+from tollgate.base.config import Ci
+from tollgate.base.errors import Unavailable
+from tollgate.ci.branches import Branch, Branches
+from tollgate.ci.cancels import Cancels, run_command
+from tollgate.ci.follower import CiListener, Followed, Follower
+from tollgate.ci.inbox import Inbox
+from tollgate.core.ci_runs import CI_MACHINE, CiRun
+from tollgate.core.model import Build
+from tollgate.core.state import State
+from tollgate.forge.ci_checks import ForgeChecks
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.origin import Origin, PushRefused
+from tollgate.pool.executor import ReadyBuild
+from tollgate.pool.pool import LogChunk
+from tollgate.pool.roster import MachineSummary
+from tollgate.runtime.tasks import race
+
+log = structlog.get_logger()
+
+IDLE_SECONDS = 0.2
+RETRY_SECONDS = 1.0
+# A push that got no answer, or the last leader's, may arrive late. So sweeps start often, and grow rarer.
+FIRST_SWEEP_SECONDS, LAST_SWEEP_SECONDS = 2.0, 60.0
+DRY_RUN = "a dry run pushes nothing, so the CI gets no builds"
+
+
+class CiExecutor:
+    no_cell_serves, knows_all_machines = False, True
+
+    def __init__(
+        self,
+        ci: Ci,
+        state: State,
+        listener: CiListener,
+        mirror: Mirror,
+        origin: Origin,
+        holds_branch: Callable[[], bool],
+    ) -> None:
+        self._state, self._listener, self._mirror, self._holds_branch = state, listener, mirror, holds_branch
+        self.live = 0 if mirror.repo.dry_run else ci.max_builds
+        self._branches = Branches(ci, mirror, origin)
+        self._follower = Follower(ci, listener)
+        self.inbox = Inbox(ci, self._follower, listener)
+        self._cancels = Cancels()
+        if ci.cancel_command:
+            self._cancels.ways.append(functools.partial(run_command, ci.cancel_command))
+        self._queued: dict[int, ReadyBuild] = {}
+        self._woken = asyncio.Event()
+        self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
+        self._trouble: str | None = None
+
+    def read_from(self, forge: ForgeChecks) -> None:
+        self._follower.forge = forge
+        self._cancels.ways.append(lambda branch: forge.cancel(branch.commit))
+
+    @property
+    def busy(self) -> int:
+        return len(self._follower.builds)
+
+    @property
+    def notices(self) -> list[str]:
+        notices = [*filter(None, [self._trouble]), *self._follower.notices, *self._cancels.notices]
+        if kept := self._branches.undeletable:
+            notices.append(
+                f"can't delete {len(kept)} branch(es) of ended builds: {next(iter(kept.values()))}"
+            )
+        return notices if self.live else [DRY_RUN]
+
+    def adopt(self, builds: Iterable[Build]) -> None:
+        for build in self._state.builds.values():
+            if build.ci:
+                self.inbox.expect(build.ci.commit, build.id)
+        for build in builds if self.live else ():
+            if build.ci and (tree := self._state.candidates[build.candidate].tree):
+                running = {check.name for check in build.ci.having("running")}
+                self._follower.builds[build.id] = Followed(build, tree, inherited=running)
+
+    async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
+        self._queued |= {each.build.id: each for each in builds if each.build.state == "waiting"}
+        self._woken.set()
+
+    def release(self, build: int) -> None:
+        self._queued.pop(build, None)
+        # Otherwise its push, or a sweep, has yet to tell whether there is a branch.
+        if (followed := self._follower.drop(build)) and followed.pushed_at < math.inf:
+            self._retire(followed.run)
+        self._woken.set()
+
+    def _retire(self, run: CiRun) -> None:
+        self._branches.unwanted[run.branch] = None
+        if run.having("expected", "running"):
+            self._cancels.add(Branch(run.branch, run.commit), has_begun=run.has_begun)
+
+    def summary(self) -> list[MachineSummary]:
+        return []
+
+    def set_drained(self, machines: set[str]) -> None:
+        """The CI chooses its machines."""
+
+    async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
+        """Of a build from the time when the gate had workers. Its log went with the cells."""
+        return LogChunk("", offset, done=True)
+
+    async def run(self) -> None:
+        self._listener.pool_changed(self.live, 1)
+        await race(self._keep_pushing(), self._follower.run(), self._cancels.run())
+
+    async def _keep_pushing(self) -> None:
+        while True:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(IDLE_SECONDS):
+                    await self._woken.wait()
+            self._woken.clear()
+            # Until then, the branches may be those of another gate's builds.
+            if not (self.live and self._holds_branch()):
+                continue
+            try:
+                if self._listener.now() >= self._sweep_at:
+                    await self._sweep()
+                if self._branches.unwanted or (self._queued and self.busy < self.live):
+                    await self._push()
+                    self._woken.set()
+                self._trouble = None
+            except Unavailable as error:
+                log.warning("can't push builds to the CI", error=str(error))
+                self._trouble = f"can't push builds to the CI: {error}"
+                self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _sweep(self) -> None:
+        on_origin = await self._branches.on_origin()
+        # This shows that it still led after the listing, so none of those is a later leader's.
+        await self._listener.stored()
+        wanted = {each.run.branch: each for each in self._follower.builds.values()}
+        for stray in self._branches.sweep(on_origin, wanted):
+            self._cancels.add(stray, has_begun=False)
+        for name, followed in wanted.items():
+            if followed.pushed_at < math.inf:
+                continue
+            if on_origin.get(name) == followed.run.commit:
+                self._follower.watch(followed, min(followed.build.started_at or 0, self._listener.now()))
+            else:
+                self._listener.build_lost(followed.build.id, f"its push to {name} did not arrive", None)
+        self._sweep_at = self._listener.now() + self._sweep_seconds
+        self._sweep_seconds = min(2 * self._sweep_seconds, LAST_SWEEP_SECONDS)
+
+    async def _push(self) -> None:
+        # The batch is filled as late as it can be, and still rides in the push of a landing.
+        await self._mirror.pace.until_free(sooner=0.3)
+        batch = self._next_batch()
+        await self._listener.stored()
+        errors = await self._branches.push([Branch(each.run.branch, each.run.commit) for each in batch])
+        for followed in batch:
+            id, error = followed.build.id, errors.get(followed.run.branch)
+            if isinstance(error, PushRefused):
+                self._listener.build_aborted(id, str(error), CI_MACHINE)
+            elif not error and id in self._follower.builds:
+                self._follower.watch(followed, self._listener.now())
+            elif not error:
+                self._retire(followed.run)
+        # The sweep that follows shows whether such a push happened.
+        if unknown := next((each for each in errors.values() if not isinstance(each, PushRefused)), None):
+            raise unknown
+
+    def _next_batch(self) -> list[Followed]:
+        room, batch = min(self.live - self.busy, self._branches.room), []
+        for id in heapq.nsmallest(room, self._queued, lambda id: (self._queued[id].build.priority, id)):
+            ready = self._queued.pop(id)
+            try:
+                run = self._branches.prepare(ready)
+            except Unavailable as error:
+                self._listener.build_lost(id, f"its commit could not be made: {error}", None)
+                continue
+            if self._listener.sent_to_ci(id, run):
+                self._follower.builds[id] = followed = Followed(ready.build, ready.dispatch.tree)
+                self.inbox.expect(run.commit, id)
+                batch.append(followed)
+        return batch

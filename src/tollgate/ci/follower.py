@@ -1,0 +1,174 @@
+"""Follows each build that the CI has to its end, by the reports on its commit and by its deadlines."""
+
+import asyncio
+import functools
+import math
+import re
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from tollgate.base.config import Ci
+from tollgate.base.errors import TollgateError
+from tollgate.base.redaction import redact
+from tollgate.base.wording import duration
+from tollgate.ci import wording
+from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
+from tollgate.core.model import MAX_SYMPTOMS, Build, ShardResult, Symptom
+from tollgate.forge.ci_checks import ForgeChecks
+from tollgate.forge.ci_reports import CheckResult
+
+TICK_SECONDS = 0.25
+RETRY_SECONDS = 5.0
+# A CI that reports by itself may be waiting to try again, after a time with no leader.
+ADOPTION_SECONDS = 60.0
+SILENCE_NOTICE_SECONDS = 120.0
+MOST_TEST_CHARACTERS = 200
+MOST_EXCERPT_CHARACTERS = 4000
+_LINK = re.compile(r"https?://[!-~]{1,1000}")
+
+
+class CiListener(Protocol):
+    """As `PoolListener`."""
+
+    def now(self) -> float: ...
+    def pool_changed(self, live_workers: int, machines: int) -> None: ...
+    def sent_to_ci(self, build: int, run: CiRun) -> bool: ...
+    def check_reported(self, build: int, check: Check) -> None: ...
+    def symptom_seen(self, build: int, symptom: Symptom) -> None: ...
+    def shard_ended(self, build: int, result: ShardResult) -> None: ...
+    def build_lost(self, build: int, why: str, machine: str | None) -> None: ...
+    def build_aborted(self, build: int, why: str, machine: str) -> None: ...
+    async def stored(self) -> None: ...
+
+
+@dataclass(eq=False)
+class Followed:
+    build: Build
+    tree: str
+    # Infinite until the origin is known to have its branch.
+    pushed_at: float = math.inf
+    # The checks that were running when this leader took over, and have not ended since.
+    inherited: set[str] = field(default_factory=set)
+    # Why the last report that was refused does not count.
+    stray: str = ""
+
+    @property
+    def run(self) -> CiRun:
+        assert self.build.ci
+        return self.build.ci
+
+
+class Follower:
+    def __init__(self, ci: Ci, listener: CiListener) -> None:
+        self._ci, self._listener = ci, listener
+        self.forge: ForgeChecks | None = None
+        # By id, until its ending is stored.
+        self.builds: dict[int, Followed] = {}
+        self._began_at, self._has_heard = listener.now(), False
+
+    @property
+    def notices(self) -> list[str]:
+        unheard = (each.pushed_at for each in self.builds.values() if not each.run.has_begun)
+        silence = self._listener.now() - min(unheard, default=math.inf)
+        if self._has_heard or silence < SILENCE_NOTICE_SECONDS:
+            return []
+        return [
+            f"the CI has reported no check in {duration(silence)}: if it should have, run `tollgate check`"
+        ]
+
+    def watch(self, followed: Followed, pushed_at: float) -> None:
+        followed.pushed_at = pushed_at
+        if self.forge:
+            self.forge.watch(followed.run.commit, functools.partial(self._read, followed))
+        # The last leader may have stored a report, and not what follows from it.
+        self._settle(followed)
+
+    def drop(self, build: int) -> Followed | None:
+        followed = self.builds.pop(build, None)
+        if followed and self.forge:
+            self.forge.forget(followed.run.commit)
+        return followed
+
+    def posted(self, followed: Followed, check: Check, tests: Sequence[str]) -> None:
+        if _may_be_a_rerun(followed, check, tests):
+            check = Check(check.name, "error", check.url, "rerun")
+        if check.state != "running":
+            followed.inherited.discard(check.name)
+        if check.state in ("running", "failed"):
+            named = dict.fromkeys(" ".join(test.split())[:MOST_TEST_CHARACTERS] for test in tests)
+            for test in [*filter(None, named)][:MAX_SYMPTOMS]:
+                if test not in followed.build.named_at:
+                    self._listener.symptom_seen(followed.build.id, Symptom(0, self._seconds(followed), test))
+        self._note(followed, [check])
+
+    def _read(self, followed: Followed, results: list[CheckResult]) -> None:
+        checks = [
+            Check(each.name, each.state, each.url, each.said * (each.state == "error")) for each in results
+        ]
+        self._note(followed, checks)
+
+    def _note(self, followed: Followed, checks: Sequence[Check]) -> None:
+        self._has_heard = True
+        # Passes go last, in case only some of these records are stored.
+        for each in sorted(checks, key=lambda each: each.state == "passed"):
+            url = redact(each.url) if _LINK.fullmatch(each.url) else ""
+            self._listener.check_reported(followed.build.id, Check(each.name, each.state, url, each.said))
+        self._settle(followed)
+
+    def _settle(self, followed: Followed) -> None:
+        build, run = followed.build, followed.run
+        if run.has_passed or run.having("failed"):
+            result = ShardResult(
+                shard=0,
+                worker=run.branch,
+                tree=followed.tree,
+                outcome="passed" if run.has_passed else "failed",
+                seconds=self._seconds(followed),
+                test=None if run.has_passed else next(iter(build.named_at), None),
+                excerpt="" if run.has_passed else wording.summary(run)[-MOST_EXCERPT_CHARACTERS:],
+            )
+            self._listener.shard_ended(build.id, result)
+        elif run.having("error") and not self.forge:
+            self._lose(followed, [])
+
+    def _seconds(self, followed: Followed) -> float:
+        return round(max(0.0, self._listener.now() - (followed.build.started_at or 0)), 3)
+
+    async def run(self) -> None:
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            for followed in filter(self._is_due, [*self.builds.values()]):
+                try:
+                    await self._give_up(followed)
+                except TollgateError:
+                    # A forge that can't be read may hold any result, so the build waits.
+                    await asyncio.sleep(RETRY_SECONDS)
+
+    def _is_due(self, followed: Followed) -> bool:
+        ci, run, now = self._ci, followed.run, self._listener.now()
+        limit = ci.timeout_seconds if run.has_begun else ci.start_seconds or ci.timeout_seconds
+        is_late = now > max(followed.pushed_at + limit, self._began_at + min(limit, ADOPTION_SECONDS))
+        return followed.build.live and (is_late or bool(run.having("error")))
+
+    async def _give_up(self, followed: Followed) -> None:
+        """A webhook may be lost. And one check is often skipped or cancelled because another has failed."""
+        strays = []
+        if self.forge:
+            strays = await self.forge.strays(followed.run.commit)
+            await self.forge.read(followed.run.commit)
+        if self._is_due(followed):
+            self._lose(followed, strays)
+
+    def _lose(self, followed: Followed, strays: list[str]) -> None:
+        why = wording.why_lost(self._ci, followed.run, [*strays, *filter(None, [followed.stray])])
+        self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
+
+
+def _may_be_a_rerun(followed: Followed, check: Check, tests: Sequence[str]) -> bool:
+    """The first run may have failed with no leader to tell. A rerun starts anew, or has a new link."""
+    if check.name not in followed.inherited or check.state == "failed":
+        return False
+    (known,) = (each for each in followed.run.checks if each.name == check.name)
+    has_moved = bool(known.url and check.url) and known.url != redact(check.url)
+    return has_moved or (check.state == "running" and not tests)

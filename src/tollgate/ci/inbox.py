@@ -1,0 +1,63 @@
+"""Takes the reports that a CI sends by `POST /v1/checks`, and finds the build that each is about."""
+
+from typing import TypeVar
+
+from tollgate.api.schemas import CheckReceipt, CheckReport
+from tollgate.base.config import Ci
+from tollgate.base.errors import NotFound, TollgateError
+from tollgate.ci import wording
+from tollgate.ci.follower import CiListener, Follower
+from tollgate.core.ci_runs import Check, CiRun
+
+REMEMBERED_BUILDS, REMEMBERED_TRIALS = 200_000, 100
+
+T = TypeVar("T")
+
+
+class Inbox:
+    def __init__(self, ci: Ci, follower: Follower, listener: CiListener) -> None:
+        self._checks, self._follower, self._listener = tuple(map(Check, ci.checks)), follower, listener
+        # Both are by commit, oldest first.
+        self._builds: dict[str, int] = {}
+        self._trials: dict[str, CiRun] = {}
+
+    def expect(self, commit: str, build: int) -> None:
+        _remember(self._builds, commit, build, REMEMBERED_BUILDS)
+
+    def trial(self, commit: str) -> CiRun:
+        """For `tollgate check`: what was reported on a commit of its own since the first call."""
+        return _remember(self._trials, commit, CiRun(commit, "", self._checks), REMEMBERED_TRIALS)
+
+    async def report(self, report: CheckReport) -> CheckReceipt:
+        """It answers once the report is stored. Even a refusal needs a leader that still leads."""
+        try:
+            return self._take(report)
+        finally:
+            await self._listener.stored()
+
+    def _take(self, report: CheckReport) -> CheckReceipt:
+        commit, check = report.commit.lower(), Check(report.name, report.state, report.url or "")
+        build = self._builds.get(commit)
+        followed = self._follower.builds.get(build or 0)
+        if Check(check.name) not in self._checks:
+            if followed:
+                followed.stray = f"it reported {check.name!r}, which is not in ci.checks"
+            raise TollgateError(
+                f"{check.name!r} is not in ci.checks, which has {wording.names(self._checks)}"
+            )
+        if followed and followed.build.live:
+            self._follower.posted(followed, check, report.tests or ())
+            return CheckReceipt(build=build, counted=True)
+        if commit in self._trials:
+            self._trials[commit] = self._trials[commit].after(check)
+        elif not build:
+            raise NotFound(
+                f"no recent build has the commit {commit}: report the tip of a tollgate-ci/ branch"
+            )
+        return CheckReceipt(build=build, counted=False)
+
+
+def _remember(table: dict[str, T], commit: str, value: T, most: int) -> T:
+    if commit not in table and len(table) >= most:
+        del table[next(iter(table))]
+    return table.setdefault(commit, value)

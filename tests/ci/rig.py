@@ -1,0 +1,100 @@
+"""A real leader with `[ci]`, and a CI that looks at the origin's branches and reports on them."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from typing import Any, NamedTuple
+
+from msgspec.structs import replace
+
+from tests.coordinator.rig import Site, until
+from tollgate.api.schemas import BuildView, CheckReceipt, CheckReport
+from tollgate.base.config import Ci
+
+FOLDER = "refs/heads/tollgate-ci/"
+
+
+class Pushed(NamedTuple):
+    branch: str
+    commit: str
+
+    @property
+    def kind(self) -> str:
+        return self.branch.split("/")[1]
+
+    @property
+    def build(self) -> int:
+        return int(self.branch.rpartition("/")[2].partition("-")[0])
+
+
+# Takes a branch and its files. Returns the state of every check, or None to say nothing.
+Judge = Callable[[Pushed, str], str | None]
+
+
+def honest(pushed: Pushed, files: str) -> str:
+    return "failed" if "broken" in files else "error" if "unrunnable" in files else "passed"
+
+
+class FakeCi:
+    def __init__(self, site: Site) -> None:
+        self.site, self.host = site, site.host
+        self.judge: Judge = honest
+        site.config = replace(site.config, jobs=(), ci=Ci(checks=("test",), max_builds=2))
+
+    def branches(self) -> list[Pushed]:
+        listed = self.host.git("for-each-ref", "--format=%(refname:lstrip=2) %(objectname)", FOLDER)
+        return [Pushed(*line.split()) for line in listed.splitlines()]
+
+    async def next(self, after: Pushed | None = None, kind: str = "chain") -> Pushed:
+        found: list[Pushed] = []
+
+        def look() -> list[Pushed]:
+            later = (each for each in self.branches() if not after or each.build > after.build)
+            found.extend(each for each in later if each.kind == kind)
+            return found
+
+        await until(look)
+        return min(found, key=lambda each: each.build)
+
+    async def begin(self, **settings: Any) -> Pushed:
+        """Starts a leader, approves change 1, and returns its first build."""
+        self.site.configure("ci", **settings)
+        await self.site.elect()
+        await self.site.approve(self.host.change("a"))
+        return await self.next()
+
+    async def report(self, pushed: Pushed, state: str, name: str = "test", **more: Any) -> CheckReceipt:
+        report = CheckReport(commit=pushed.commit, name=name, state=state, **more)
+        return await self.site.ask(lambda service: service.leader.service.require_inbox().report(report))
+
+    async def build(self, pushed: Pushed) -> BuildView:
+        return await self.site.ask(lambda service: service.build(pushed.build))
+
+    async def ended(self, pushed: Pushed) -> BuildView:
+        await until(lambda: pushed not in self.branches())
+        return await self.build(pushed)
+
+    @contextlib.asynccontextmanager
+    async def serving(self) -> AsyncIterator[None]:
+        async with asyncio.TaskGroup() as group:
+            task = group.create_task(self._serve())
+            yield
+            task.cancel()
+
+    async def _serve(self) -> None:
+        seen = set[Pushed]()
+        while True:
+            await asyncio.sleep(0.02)
+            for pushed in sorted(set(self.branches()) - seen, key=lambda each: each.build):
+                seen.add(pushed)
+                if state := self.judge(pushed, self.host.git("ls-tree", "-r", "--name-only", pushed.commit)):
+                    for name in self.site.config.ci.checks:
+                        await self.report(pushed, state, name)
+
+    async def finish(self, *changes: int) -> list[str]:
+        """Serves until those have ended, no branch is left, and the audit has passed."""
+        async with self.serving():
+            ended = [await self.site.verdict(id) for id in changes]
+            await self.site.check()
+            await until(lambda: not self.branches())
+        return [each.reason or each.state for each in ended]

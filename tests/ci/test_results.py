@@ -1,0 +1,168 @@
+"""What the reports of a CI are worth."""
+
+import pytest
+
+from tests.ci.rig import Pushed, honest
+from tests.coordinator.rig import until
+from tollgate.base.errors import NotFound, TollgateError
+from tollgate.core.gate import Gate
+from tollgate.core.model import ShardResult
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+@pytest.mark.parametrize("max_builds", [1, 6, 120])
+async def test_good_changes_land_and_a_broken_one_fails(site, ci, policy, max_builds):
+    site.configure("queue", policy=policy)
+    site.configure("ci", max_builds=max_builds, checks=("test", "lint"))
+    await site.elect()
+    for name in ("a", "broken", "c"):
+        await site.approve(site.host.change(name))
+    assert await ci.finish(1, 2, 3) == ["merged", "tests", "merged"]
+
+
+async def test_a_pass_needs_every_named_check_on_that_very_commit(site, ci):
+    pushed = await ci.begin(checks=("test", "lint"))
+    await ci.report(pushed, "passed")
+    await ci.report(pushed, "passed")
+    with pytest.raises(TollgateError, match="which has `test` and `lint`"):
+        await ci.report(pushed, "passed", "Lint")
+    for other in (site.host.main, (await site.change(1)).commit):
+        with pytest.raises(NotFound):
+            await ci.report(Pushed(pushed.branch, other), "passed", "lint")
+    assert (await ci.build(pushed)).state == "running"
+    assert (await ci.report(pushed, "passed", "lint")).counted
+    assert (await site.verdict(1)).build == pushed.build
+    assert site.host.tree("main") == site.host.tree(pushed.commit)
+
+
+async def test_the_core_takes_no_pass_that_the_checks_do_not_show(site, ci):
+    pushed = await ci.begin()
+    tree = site.host.tree(pushed.commit)
+    result = ShardResult(shard=0, worker=pushed.branch, tree=tree, outcome="passed", seconds=1)
+    site.current.leader.engine.submit(Gate.shard_ended, pushed.build, result)
+    assert (await ci.build(pushed)).state == "running"
+
+
+async def test_a_check_that_is_run_again_must_pass_again(ci):
+    pushed = await ci.begin(checks=("test", "lint"))
+    await ci.report(pushed, "passed")
+    await ci.report(pushed, "running")
+    await ci.report(pushed, "passed", "lint")
+    await ci.report(pushed, "failed")
+    assert (await ci.ended(pushed)).state == "failed"
+
+
+@pytest.mark.parametrize(("first", "ending"), [("failed", "failed"), ("error", "lost")])
+@pytest.mark.parametrize("failover", [False, True])
+async def test_a_rerun_by_hand_makes_no_pass(site, ci, first, ending, failover):
+    pushed = await ci.begin()
+    await ci.report(pushed, first)
+    if failover:
+        await site.current.kill()
+        await site.elect()
+    assert not (await ci.report(pushed, "passed")).counted
+    assert (await ci.ended(pushed)).state == ending
+    assert (await site.change(1)).state == "queued"
+
+
+@pytest.mark.parametrize(
+    ("reports", "ending"),
+    [
+        ([("passed", "https://ci/1")], "passed"),
+        ([("passed", None)], "passed"),
+        ([("passed", "https://ci/2")], "lost"),
+        ([("running", "https://ci/1"), ("passed", "https://ci/1")], "lost"),
+        ([("failed", "https://ci/2")], "failed"),
+    ],
+)
+async def test_a_rerun_does_not_hide_a_failure_that_no_leader_heard_of(site, ci, reports, ending):
+    pushed = await ci.begin()
+    await ci.report(pushed, "running", url="https://ci/1")
+    await site.current.kill()
+    await site.elect()
+    for state, url in reports:
+        await ci.report(pushed, state, url=url)
+    assert (await ci.ended(pushed)).state == ending
+
+
+async def test_named_tests_and_links_reach_the_build(site, ci):
+    pushed = await ci.begin(checks=("test", "lint"))
+    await ci.report(pushed, "passed", "lint", url="javascript:alert(1)", tests=["a passing test"])
+    await ci.report(pushed, "running", tests=["test_a"])
+    await ci.report(
+        pushed, "failed", url="https://ann:secret@ci/7", tests=["test\nb", "", "test_a", "x" * 999]
+    )
+    build = await ci.ended(pushed)
+    assert (build.test, build.shards[0].tests) == ("test_a", ["test_a", "test b", "x" * 200])
+    assert [check.url for check in build.ci.checks] == ["https://ci/7", ""]
+    log = await site.ask(lambda service: service.log(build.id, 0, 0))
+    assert log.done and log.text.endswith("lint: passed\ntest: failed https://ci/7\n")
+
+
+async def test_silence_loses_a_build_and_the_next_has_a_new_commit(site, ci):
+    first = await ci.begin(start_seconds=0.5)
+    lost = await ci.ended(first)
+    assert lost.state == "lost" and "(ci.start_seconds)" in lost.note
+    second = await ci.next(first)
+    assert first.commit != second.commit and site.host.tree(first.commit) == site.host.tree(second.commit)
+    assert not (await ci.report(first, "passed")).counted
+    assert (await site.change(1)).state == "queued"
+
+
+async def test_a_check_that_has_begun_has_until_the_timeout(site, ci):
+    pushed = await ci.begin(checks=("test", "lint"), start_seconds=100, timeout_seconds=1000)
+    await ci.report(pushed, "passed", "lint")
+    await site.approve(site.host.change("b"))
+    silent, leader = await ci.next(pushed), site.current.leader
+    await until(lambda: site.current.checkpoints.done["push ci"] >= 2)
+    await site.paused()
+    leader.engine.now._offset += 500
+    assert (await ci.ended(silent)).state == "lost"
+    assert (await ci.build(pushed)).state == "running"
+    leader.engine.now._offset += 600
+    assert (await ci.ended(pushed)).note == "`test` did not end in 17m (ci.timeout_seconds)"
+
+
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+@pytest.mark.parametrize("max_builds", [1, 6])
+async def test_a_tree_that_the_ci_never_runs_fails_as_unbuildable(site, ci, policy, max_builds):
+    site.configure("queue", policy=policy)
+    site.configure("ci", max_builds=max_builds)
+    await site.elect()
+    for name in ("a", "unrunnable", "c"):
+        await site.approve(site.host.change(name))
+    assert await ci.finish(1, 2, 3) == ["merged", "unbuildable", "merged"]
+
+
+@pytest.mark.parametrize("policy", ["classic", "scouted"])
+async def test_five_losses_beside_a_healthy_main_fail_nobody(site, ci, policy):
+    site.configure("queue", policy=policy)
+    errors = iter(["error"] * 5)
+    ci.judge = lambda pushed, _: next(errors, "passed") if pushed.kind == "chain" else "passed"
+    await ci.begin()
+    assert await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize("policy", ["classic", "scouted"])
+async def test_an_outage_pauses_merging_and_blames_nobody(site, ci, policy):
+    site.configure("queue", policy=policy)
+    ci.judge = lambda *_: "error"
+    await ci.begin(max_builds=4)
+    await site.approve(site.host.change("b"))
+    async with ci.serving():
+        await until(lambda: site.current.leader.engine.state.health == "red")
+    assert "the CI gave no verdict on test" in await site.paused()
+    # Builds that were pushed during the outage are still lost after main has passed.
+    late = iter(["error"] * 3)
+    ci.judge = lambda pushed, files: (pushed.kind == "chain" and next(late, None)) or honest(pushed, files)
+    assert await ci.finish(1, 2) == ["merged", "merged"]
+
+
+async def test_an_edit_of_the_checks_voids_the_builds_that_lacked_one(site, ci):
+    pushed = await ci.begin()
+    await site.current.kill()
+    site.configure("ci", checks=("test", "lint"))
+    await site.elect()
+    assert not (await ci.report(pushed, "passed")).counted
+    assert (await ci.ended(pushed)).state == "cancelled"
+    assert await ci.finish(1) == ["merged"]
