@@ -313,6 +313,17 @@ class Seat(Struct, frozen=True, gc=False):
     machine: str
 
 
+class LostShard(Struct, frozen=True, gc=False):
+    """A try at a shard that was given up while its build went on."""
+
+    shard: int
+    seat: Seat
+    started_at: float
+    lost_at: float
+    # Its worker went away with no notice.
+    died: bool
+
+
 class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     shard: int
     worker: str
@@ -378,6 +389,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     state: BuildState = "waiting"
     # Which try at its tree this is, from 1. Set once the tree is known.
     attempt: int = 0
+    # When the last of its shards was started: a shard that is moved puts this off.
     started_at: float | None = None
     # The index of the record that started it: an order that no clock can upset.
     started_index: int = 0
@@ -385,6 +397,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     seats: tuple[Seat, ...] = ()
     # Set if it was started on a team's own CI.
     ci: CiRun | None = None
+    lost_shards: tuple[LostShard, ...] = ()
     # By shard, for those whose job was slow to begin: when it did. None while it is still preparing.
     began: dict[int, float | None] = field(default_factory=dict)
     results: list[ShardResult] = field(default_factory=list)
@@ -465,6 +478,17 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     def shard_numbers(self) -> Sequence[int]:
         """The shards that it runs. Each holds one worker."""
         return self.only or range(self.shards)
+
+    @property
+    def first_started_at(self) -> float | None:
+        return self.lost_shards[0].started_at if self.lost_shards else self.started_at
+
+    @property
+    def died_on(self) -> set[str]:
+        """The machines on which a worker went away under it with no notice."""
+        return {lost.seat.machine for lost in self.lost_shards if lost.died} | {
+            *filter(None, [self.lost_machine])
+        }
 
     @property
     def began_at(self) -> float | None:

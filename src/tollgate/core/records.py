@@ -55,6 +55,8 @@ class Configured(Fact, frozen=True):
     root: int
     # Every job declares that each build really runs every test.
     runs_all_tests: bool = False
+    # The shards whose jobs have `rerun_lost_shards`.
+    movable_shards: tuple[int, ...] = ()
 
 
 class MainMoved(Fact, frozen=True):
@@ -296,6 +298,17 @@ class ShardPrepares(Fact, frozen=True):
     preparing: bool
 
 
+class ShardMoved(Fact, frozen=True):
+    """Its worker went away, so it starts again on `seat`. The first try counts for nothing."""
+
+    build: int
+    shard: int
+    seat: Seat
+    why: str
+    # That worker gave no notice.
+    died: bool
+
+
 class SymptomSeen(Fact, frozen=True):
     build: int
     symptom: Symptom
@@ -455,6 +468,7 @@ Record = (
     | Started
     | CheckReported
     | ShardPrepares
+    | ShardMoved
     | SymptomSeen
     | ShardEnded
     | BuildEnded

@@ -70,8 +70,10 @@ def _ending(change: Change, at: float, queued: int | None = None) -> Period:
 
 def worker_seconds(build: Build) -> float:
     """Of a build that has run and ended. A shard that finished early gave its worker back."""
-    seconds = max(0.0, (build.ended_at or 0.0) - (build.started_at or 0.0))
-    return seconds * build.unfinished + sum(min(result.seconds, seconds) for result in build.results)
+    seconds = max(0.0, (build.ended_at or 0.0) - (build.first_started_at or 0.0))
+    lost = {each.shard: max(0.0, each.lost_at - each.started_at) for each in build.lost_shards}
+    finished = (min(lost.get(result.shard, 0) + result.seconds, seconds) for result in build.results)
+    return seconds * build.unfinished + sum(finished)
 
 
 def has_hung(build: Build) -> bool:

@@ -20,7 +20,15 @@ GUESSED_RUN_SECONDS = 1800.0
 
 
 def seconds_run(build: Build, now: float) -> float:
-    return 0.0 if build.started_at is None else max(0.0, (build.ended_at or now) - build.started_at)
+    started_at = build.first_started_at
+    return 0.0 if started_at is None else max(0.0, (build.ended_at or now) - started_at)
+
+
+def seconds_unharmed(build: Build, now: float) -> float:
+    """For how long every one of its shards has been seen to last."""
+    seconds = seconds_run(build, now)
+    first_tries = (lost.lost_at - lost.started_at for lost in build.lost_shards)
+    return min((max(first, seconds - first) for first in first_tries), default=seconds)
 
 
 class LossRate(Struct, gc=False):
@@ -31,7 +39,7 @@ class LossRate(Struct, gc=False):
         kept = 1 - 1 / RECENT_BUILDS
         for build in builds:
             if build.started_at is not None and not build.only:
-                self.losses = self.losses * kept + bool(build.lost_machine)
+                self.losses = self.losses * kept + len(build.died_on)
                 self.seconds = self.seconds * kept + seconds_run(build, now)
 
     def chance_within(self, seconds: float, run_seconds: float | None) -> float:

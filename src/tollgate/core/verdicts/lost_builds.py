@@ -15,7 +15,7 @@ from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
 from tollgate.core.state import State
 from tollgate.core.verdicts import ci_losses
-from tollgate.core.verdicts.loss_rate import seconds_run
+from tollgate.core.verdicts.loss_rate import seconds_unharmed
 
 UNBUILDABLE_ABORTS = 3
 # Retries avoid the machine of the last try. So after this many, the pool has no other to offer.
@@ -180,7 +180,7 @@ def _longest_run(state: State, candidates: Iterable[Candidate], since: Build, no
     """Of their builds with every shard, that have run since that build started."""
     whole = (build for each in candidates for build in state.builds_of(each) if not build.only)
     recent = (build for build in whole if build.live or build.ended_index > since.started_index)
-    return max((seconds_run(build, now) for build in recent), default=0.0)
+    return max((seconds_unharmed(build, now) for build in recent), default=0.0)
 
 
 def _rounds(deaths: Sequence[Build]) -> list[Build]:
@@ -188,5 +188,7 @@ def _rounds(deaths: Sequence[Build]) -> list[Build]:
     rounds: list[Build] = []
     for build in sorted(deaths, key=lambda each: each.ended_index):
         if not rounds or build.started_index > rounds[-1].ended_index:
-            rounds.append(build)
+            # A machine that went away under a shard's second try is a round of its own.
+            moved_to = {build.seat(lost.shard).machine for lost in build.lost_shards if lost.died}
+            rounds += [build] * (1 + (build.lost_machine in moved_to))
     return rounds
