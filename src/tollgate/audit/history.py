@@ -62,6 +62,8 @@ class Build:
     era: Era
     landed_before: int
     started: Event | None = None
+    # Its `shard_moved` records.
+    moves: list[Event] = field(default_factory=list)
     # The `shard_ended` records between its start and its end.
     results: list[Event] = field(default_factory=list)
     endings: list[Event] = field(default_factory=list)
@@ -312,6 +314,10 @@ class History:
         if (build := self.builds.get(event["build"])) and not build.endings:
             build.started, build.results = event, []
 
+    def _on_shard_moved(self, event: Event) -> None:
+        if (build := self.builds.get(event["build"])) and build.state == "running":
+            build.moves.append(event)
+
     def _on_symptom_seen(self, event: Event) -> None:
         if (build := self.builds.get(event["build"])) and build.state == "running":
             build.tell(event["index"], test := event["symptom"]["test"], is_hung=not test)
@@ -328,7 +334,7 @@ class History:
             ):
                 build.candidate.failures.append(build)
             if build.started and event["result"]["outcome"] == "passed":
-                for seat in build.started["seats"]:
+                for seat in (*build.started["seats"], *(move["seat"] for move in build.moves)):
                     if seat["worker"] == event["result"]["worker"]:
                         latest = max(self.passed_on.get(seat["machine"], 0), build.started["index"])
                         self.passed_on[seat["machine"]] = latest

@@ -45,8 +45,8 @@ def _told(build: Build, causes: Iterable[str]) -> int:
 
 
 def _began(build: Build) -> tuple[int, float]:
-    """The record of its start, and the time."""
-    return (build.started["index"], build.started["at"]) if build.started else (0, 0.0)
+    """The record of its start, and the time at which its last shard started."""
+    return (build.started["index"], [build.started, *build.moves][-1]["at"]) if build.started else (0, 0.0)
 
 
 def _passed_at(build: Build) -> float:
@@ -142,6 +142,7 @@ class _Check:
         margin, proved = MARGIN * _seconds(early), self._ladder.proved_index
         self._require(
             all(each.planned["purpose"] == "queue" and _passed_at(each) < proved for each in witnesses)
+            and not (early.moves or late.moves)
             and _began(early)[1] >= _began(first)[1] + margin
             and _passed_at(early) < index
             and self._opened < _began(late)[0] < index

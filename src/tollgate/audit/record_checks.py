@@ -85,6 +85,8 @@ class _Checker:
             # A probe for a partner is on an earlier main. It is a scout, so it can decide nothing.
             case "planned" if self._history.main and (event["kind"], event.get("purpose")) != PROBE:
                 self._base(event)
+            case "shard_moved":
+                self._move(event)
             case "build_ended" if event["state"] == "passed":
                 self._pass(event["build"])
             case "landing_intended":
@@ -168,10 +170,34 @@ class _Checker:
         missing |= {result["shard"] for result in results if result["outcome"] != "passed"}
         self._require("shards", not missing, f"build {id} passed without its shards {sorted(missing)}")
 
+    def _move(self, event: Event) -> None:
+        if not (build := self._build(event["build"])):
+            return
+        shard, configured = event["shard"], self._history.configured
+        what = f"shard {shard} of build {event['build']} ran again alone"
+        if configured:
+            self._require(
+                "shards", shard in configured.get("movable_shards", ()), f"{what}, which its job forbids"
+            )
+        else:
+            self._skip(TRIMMED)
+        is_for_queue = (build.planned["kind"], build.planned.get("purpose", "queue")) == ("chain", "queue")
+        self._require("control", is_for_queue, f"{what}, though a proof may rest on when it began")
+        has_ended = any(each["result"]["shard"] == shard for each in build.results)
+        is_open = build.state == "running" and not (build.told or has_ended)
+        if self._require("void", is_open, f"{what} after news of its outcome") and build.started:
+            seats: dict[int, Event] = dict(zip(_shards(build), build.started["seats"], strict=False))
+            first = seats.get(shard) or event["seat"]
+            is_new = first["worker"] != event["seat"]["worker"] and all(
+                each["shard"] != shard for each in build.moves
+            )
+            self._require("shards", is_new, f"{what} twice, or on the worker that lost it")
+
     def _own_results(self, build: Build) -> list[Event]:
         """Those that came from the shard's own seat, for the build's own tree."""
         workers = [seat["worker"] for seat in build.started["seats"]] if build.started else []
         seats = dict(zip(_shards(build), workers, strict=False))
+        seats |= {move["shard"]: move["seat"]["worker"] for move in build.moves}
         # After an edit of the jobs, main's tree is known only from an earlier record.
         if any_tree := build.tree is None and self._history.trimmed:
             self._skip(TRIMMED)

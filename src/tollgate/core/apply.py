@@ -19,6 +19,7 @@ from tollgate.core.model import (
     Change,
     ChangeState,
     Confirmed,
+    LostShard,
     ShardResult,
     Span,
 )
@@ -42,6 +43,8 @@ def apply(state: State, record: r.Record) -> None:
             _end_shard(state, state.builds[record.build], record.result)
         case r.ShardPrepares():
             state.builds[record.build].began[record.shard] = None if record.preparing else record.at
+        case r.ShardMoved():
+            _move_shard(state.builds[record.build], record)
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
             _note_sign(state, state.builds[record.build], record.symptom.test or HUNG)
@@ -498,6 +501,15 @@ def _open_ladder(state: State, record: r.LadderOpened) -> None:
 def _count_attempt(state: State, build: Build) -> None:
     if build.live and (tree := state.candidates[build.candidate].tree):
         build.attempt = state.attempts[tree] = state.attempts.get(tree, 0) + 1
+
+
+def _move_shard(build: Build, record: r.ShardMoved) -> None:
+    shard, seats = record.shard, dict(zip(build.shard_numbers, build.seats, strict=True))
+    build.lost_shards += (
+        LostShard(shard, seats[shard], build.first_started_at or 0, record.at, record.died),
+    )
+    build.seats, build.started_at = tuple((seats | {shard: record.seat}).values()), record.at
+    build.began[shard] = record.at
 
 
 def _end_shard(state: State, build: Build, result: ShardResult) -> None:

@@ -154,6 +154,8 @@ class Attempt:
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
+    # For each shard that was moved: the worker that had it first.
+    lost_workers: dict[int, str] = field(default_factory=dict)
     # The shards' stored outcomes, each checked as it came. A deposed leader may have a shard run again.
     outcomes: set[tuple[int, str]] = field(default_factory=set)
     # It stays void, though its path could land: a promotion was undone, or its merge was disowned.

@@ -120,6 +120,7 @@ class LadderReferee:
             promise(3, runs_all_tests and "witnesses" in cited, f"{what} is out of turn")
             early, late = witnesses = [self._builds[id] for id in cited["witnesses"]]
             passed = all(each.state == "passed" and each.is_whole and not each.subject for each in witnesses)
+            promise(3, not (early.lost_workers or late.lost_workers), f"a witness of {what} began twice")
             margin = MARGIN * early.seconds
             is_early = early.started_at >= first.started_at + margin and early.ended < second.started
             is_late = ladder.opened < late.started < second.started

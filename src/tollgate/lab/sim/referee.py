@@ -73,6 +73,7 @@ class Referee:
         self._main_has_failed = False
         # The jobs declare it, so what a diff shows makes no difference.
         self._runs_all_tests = False
+        self._movable_shards: list[int] = []
         self._records = 0
         self._prospects = Prospects()
         self._intent: Json | None = None
@@ -237,6 +238,7 @@ class Referee:
             self._cover(id, [commit for commit in self._covers(id) if commit not in record["commits"]])
 
     def _on_configured(self, record: Json) -> None:
+        self._movable_shards = record.get("movable_shards", self._movable_shards)
         self._runs_all_tests = record.get("runs_all_tests", self._runs_all_tests)
         if self._runs_all_tests:
             self._failures.clear()
@@ -303,9 +305,26 @@ class Referee:
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
 
+    def _on_shard_moved(self, record: Json) -> None:
+        build, shard, worker = self.builds[record["build"]], record["shard"], record["seat"]["worker"]
+        what, place = f"shard {shard} of build {build.id} moved", build.shards.index(shard)
+        promise(1, shard in self._movable_shards, f"{what}, though its job may split its tests anew")
+        promise(3, (build.kind, build.purpose) == ("chain", "queue"), f"{what} within a proof")
+        is_open = build.state == "live" and build.workers and (shard, "passed") not in build.outcomes
+        promise(4, is_open and not (build.failed or build.silent), f"{what} after news of its outcome")
+        promise(4, shard not in build.lost_workers, f"{what} twice")
+        promise(4, worker != build.workers[place], f"{what} to the worker that lost it")
+        build.lost_workers[shard], build.workers[place] = build.workers[place], worker
+        build.started_at = record["at"]
+
     def _runs(self, build: Attempt) -> list[Run]:
         runs = self._workers.history.get(build.id, [])
-        return [run for run in runs if [seat.worker for seat in run.seats] == build.workers]
+        seated = dict(zip(build.shards, build.workers, strict=False))
+        first, moved = seated | build.lost_workers, {(shard, seated[shard]) for shard in build.lost_workers}
+        offers = ({shard: run.seat(shard).worker for shard in run.shards} for run in runs)
+        return [
+            run for run, offer in zip(runs, offers, strict=True) if offer == first or offer.items() <= moved
+        ]
 
     def _builds_like(self, build: Attempt) -> list[Attempt]:
         """Every build of the same changes that is not void."""

@@ -141,7 +141,7 @@ class Workers:
         held = order.held
         runs, shards = self.history.setdefault(held.build, []), tuple(sorted(offer))
         for run in reversed(runs):
-            if all(run.seat(shard) == seat for shard, seat in offer.items()):
+            if all(shard in run.shards and run.seat(shard) == seat for shard, seat in offer.items()):
                 return run
         seats = tuple(offer[shard] for shard in shards)
         runs.append(
