@@ -84,6 +84,10 @@ class Hub:
     def reports(self) -> Iterator[Report]:
         return (worker.report for worker in self._workers.values() if worker.report)
 
+    @property
+    def workers(self) -> int:
+        return len(self._workers)
+
     def tell_workers_it_ails(self) -> None:
         for attachment in self._attachments:
             attachment.link.send(Ailing())

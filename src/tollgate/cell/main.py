@@ -37,7 +37,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 
     def status() -> CellStatus:
-        workers, problem = sum(1 for _ in hub.reports()), disk.problem or relay.problem
+        workers, problem = hub.workers, disk.problem or relay.problem
         return CellStatus(name, hub.led, hub.epoch, workers, problem, relay.out_of_reach)
 
     async def health(request: web.Request) -> web.Response:
@@ -109,7 +109,7 @@ def _metrics(hub: Hub, relay: Relay) -> CollectorRegistry:
     registry.register(relay.received)
     registry.register(relay.sent)
     for name, meaning, read in (
-        ("workers", "Workers attached to this cell.", lambda: sum(1 for _ in hub.reports())),
+        ("workers", "Workers attached to this cell.", lambda: hub.workers),
         ("busy_workers", "Those that hold a shard.", lambda: sum(bool(each.held) for each in hub.reports())),
         ("led", "1 while a leader is connected.", lambda: hub.led),
         ("epoch", "The epoch of the last leader that connected.", lambda: hub.epoch),
