@@ -39,6 +39,7 @@ class Case(NamedTuple):
     rough: bool = False
     # The job does not declare that it runs every test.
     undeclared: bool = False
+    rerun_lost_shards: bool = False
     # Gives the workload's job `rerun_minutes`.
     short: float | None = None
     # A directory of SEED/NAME.jsonl.gz, to play in place of the generated workloads.
@@ -89,7 +90,13 @@ def simulation_of(case: Case, make_policy: MakePolicy | None = None) -> Simulati
     workload = with_new_leaders(workload_of(case), *(range(60, 360, 60) if case.rough else ()))
     queue = Queue(policy=case.policy, thin_chain=case.thin)
     usual = partial(Scouted, tuning=case.tuning) if case.policy == "scouted" else POLICIES[case.policy]
-    config = sim_config(workload, queue, squash=case.squash, runs_all_tests=not case.undeclared)
+    config = sim_config(
+        workload,
+        queue,
+        squash=case.squash,
+        runs_all_tests=not case.undeclared,
+        rerun_lost_shards=case.rerun_lost_shards,
+    )
     return Simulation(workload, config, make_policy or usual, ROUGH if case.rough else None)
 
 

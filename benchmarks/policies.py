@@ -82,6 +82,7 @@ def main() -> None:
 @click.option("--thin", is_flag=True, help="Set `queue.thin_chain`.")
 @click.option("--squash", is_flag=True)
 @click.option("--undeclared", is_flag=True, help="Leave `runs_all_tests` off.")
+@click.option("--rerun-lost-shards", is_flag=True, help="Set that key of the job.")
 @click.option("--short", type=float, help="The job can run named tests, in so many minutes.")
 @click.option("--rough", is_flag=True, help="Slow merges and checkouts, and a new leader every hour.")
 @click.option("--files", type=click.Path(exists=True, path_type=Path))

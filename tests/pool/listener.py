@@ -16,6 +16,8 @@ class Recorder:
         self.symptoms = defaultdict(list)
         self.preparing = []
         self.lost = {}
+        # By build and shard: whether its worker died. None refuses every move.
+        self.moved = None
         self.changes = {}
         self.aborted = {}
         self.limit = UNLEARNT
@@ -48,6 +50,13 @@ class Recorder:
     def shard_ended(self, build, result):
         assert self.seat(build, result.shard).worker == result.worker
         self.results[build].append(result)
+
+    def move_shard(self, build, shard, seat, why, died):
+        if self.moved is None or (build, shard) in self.moved:
+            return False
+        self.moved[build, shard] = died
+        self.started[build] = (*self.started[build][:shard], seat, *self.started[build][shard + 1 :])
+        return True
 
     def build_lost(self, build, why, machine):
         assert build in self.started and build not in self.lost

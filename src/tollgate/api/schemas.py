@@ -149,6 +149,8 @@ class ShardView(Struct, kw_only=True):
     job: str
     worker: str
     machine: str
+    # The worker that had it first, if that went away and it ran again alone.
+    lost_worker: str | None = None
     outcome: Outcome | None = None
     seconds: float | None = None
     # The test that failed it, or else the first that it named, and all those on record.

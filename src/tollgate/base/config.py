@@ -93,6 +93,10 @@ class Job(Section, frozen=True, kw_only=True):
     # made and no change owes tests. It is off since a job that does select could then land a broken change.
     # Turn it on for any job of which it is true. See journal/jobs-that-run-everything.md.
     runs_all_tests: bool = False
+    # A shard whose worker is lost runs again alone, which saves the work of the build's other shards. It is
+    # off since a job that splits its tests anew on each run could then skip some, and pass. Turn it on if a
+    # shard's tests depend only on its number and the checkout. See journal/lost-shards.md.
+    rerun_lost_shards: bool = False
     # Whether it can run only the tests that it is asked for. Unset: it can if it has `test_output`. Turn it
     # on for any other job that reads TOLLGATE_ONLY_TESTS.
     runs_named_tests: bool | None = None
@@ -326,6 +330,11 @@ class Config(Section, frozen=True, kw_only=True):
     def focusing_shards(self) -> frozenset[int]:
         jobs = (job for job in self.jobs for _ in range(job.shards))
         return frozenset(shard for shard, job in enumerate(jobs) if job.can_focus)
+
+    @property
+    def movable_shards(self) -> tuple[int, ...]:
+        jobs = (job for job in self.jobs for _ in range(job.shards))
+        return tuple(shard for shard, job in enumerate(jobs) if job.rerun_lost_shards)
 
     @property
     def dashboard_url(self) -> str:

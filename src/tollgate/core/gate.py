@@ -27,7 +27,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, main_health
+from tollgate.core.verdicts import controls, lost_shards, main_health
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
@@ -163,7 +163,11 @@ class Gate:
         if not self._is_configured():
             config, root = self._config, self.state.next_candidate
             job, method = config.job_digest, config.repo.merge_method
-            self._at(now).write(r.Configured(now, job, config.shards, method, root, config.runs_all_tests))
+            self._at(now).write(
+                r.Configured(
+                    now, job, config.shards, method, root, config.runs_all_tests, config.movable_shards
+                )
+            )
 
     def arrived(self, now: float, commit: str, id: int) -> None:
         """To tell of many in turns: after `doubt_main`, and before the `main_read` of that commit."""
@@ -334,6 +338,15 @@ class Gate:
             self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
         elif failure and (not build.unfinished or (build.fail_fast and not self.planner.goes_on(build))):
             self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
+
+    def move_shard(self, now: float, build_id: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
+        """Whether `seat` now has that lost shard. If not, report the build as lost."""
+        build = self.state.builds.get(build_id)
+        if build is None or shard not in self._config.movable_shards:
+            return False
+        if may := lost_shards.may_move(self.state, build, shard, seat, died=died):
+            self._at(now).write(r.ShardMoved(now, build_id, shard, seat, why, died))
+        return may
 
     def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:
         """`machine` is set if it went away under the build."""

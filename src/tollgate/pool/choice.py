@@ -6,6 +6,8 @@
 from collections.abc import Sequence, Set
 from itertools import chain, islice, zip_longest
 
+from msgspec.structs import replace
+
 from tollgate.core.effects import Dispatch
 from tollgate.pool.machine_health import doubtful_machines
 from tollgate.pool.placement import Placement, Request
@@ -46,6 +48,19 @@ def choose_workers(
     wishes = (barred | disliked.difference(prefer) for disliked in (sick | used, sick))
     avoid = next((names for names in wishes if stock.outside(names)[1] >= count), barred)
     return _arrange(request, _gather(count, stock, prefer, avoid), copies)
+
+
+def choose_stand_in(
+    placement: Placement, shard: int, roster: Roster, copies: Sequence[Placement]
+) -> Worker | None:
+    """A worker that can take a lost shard at once. Only the leader that started the build has its order."""
+    if (request := placement.request) is None:
+        return None
+    first, machine = request.dispatch, placement.seats[shard].machine
+    again = replace(first, shards=1, only=(shard,), attempt=first.attempt + 1, avoid=(*first.avoid, machine))
+    others = [copy for copy in copies if copy is not placement]
+    workers = choose_workers(Request(again, request.ticket), roster, roster.stock(request.needs), others)
+    return workers[0] if workers else None
 
 
 def _barred(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> set[str]:

@@ -23,6 +23,9 @@ class PoolListener(Protocol):
     def shard_ended(self, build: int, result: ShardResult) -> None:
         """May be late or repeated. Report `build_started` first."""
 
+    def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
+        """Its worker went away, and `died` if with no notice. Whether it is to run again on `seat`."""
+
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
         """`machine` is set only if a worker went away with no notice."""
 

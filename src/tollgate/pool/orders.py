@@ -13,7 +13,7 @@ from tollgate.protocol.abilities import Abilities, needs_of
 from tollgate.protocol.messages import Held, Limit, Start
 
 # Workers are not sent these keys of a job, so they need not know them.
-LEADERS_KEYS = {"runs_all_tests", "runs_named_tests"}
+LEADERS_KEYS = {"rerun_lost_shards", "runs_all_tests", "runs_named_tests"}
 
 
 def _for_workers(job: Job) -> Job:

@@ -25,7 +25,7 @@ class Request:
 class Stage(Enum):
     # Some workers have yet to accept. If one fails, the build only goes back to the queue.
     OFFERED = auto()
-    # The core knows its seats. If a worker fails, the build is lost.
+    # The core knows its seats. If a worker fails, its shard is moved or the build is lost.
     STARTED = auto()
     # The core knows that too, and hears nothing more of it.
     LOST = auto()
@@ -43,6 +43,8 @@ class Placement:
     # Shards by number: those whose result was passed on, and those not yet seen on their worker.
     ended: set[int] = field(default_factory=set)
     unseen: set[int] = field(default_factory=set)
+    # Those that were given to another worker after the start.
+    moved: set[int] = field(default_factory=set)
     # The shards that the listener takes to be preparing.
     preparing: set[int] = field(default_factory=set)
     # The shards whose workers have said that they are leaving.
@@ -80,6 +82,16 @@ class Placements:
         placement.unseen = placement.seats.keys() - placement.ended
         for shard in placement.unseen:
             self.by_worker[placement.seats[shard].worker] = (placement, shard)
+
+    def move(self, placement: Placement, shard: int, seat: Seat) -> list[str]:
+        """Returns the workers that it concerns."""
+        vacated = self.vacate([(placement, shard)])
+        placement.seats[shard], self.by_worker[seat.worker] = seat, (placement, shard)
+        placement.moved.add(shard)
+        placement.unseen.add(shard)
+        placement.preparing.discard(shard)
+        placement.leaving.discard(shard)
+        return [*vacated, seat.worker]
 
     def set_tree(self, placement: Placement, tree: str) -> None:
         placement.tree = tree

@@ -37,6 +37,9 @@ class PoolReports:
     def shard_ended(self, build: int, result: ShardResult) -> None:
         self._engine.submit(Gate.shard_ended, build, result)
 
+    def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
+        return self._engine.submit(Gate.move_shard, build, shard, seat, why, died)
+
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
         self._engine.submit(Gate.build_lost, build, why, machine)
 

@@ -152,6 +152,8 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         ShardView(shard=shard, job=names[shard], worker=seat.worker, machine=seat.machine)
         for shard, seat in zip(build.shard_numbers, build.seats, strict=False)
     ]
+    for lost in build.lost_shards:
+        shards[build.shard_numbers.index(lost.shard)].lost_worker = lost.seat.worker
     for result in build.results:
         shard = shards[build.shard_numbers.index(result.shard)]
         shard.outcome, shard.seconds = result.outcome, result.seconds
@@ -179,7 +181,7 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         test=build.failure.test if build.failure else None,
         conflicts=row.conflicts,
         planned_at=build.planned_at,
-        started_at=build.started_at,
+        started_at=build.first_started_at,
         ended_at=build.ended_at,
         shards=shards,
         ci=build.ci,

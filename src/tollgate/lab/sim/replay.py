@@ -66,7 +66,12 @@ class Delays(NamedTuple):
 
 
 def sim_config(
-    workload: Workload, queue: Queue | None = None, *, squash: bool = False, runs_all_tests: bool = False
+    workload: Workload,
+    queue: Queue | None = None,
+    *,
+    squash: bool = False,
+    runs_all_tests: bool = False,
+    rerun_lost_shards: bool = False,
 ) -> Config:
     return Config(
         repo=Repo(url="simulated", merge_method="squash" if squash else "merge"),
@@ -76,6 +81,7 @@ def sim_config(
                 shards=workload.header.shards,
                 timeout_seconds=workload.header.timeout_seconds,
                 runs_all_tests=runs_all_tests,
+                rerun_lost_shards=rerun_lost_shards,
                 runs_named_tests=bool(workload.header.rerun_minutes) or None,
             ),
         ),

@@ -110,6 +110,9 @@ class Leader:
     def shard_ended(self, build: int, result: ShardResult) -> None:
         self.gate.shard_ended(self._clock(), build, result)
 
+    def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
+        return self.gate.move_shard(self._clock(), build, shard, seat, why, died)
+
     def build_lost(self, build: int, why: str, machine: str | None) -> None:
         self.gate.build_lost(self._clock(), build, why, machine)
 
