@@ -79,6 +79,11 @@ def test_latency():
     assert "tollgate status" in run("latency", "--queued=2", "--workers=2", RUNS=1)
 
 
+def test_leader_turns():
+    figures = json.loads(run("leader_turns", "--queued=10", "--workers=8", "--seconds=0.1"))
+    assert figures["terms"] >= 1 and len(figures["healthz_p50_p99_max"]) == 4
+
+
 def test_partners():
     assert "| smoke | " in run("partners", "smoke", "--seeds=1", "--processes=1")
 

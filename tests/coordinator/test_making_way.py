@@ -84,8 +84,9 @@ async def pair(tmp_path, monkeypatch):
         yield pair
 
 
-def leader(own_problem=None):
-    return SimpleNamespace(own_problem=own_problem, is_cut_off=lambda: True)
+def leader(own_problem=None, *, is_swamped=False):
+    load = SimpleNamespace(is_swamped=is_swamped)
+    return SimpleNamespace(own_problem=own_problem, is_cut_off=lambda: True, load=load)
 
 
 async def test_a_leader_whose_fetches_take_three_times_as_long_as_a_peers_stays(pair):
@@ -199,6 +200,25 @@ async def test_a_leader_that_no_standby_can_connect_to_makes_way(pair):
     assert watch.notices == ["coordinator b can't connect to the leader"]
     with pytest.raises(Stranded, match="takes no connections"):
         await make_way(pair, "a", leader("takes no connections"))
+
+
+async def test_but_not_while_it_is_only_too_busy_to_answer(pair):
+    busy = leader("takes no connections", is_swamped=True)
+    staying = asyncio.create_task(make_way(pair, "a", busy))
+    await until(lambda: pair.asked > 3 * PEERS_LEAD or staying.done())
+    assert not staying.done()
+    busy.load.is_swamped = False
+    with pytest.raises(Stranded, match="takes no connections"):
+        await staying
+
+
+async def test_a_busy_leader_that_the_origin_refuses_still_makes_way(pair):
+    async def refuse():
+        raise Unavailable("this key is read-only")
+
+    pair.mirror.require_push_access = refuse
+    with pytest.raises(Stranded, match="can't push to the origin"):
+        await race(make_way(pair, "a", leader(is_swamped=True)), until(lambda: pair.asked > 100 * PEERS_LEAD))
 
 
 async def test_an_idle_leader_that_renews_no_lease_says_that_the_store_is_gone(pair, monkeypatch):

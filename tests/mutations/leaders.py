@@ -4,6 +4,8 @@ from tests.mutations.mutation import Mutation
 
 SICK = "tests/cluster/test_sick_nodes.py"
 MAKING_WAY = "tests/coordinator/test_making_way.py"
+OVERLOAD = "tests/coordinator/test_overload.py"
+FOLLOWER = "tests/coordinator/test_follower.py"
 DRAINING = "tests/cluster/test_draining.py"
 
 # For each file: its checks as (name, code, what stands there without it, the tests that answer for it).
@@ -35,7 +37,31 @@ LISTED = {
             "elif False:",
             MAKING_WAY,
         ),
+        ("overload moves no leader", "self._leader.load.is_swamped", "False", MAKING_WAY),
+        ("it excuses no refusal", " and not is_sure", "", MAKING_WAY),
         ("one slow answer moves no leader", "if has_failed else SILENT_LEAD_SECONDS", "", MAKING_WAY),
+    ),
+    "coordinator/leadership/overload.py": (
+        ("a busy loop keeps its lease", "await store.renew(term)", "pass", OVERLOAD),
+        ("a blocked loop lets its lease go", "if is_working and (", "if (", OVERLOAD),
+        ("so does one that spins", " < HELPED_UNTIL", "", OVERLOAD),
+    ),
+    "coordinator/storage/follower.py": (
+        ("a copy is checked", "not await has_record(self._store, state.index, last)", "False", FOLLOWER),
+        (
+            "a term's state is not kept",
+            "self._loader.load(), None",
+            "self._loader.load(), self._copy",
+            FOLLOWER,
+        ),
+    ),
+    "core/ledger.py": (
+        (
+            "a void build that waits to be cancelled takes no news",
+            "self._doomed.pop(id, None)",
+            "self._doomed.pop(id) if id == next(iter(self._doomed), 0) else None",
+            "tests/stories/test_deep_chains.py",
+        ),
     ),
     "coordinator/leadership/push_trial.py": (
         ("one lucky push moves no leader", "range(PEERS_PASSES)", "range(1)", MAKING_WAY),

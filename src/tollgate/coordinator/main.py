@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import itertools
 from pathlib import Path
 
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
@@ -12,6 +13,7 @@ from tollgate.coordinator.http.server import Api
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.leadership.overload import LeaseHelper
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
@@ -21,7 +23,9 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.connect import open_store
 
-COLLECT_SECONDS = 600.0
+COLLECT_SECONDS = 2
+# Between full collections, and the same while it leads with more than a short queue.
+FULL_SECONDS, BUSY_FULL_SECONDS, SHORT_QUEUE = 600, 6 * 3600, 1000
 NEVER = 2**30
 
 
@@ -45,13 +49,21 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         await mirror.open()
         stack.push_async_callback(mirror.close)
         stack.push_async_callback(merger.close)
-        await race(election.run(), disk.run(), _collect_seldom())
+        await race(
+            election.run(),
+            disk.run(),
+            LeaseHelper(config, election.last_renewal).run(),
+            _collect_garbage(election),
+        )
 
 
-async def _collect_seldom() -> None:
-    """With thousands queued, a full collection stops the loop for 0.4 s, and finds next to nothing."""
-    gc.freeze()
+async def _collect_garbage(election: Election) -> None:
+    """Only among new objects: with thousands queued, a full collection stops the loop, and finds little."""
     gc.set_threshold(*gc.get_threshold()[:2], NEVER)
-    while True:
+    for seconds in itertools.count(COLLECT_SECONDS, COLLECT_SECONDS):
+        gc.freeze()
         await asyncio.sleep(COLLECT_SECONDS)
+        is_busy = election.leader and len(election.leader.engine.state.queue) > SHORT_QUEUE
+        if seconds % (BUSY_FULL_SECONDS if is_busy else FULL_SECONDS) == 0:
+            gc.unfreeze()
         gc.collect()

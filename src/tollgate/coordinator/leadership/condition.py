@@ -10,6 +10,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.outbox import Outbox
+from tollgate.coordinator.leadership.overload import LoopLoad
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.engine import Engine
@@ -42,6 +43,7 @@ class Condition:
     host_check: HostCheck
     # Completes a sentence about the leader. It leaves /healthz alone, since the leader serves all else.
     handicap: str | None = field(default=None, init=False)
+    load: LoopLoad = field(default_factory=LoopLoad, init=False)
     _host_problem: str | None = field(default=None, init=False)
 
     async def check_host(self) -> None:

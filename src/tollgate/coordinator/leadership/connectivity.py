@@ -28,6 +28,9 @@ STRANDED_CHECKS = 3
 PEERS_LEAD, LEAD_SECONDS = 8, 2.0
 # If its own test has only had no answer yet, one slow request may explain that.
 SILENT_LEAD_SECONDS = 20.0
+# If its loop is swamped, that may explain any test that failed by a timeout.
+SWAMPED_LEAD_SECONDS = 300.0
+CANT_FETCH, CANT_PUSH = "can't fetch from the origin", "can't push to the origin"
 
 
 async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
@@ -46,7 +49,7 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
     if not reads_store:
         return "can't use the store"
     if not (fetches and pushes):
-        return f"can't {'push to' if fetches else 'fetch from'} the origin"
+        return CANT_PUSH if fetches else CANT_FETCH
     return None if context.config.ci or any(reached) else "has no cell that it reaches and that reaches it"
 
 
@@ -63,8 +66,8 @@ async def make_way(context: CoordinatorContext, name: str, leader: Condition) ->
         await asyncio.sleep(CHECK_SECONDS)
         checks = checks + 1 if leader.own_problem or leader.is_cut_off() else 0
         if peers and checks >= STRANDED_CHECKS:
-            contest = _Contest(context)
-            await race(contest.prove_fit(name, leader), *(contest.follow(*peer) for peer in peers.items()))
+            contest = _Contest(context, leader)
+            await race(contest.prove_fit(name), *(contest.follow(*peer) for peer in peers.items()))
         elif not peers and context.mirror.push_trouble:
             # No other push may come to show that the trouble is over.
             await works(context.mirror.require_push_access())
@@ -73,17 +76,17 @@ async def make_way(context: CoordinatorContext, name: str, leader: Condition) ->
 class _Contest:
     """It ends when the leader passes one test, or a peer has a clear lead."""
 
-    def __init__(self, context: CoordinatorContext) -> None:
-        self._context = context
+    def __init__(self, context: CoordinatorContext, leader: Condition) -> None:
+        self._context, self._leader = context, leader
         # Of the leader's last failed test.
         self._why, self._failed_from = "", -math.inf
         # By peer: when the first of its present run of passes ended.
         self._passing_since: dict[str, float] = {}
 
-    async def prove_fit(self, name: str, leader: Condition) -> None:
+    async def prove_fit(self, name: str) -> None:
         while True:
             began = time.monotonic()
-            if not (problem := leader.own_problem or await why_unfit(self._context, name)):
+            if not (problem := self._leader.own_problem or await why_unfit(self._context, name)):
                 return
             self._why, self._failed_from = problem, began
             await asyncio.sleep(RETRY_SECONDS if self._passing_since else CHECK_SECONDS)
@@ -100,6 +103,9 @@ class _Contest:
             # A test that began earlier may have met an outage that is over.
             has_failed = self._failed_from > since
             lead_seconds = LEAD_SECONDS if has_failed else SILENT_LEAD_SECONDS
+            is_sure = has_failed and self._why in (self._context.disk.problem, CANT_FETCH, CANT_PUSH)
+            if self._leader.load.is_swamped and not is_sure:
+                lead_seconds = SWAMPED_LEAD_SECONDS
             if passes >= PEERS_LEAD and time.monotonic() - since >= lead_seconds:
                 why = self._why or "gets no answer from the origin or the store"
                 raise Stranded(f"this coordinator {why}, and {peer} is fit to lead")

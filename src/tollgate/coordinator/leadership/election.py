@@ -20,7 +20,7 @@ from tollgate.coordinator.leadership.making_way import (
 )
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
-from tollgate.coordinator.storage.snapshots import Loader
+from tollgate.coordinator.storage.follower import Follower
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import StoreUnavailable, Term
@@ -50,8 +50,9 @@ class Election:
         self.why_leaderless = ELECTING
         # Notified when either of those changes.
         self.changed = Notifier()
+        self._term: Term | None = None
         self._renewed_at = 0.0
-        self._loader = Loader(context.store)
+        self._follower = Follower(context.store)
         # A standby's last look at the other's term: its answer, or None if it has stopped giving any.
         self._looked: tuple[Term, CoordinatorHealth | None] | None = None
 
@@ -61,6 +62,10 @@ class Election:
         overdue = time.monotonic() - self._renewed_at > SILENT_LEASES * self._lease_seconds
         trouble = self.leader.engine.trouble if self.leader else None
         return trouble or ("the store does not answer" if overdue else None)
+
+    def last_renewal(self) -> tuple[Term, float] | None:
+        """Its own term, and when the loop last renewed that. Another thread asks."""
+        return (term, self._renewed_at) if (term := self._term) else None
 
     def health(self) -> CoordinatorHealth:
         config, disk = self._context.config, self._context.disk.problem
@@ -81,7 +86,7 @@ class Election:
     async def run(self) -> None:
         while True:
             config, folder = self._context.config, self._context.folder
-            following = [follow_as_standby(config, folder, self._store)]
+            following = [self._follower.run(), follow_as_standby(config, folder, self._store)]
             if config.repo.dry_run:
                 following.append(RestoreNotes(folder, dry_run=True).follow_as_standby(self._store))
             await self._lead(
@@ -134,6 +139,7 @@ class Election:
         log.info("leading", epoch=term.epoch)
         rest = self._lease_seconds
         self._note_renewal()
+        self._term = term
         try:
             await race(keep_lease(self._store, term, rest, self._note_renewal), self._serve(term))
         except EpochTooLow as error:
@@ -149,6 +155,7 @@ class Election:
             known = isinstance(error, TollgateError)
             self.why_leaderless = str(error) if known else f"{self.name} failed as leader: see its log"
         finally:
+            self._term = None
             self._announce(None, None)
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(RESIGN_SECONDS):
@@ -164,13 +171,14 @@ class Election:
             self._context.mirror.pace.note_other_pusher()
         self.why_leaderless = f"the new leader, {self.name}, is reading the queue from the store"
         try:
-            state = await self._loader.load()
+            state = await self._follower.take()
         finally:
             self.why_leaderless = ELECTING
         leader = Leader(self._context, term, state)
         self._announce(leader, None)
         await race(
             leader.run(),
+            leader.condition.load.run(),
             make_way(self._context, self.name, leader.condition),
             make_way_for_commits(self._context, self.name, leader.condition),
             make_way_for_pushes(self._context, self.name, leader.condition),

@@ -22,6 +22,7 @@ from tollgate.core.ledger import BrokenInvariant
 from tollgate.core.records import Record, encode_record
 from tollgate.core.requests import Requests
 from tollgate.git.origin.origin import Mark
+from tollgate.runtime.turns import Turns
 from tollgate.store.backend import BATCH_BYTES, PIECE_BYTES
 from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.store.stride import Stride
@@ -35,6 +36,7 @@ RETRY_SECONDS = 0.2
 # Planning rests for a multiple of the time that it took, so that it can't starve merges and requests.
 REST_FACTOR = 4
 LONGEST_REST_SECONDS = 0.2
+EFFECTS_AT_ONCE = 100
 
 
 class Clock:
@@ -137,6 +139,7 @@ class Engine:
 
     async def run(self, act: Callable[[Sequence[Record], Sequence[Effect]], None]) -> None:
         waiters: list[asyncio.Future[None]] = []
+        turns = Turns()
         try:
             while True:
                 await self._has_work.wait()
@@ -146,7 +149,10 @@ class Engine:
                 self._records, self._effects, self._waiters = [], [], []
                 if records or waiters:
                     await self._append_all(records)
-                act(records, effects)
+                act(records, effects[:EFFECTS_AT_ONCE])
+                for first in range(EFFECTS_AT_ONCE, len(effects), EFFECTS_AT_ONCE):
+                    await turns.take()
+                    act((), effects[first : first + EFFECTS_AT_ONCE])
                 for waiter in waiters:
                     with contextlib.suppress(asyncio.InvalidStateError):
                         waiter.set_result(None)

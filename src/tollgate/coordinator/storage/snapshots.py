@@ -31,10 +31,15 @@ _Page = list[tuple[int, bytes]]
 LEAST_PAGE, MOST_PAGE = 100, 5000
 CHECK_SECONDS = 1.0
 RECORDS_BETWEEN_SNAPSHOTS = 5000
-CHANGES_PER_BATCH = 500
+CHANGES_PER_BATCH = 100
 FAULT_REST_SECONDS = 10.0
 # A snapshot is lines of JSON, each a `State`. The later ones hold only so many entries of one of these.
-TABLES, ENTRIES_PER_LINE = ("changes", "candidates", "builds"), 2000
+TABLES = ("changes", "candidates", "builds", "keys", "holders", "attempts", "failed_bases", "debts")
+ENTRIES_PER_LINE = 1000
+
+
+class RecordsMissing(TollgateError):
+    pass
 
 
 def snapshot_lines(state: State) -> Iterator[bytes]:
@@ -51,15 +56,33 @@ async def load_snapshot(store: Store) -> State:
     lines = io.BytesIO(await asyncio.to_thread(zlib.decompress, snapshot))
     state = msgspec.json.decode(first_line := next(lines), type=State)
     require_format(state.format)
+    turns = Turns()
     for line in lines:
         part = msgspec.json.decode(line, type=State)
         for table in TABLES:
             getattr(state, table).update(getattr(part, table))
-        await asyncio.sleep(0)
+        await turns.take()
+    for _ in state.make_indexes():
+        await turns.take()
     upgrade_snapshot(state, first_line)
     await recall_failures(state, archive := Archive(store, state))
     await recall_landings(state, archive)
     return state
+
+
+async def discard(state: State) -> None:
+    """Frees it in turns. All at once, that would hold the loop as long as a third of reading it."""
+    turns = Turns()
+    for table in (getattr(state, name) for name in TABLES):
+        while table:
+            for _ in range(min(len(table), ENTRIES_PER_LINE)):
+                table.popitem()
+            await turns.take()
+
+
+async def has_record(store: Store, index: int, data: bytes) -> bool:
+    """The store may have gone back to an older disk. Each record holds its time, so one will tell."""
+    return await store.read(index - 1, 1) == [(index, data)]
 
 
 async def load_state(store: Store) -> State:
@@ -68,7 +91,7 @@ async def load_state(store: Store) -> State:
 
 async def replay(store: Store, state: State) -> AsyncIterator[Record]:
     """The records that the state lacks, each once it is applied."""
-    async for page in _pages(store, state.index, math.inf):
+    async for page in pages(store, state.index, math.inf):
         async for record in _apply_all(state, page):
             yield record
 
@@ -84,17 +107,21 @@ class Loader:
         """Reads on until it has the record `through`, or the last."""
         state = await load_snapshot(self._store)
         self._fetched = fetched = [each for each in self._fetched if each[0] > state.index]
-        # The store may have gone back to an older disk since. Each record holds its time, so one will tell.
-        if fetched and await self._store.read(fetched[-1][0] - 1, 1) != fetched[-1:]:
+        if fetched and not await has_record(self._store, *fetched[-1]):
             fetched.clear()
-        async for page in _pages(self._store, state.index + len(fetched), through):
+        async for page in pages(self._store, state.index + len(fetched), through):
             fetched += page
         async for _ in _apply_all(state, fetched):
             pass
         return state
 
+    async def last_record(self, state: State) -> bytes | None:
+        """Of the state that it has just loaded, unless the store no longer has that."""
+        page = self._fetched[-1:] or await self._store.read(state.index - 1, 1)
+        return dict(page).get(state.index)
 
-async def _pages(store: Store, after: int, through: float) -> AsyncIterator[_Page]:
+
+async def pages(store: Store, after: int, through: float) -> AsyncIterator[_Page]:
     stride = Stride(LEAST_PAGE, MOST_PAGE)
     while after < through:
         with stride.piece() as limit:
@@ -103,19 +130,23 @@ async def _pages(store: Store, after: int, through: float) -> AsyncIterator[_Pag
             return
         for index, _ in page:
             if index != after + 1:
-                raise TollgateError(f"the store lacks records {after + 1} to {index - 1}: restore a backup")
+                raise RecordsMissing(f"the store lacks records {after + 1} to {index - 1}: restore a backup")
             after = index
         yield page
+
+
+def apply_stored(state: State, data: bytes) -> Record:
+    record = record_decoder.decode(data)
+    if isinstance(record, Elected):
+        require_format(record.format)
+    apply(state, record)
+    return record
 
 
 async def _apply_all(state: State, page: _Page) -> AsyncIterator[Record]:
     turns = Turns()
     for _, data in page:
-        record = record_decoder.decode(data)
-        if isinstance(record, Elected):
-            require_format(record.format)
-        apply(state, record)
-        yield record
+        yield apply_stored(state, data)
         await turns.take()
 
 
@@ -169,6 +200,8 @@ class Snapshots:
         for line in snapshot_lines(state):
             parts.append(await asyncio.to_thread(packer.compress, line + b"\n"))
         oldest_build = state.oldest_of_last_builds(self._retention.builds)
+        self._loader = Loader(self._store)
+        await discard(state)
         return _Packed(state.index, oldest_build, b"".join([*parts, packer.flush()]))
 
     async def _archive_ended(self) -> bool:
