@@ -105,6 +105,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [requests-without-io](requests-without-io.md): Deciding about requests apart from the I/O
 - [forge-rules](forge-rules.md): Applying the forge's rules for merging
 - [checks-from-the-forge](checks-from-the-forge.md): Reading a CI's results from statuses and check runs
+- [trying-a-ci](trying-a-ci.md): How `check` finds the usual mistakes in a team's CI
 - [github](github.md): Supporting GitHub without access to it
 - [clearance](clearance.md): Asking the forge just before a push
 - [whose-commit](whose-commit.md): What the bridge remembers

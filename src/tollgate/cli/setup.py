@@ -107,10 +107,12 @@ def init(
 def check(config_file: Path, as_json: bool) -> None:
     """Check a configuration, its tokens and certificates, and what its git host allows. Main is not changed.
 
-    Exits 1 if anything fails.
+    With [ci], it also runs up to three builds there. Exits 1 if anything fails.
     """
     log_to_stderr(logging.ERROR)
-    findings = asyncio.run(check_all(load_config(config_file)))
+    if (config := load_config(config_file)).ci and not config.repo.dry_run:
+        say("trying the CI with builds of its own, which takes as long as they run", err=True)
+    findings = asyncio.run(check_all(config))
     if as_json:
         print_json(findings)
     else:

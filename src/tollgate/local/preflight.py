@@ -1,20 +1,24 @@
 """Finds what would keep a gate from working, before any process of it starts."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import shutil
 import socket
 import tempfile
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 from typing import get_args
 from urllib.parse import urlsplit
 
 from msgspec import Struct
 
-from tollgate.base.config import Config
+from tollgate.base.config import Ci, Config
 from tollgate.base.errors import TollgateError
+from tollgate.ci.cached_results import check_caches
+from tollgate.ci.trial import CiTrial
+from tollgate.ci.trial_reports import open_reports
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
@@ -135,25 +139,31 @@ async def check_signing_key(config: Config) -> str:
     return f"{key} signs for {config.repo.committer_email}, with the fingerprint {Signer(key).fingerprint}"
 
 
+@contextlib.asynccontextmanager
+async def _scratch_mirror(config: Config) -> AsyncIterator[Mirror]:
+    with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
+        mirror = Mirror(Path(scratch), config.repo, git_credentials(config))
+        await mirror.open()
+        try:
+            yield mirror
+        finally:
+            await mirror.close()
+
+
 async def check_origin(config: Config) -> str:
     repo = config.repo
     if (Path(repo.url) / ".git").exists():
         raise TollgateError(f"{repo.url} has a work tree: the origin must be bare (git clone --bare)")
-    with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
-        mirror = Mirror(Path(scratch), repo, git_credentials(config))
-        await mirror.open()
-        try:
-            # A wrong URL or branch is named best by a read, and nothing is pushed there.
-            if not await mirror.peek_main():
-                raise TollgateError(
-                    f"the origin has no branch {repo.branch}: push it, or name yours, as in"
-                    " `--branch master` (repo.branch in a configuration)"
-                )
-            if repo.dry_run:
-                return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
-            await HostCheck(mirror, Origin(mirror)).check()
-        finally:
-            await mirror.close()
+    async with _scratch_mirror(config) as mirror:
+        # A wrong URL or branch is named best by a read, and nothing is pushed there.
+        if not await mirror.peek_main():
+            raise TollgateError(
+                f"the origin has no branch {repo.branch}: push it, or name yours, as in"
+                " `--branch master` (repo.branch in a configuration)"
+            )
+        if repo.dry_run:
+            return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
+        await HostCheck(mirror, Origin(mirror)).check()
     return f"{shown_url(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
 
 
@@ -184,7 +194,22 @@ async def check_all(config: Config) -> list[Finding]:
             trial = Trial(config, config.github, GitHubApi(config.github, config.security, session))
             async with trial.steps() as steps:
                 findings += [await _finding(f"GitHub: {name}", step) for name, step in steps.items()]
+    can_push = all(each.ok for each in findings if each.name in ("tokens", "origin"))
+    if config.ci and can_push and not config.repo.dry_run:
+        findings += await _try_ci(config, config.ci)
     return findings
+
+
+async def _try_ci(config: Config, ci: Ci) -> list[Finding]:
+    try:
+        async with _scratch_mirror(config) as mirror, open_reports(config, ci) as reports:
+            mirror.pace.note_other_pusher()
+            main = await mirror.refresh(pins=False)
+            steps = await CiTrial(ci, mirror, main, reports).run()
+            steps["caches"] = functools.partial(check_caches, mirror.git, main.commit)
+            return [await _finding(f"CI: {name}", step) for name, step in steps.items()]
+    except (TollgateError, OSError) as error:
+        return [Finding("CI: builds", False, str(error))]
 
 
 async def _finding(name: str, check: Callable[[], Awaitable[str]], tries: int = LIMIT_TRIES) -> Finding:

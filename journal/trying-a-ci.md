@@ -1,0 +1,32 @@
+# Trying a team's CI
+
+## The problem
+
+With its own workers, the gate makes a control run every test anew. On a team's CI it can only name the branch, and trust the CI's definition. A CI that never starts loses every build, but only at the deadline, hours later.
+One that passes a control without running the tests makes an outage look like a change's fault. `tollgate check` should find both before anyone queues a change.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Parse the CI's definition | Each system has its own language, and Buildbot's is not in the repository at all. |
+| Push one build, and wait for a pass | It finds a CI that never starts, and wrong names. It can't tell a pass from a run of nothing. |
+| Push three builds | Chosen. |
+
+The three run side by side:
+
+| Build | It must | Otherwise |
+| --- | --- | --- |
+| Main with one new file | Pass or fail | The CI does not build these branches, or reports by another name or account. |
+| A control, whose diff is empty | Pass | The CI has a path filter, or main is red. |
+| A control whose test files are garbled, in its parent too | Fail | The CI selects tests by the diff, or its pass does not depend on them. An `error` here points to `ci.error_is_failure`. |
+
+A CI may run one build at a time, so a silent build is given up only once nothing has run or changed for `start_seconds`, or two minutes.
+
+Garbling changes a test's inputs, so a tool that keeps results would run it anyway. No trial from outside shows a replay. For that, `check` reads the usual definition files on main, and fails if they run Go, Bazel, Gradle, Nx, Turborepo or Pants and
+never mention its switch.
+
+## What it costs, and what it misses
+
+`check` takes as long as a run of the CI, and costs three runs. Test files are known by their names. One garbled file is enough to fail the third build, so it shows that a control runs some tests that its diff does not touch, and not that it runs them all.
+The reading of definitions is a search for words. It does not see whether the switch applies to controls, nor into scripts with other names.

@@ -1,0 +1,209 @@
+"""Tries a team's CI with three builds, for `tollgate check`. See journal/trying-a-ci.md."""
+
+import asyncio
+import contextlib
+import re
+import secrets
+import time
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from tollgate.base.config import Ci
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.ci.branches import trial_branch
+from tollgate.core.model import BuildKind
+from tollgate.forge.ci_reports import CheckResult, State
+from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.push import PushRefused, push
+
+POLL_SECONDS = 1.0
+# Polls grow further apart, up to this, as a build takes longer.
+LONGEST_POLL_SECONDS = 20.0
+# Unless `ci.start_seconds` is set.
+START_SECONDS = 120.0
+_TEST_SOURCE = re.compile(
+    rb"(?!\.)(.*/)?((tests?|specs?|__tests__)/.*|test_[^/]*|[^/]*([_.](test|spec)|Tests?))"
+    rb"\.(py|go|rs|rb|php|java|kt|scala|swift|cs|c|cc|cpp|exs|[cm]?[jt]sx?)"
+)
+# An error in every one of those languages.
+_GARBLED = b")}] Tollgate's check garbled this file, to see that the CI notices.\n"
+
+# By name. Each says what held, or raises with what did not.
+Findings = dict[str, Callable[[], Awaitable[str]]]
+
+
+class Reports(Protocol):
+    async def expect(self, commit: str) -> bool:
+        """Called before its push. False if no report on it could arrive."""
+
+    async def read(self, commit: str) -> list[CheckResult]:
+        """The named checks that have shown themselves."""
+
+    async def strays(self, commit: str) -> list[str]: ...
+
+    async def cancel(self, commit: str, branch: str) -> None: ...
+
+
+@dataclass
+class _Build:
+    branch: str
+    commit: str
+    results: list[CheckResult] = field(default_factory=list)
+
+    def first(self, state: State) -> CheckResult | None:
+        return next((each for each in self.results if each.state == state), None)
+
+
+class CiTrial:
+    def __init__(self, ci: Ci, mirror: Mirror, main: Main, reports: Reports) -> None:
+        self._ci, self._mirror, self._main, self._reports = ci, mirror, main, reports
+        self._start_seconds = ci.start_seconds or min(START_SECONDS, ci.timeout_seconds)
+
+    async def run(self) -> Findings:
+        main = self._main
+        edited = await self._with({b"tollgate-check.txt": b"100644"}, b"Tollgate's check of the CI\n")
+        change, control = (
+            self._build("chain", edited, main.commit),
+            self._build("main", main.tree, main.commit),
+        )
+        garbled = None
+        if tests := await self._test_sources():
+            tree = await self._with(tests, _GARBLED)
+            garbled = self._build("main", tree, self._commit(tree, main.commit))
+        builds = [change, control, *filter(None, [garbled])]
+        for build in builds:
+            if not await self._reports.expect(build.commit):
+                return {"builds": _not_tried}
+        await self._play(builds)
+        findings: Findings = {"builds": lambda: self._judge_change(change)}
+        if change.results:
+            findings["controls"] = lambda: self._judge_control(control)
+        if self._has_passed(control):
+            findings["failures"] = lambda: self._judge_garbled(garbled, len(tests))
+        return findings
+
+    async def _play(self, builds: Sequence[_Build]) -> None:
+        size, pushed = self._ci.branches_per_push, list[_Build]()
+        try:
+            for first in range(0, len(builds), size):
+                pushed += (batch := builds[first : first + size])
+                try:
+                    await push(self._mirror, [f"{each.commit}:refs/heads/{each.branch}" for each in batch])
+                except PushRefused as error:
+                    del pushed[first:]
+                    raise TollgateError(f"let the gate push branches under tollgate-ci/: {error}") from None
+            await self._wait_for(builds)
+        finally:
+            await self._clear_away(pushed)
+
+    async def _wait_for(self, builds: Sequence[_Build]) -> None:
+        """A CI may run one build at a time, so a silent one is waited for while another runs."""
+        began = active_at = time.monotonic()
+        while waiting := [each for each in builds if not self._has_ended(each)]:
+            waited = time.monotonic() - began
+            await asyncio.sleep(min(POLL_SECONDS + waited / 20, LONGEST_POLL_SECONDS))
+            outage = None
+            try:
+                for build in waiting:
+                    before, build.results = build.results, await self._reports.read(build.commit)
+                    if build.results != before or build.first("running"):
+                        active_at = time.monotonic()
+            except Unavailable as error:
+                outage = error
+            if time.monotonic() > min(active_at + self._start_seconds, began + self._ci.timeout_seconds):
+                if outage:
+                    raise outage
+                return
+
+    async def _clear_away(self, builds: Sequence[_Build]) -> None:
+        for build in builds:
+            if build.first("running") or len(build.results) < len(self._ci.checks):
+                with contextlib.suppress(TollgateError):
+                    await self._reports.cancel(build.commit, build.branch)
+        try:
+            if builds:
+                await push(self._mirror, [f":refs/heads/{each.branch}" for each in builds])
+        except PushRefused as error:
+            raise TollgateError(f"let the gate delete branches under tollgate-ci/: {error}") from None
+
+    async def _judge_change(self, build: _Build) -> str:
+        """It may fail, since a new file can break a rule."""
+        await self._require_verdict(
+            build, "Have the CI build every push to a branch under tollgate-ci/, with no path filter"
+        )
+        return (
+            f"the CI builds the gate's branches, and reports {', '.join(each.name for each in build.results)}"
+        )
+
+    async def _judge_control(self, build: _Build) -> str:
+        await self._require_verdict(build, "A control changes no file, so remove the CI's path filter")
+        if failed := build.first("failed"):
+            raise TollgateError(
+                f"`{failed.name}` fails on the tree of {self._mirror.repo.branch}{_link(failed)}"
+            )
+        return "a build that changes no file runs, and passes"
+
+    async def _judge_garbled(self, build: _Build | None, count: int) -> str:
+        if not build:
+            return "not tried, as no file looks like a test: see that a control runs every test"
+        if self._has_passed(build):
+            raise TollgateError(
+                f"a control passed with all {count:,} test file(s) garbled{_link(build.results[0])}. On the"
+                " branches under tollgate-ci/main/, the CI must run all tests, not select them by the diff"
+            )
+        await self._require_verdict(build, "A failed test must fail one of ci.checks")
+        return f"a control fails once the {count:,} test file(s) are garbled"
+
+    async def _require_verdict(self, build: _Build, remedy: str) -> None:
+        if self._has_passed(build) or build.first("failed"):
+            return
+        if error := build.first("error"):
+            if error.said == "error":
+                remedy = "If that is how the CI reports a failure, set ci.error_is_failure"
+            problem = f"`{error.name}` ended as {error.said or 'error'} on {build.branch}{_link(error)}"
+            raise TollgateError(f"{problem}. {remedy}")
+        if running := build.first("running"):
+            raise TollgateError(f"`{running.name}` did not end within ci.timeout_seconds{_link(running)}")
+        absent = next(name for name in self._ci.checks if all(each.name != name for each in build.results))
+        strays = "; ".join(await self._reports.strays(build.commit))
+        slow = f"If the CI only needs over {self._start_seconds:g} s to report, set ci.start_seconds"
+        problem = f"`{absent}` was never reported on {build.branch}"
+        raise TollgateError(". ".join(filter(None, [problem, strays, remedy, slow])))
+
+    def _has_passed(self, build: _Build) -> bool:
+        return {each.name for each in build.results if each.state == "passed"} >= set(self._ci.checks)
+
+    def _has_ended(self, build: _Build) -> bool:
+        """One check may be skipped because another has failed, and be reported first."""
+        is_lost = build.first("error") and not build.first("running")
+        return bool(self._has_passed(build) or build.first("failed") or is_lost)
+
+    def _build(self, kind: BuildKind, tree: str, parent: str) -> _Build:
+        return _Build(trial_branch(kind, self._mirror.repo.branch), self._commit(tree, parent))
+
+    def _commit(self, tree: str, parent: str) -> str:
+        message = f"Tollgate's check of the CI\n\n{secrets.token_hex(8)}\n"
+        return self._mirror.objects.write_commit(tree, [parent], message)
+
+    async def _test_sources(self) -> dict[bytes, bytes]:
+        """The mode of each, by path."""
+        listed = await self._mirror.git("ls-tree", "-r", "-z", self._main.tree)
+        files = ((line.partition(b"\t")[2], line[:6]) for line in listed.split(b"\0") if line[:3] == b"100")
+        return {path: mode for path, mode in files if _TEST_SOURCE.fullmatch(path)}
+
+    async def _with(self, modes: dict[bytes, bytes], content: bytes) -> str:
+        """Main's tree, with that content at each of these paths."""
+        git, blob = self._mirror.git, self._mirror.objects.write_blob(content).hex().encode()
+        entries = b"".join(b"%s %s\t%s\0" % (mode, blob, path) for path, mode in modes.items())
+        await git("read-tree", self._main.tree)
+        await git("update-index", "-z", "--index-info", stdin=entries)
+        return (await git("write-tree")).decode().strip()
+
+
+async def _not_tried() -> str:
+    return "not tried, as no gate answers that could take the CI's reports: start it, and check again"
+
+
+def _link(result: CheckResult) -> str:
+    return f" ({result.url})" if result.url else ""
