@@ -23,6 +23,8 @@ class Indexes:
         self.upset_builds: set[int] = set()
         # The builds that were excused since the gate last looked.
         self.excused: list[Build] = []
+        # The root's builds that test main, with what its list of builds was like then.
+        self.tests_of_main: tuple[tuple[int, ...], list[Build]] = ((), [])
         self.ladders_dropped = 0
         self.queued = IdSet()
         # For each of `State.failed_bases`: the places of its changes, in order.

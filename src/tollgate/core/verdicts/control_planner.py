@@ -29,6 +29,7 @@ RETRY_SECONDS = 5.0
 class ControlPlanner:
     def __init__(self, ledger: Ledger, pauses: Pauses, shards: int) -> None:
         self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
+        self.fixes_checked_at = -math.inf
 
     def next_round_at(self, suspect: Candidate) -> float | None:
         """When more controls may start for it. None: not before some build has ended."""

@@ -62,11 +62,6 @@ def of_main(state: State) -> list[Build]:
     return [build for build in state.builds_of(state.root) if build.kind == "main" and not build.is_of_ladder]
 
 
-def checks(state: State, change: int | None) -> list[Build]:
-    """The builds of a red main that ask why it fails this change's tests. They clear nothing."""
-    return [each for each in of_main(state) if each.subject == change and each.purpose == "fix_search"]
-
-
 def first_failing(state: State) -> Change | None:
     """The first change in the queue whose tests main fails. Main is well again once it passes those."""
     failing = (state.changes[id] for id in state.doubt.failing if id)

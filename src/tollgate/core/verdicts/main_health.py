@@ -1,5 +1,6 @@
 """Tests main while it is in doubt, and says when it looks well again, and which change may be its fix."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from tollgate.core import rules
@@ -16,6 +17,8 @@ MAX_RETEST_SECONDS = 60.0
 OUTLASTS_FACTOR, OUTLASTS_SECONDS = 1.3, 1.0
 # The share of the pool that may go to checking changes which pass on a red main.
 CHECKS_SHARE = 0.25
+# The search for a fix goes through the whole queue, so it rests a second for each so many changes.
+CHANGES_A_SECOND = 500
 
 
 def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
@@ -25,7 +28,8 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
     """
     head = state.child(state.root, state.queue[0]) if state.queue else None
     if state.health == "red":
-        return _retest_red_main(state, planner)
+        wakes = _check_passes(state, planner), _retest_red_main(state, planner)
+        return min(filter(None, wakes), default=None)
     wake_at = None
     if head and any(build.failure and not build.excused for build in state.chain_builds(head)):
         wake_at = planner.suspect(head, FIRST)
@@ -58,7 +62,6 @@ def _whose_tests(state: State) -> Change | None:
 
 
 def _retest_red_main(state: State, planner: Planner) -> float | None:
-    _check_passes(state, planner)
     retests = _retests(state)
     if retests and retests[-1].live:
         return due if (due := recovers_at(state)) and due > planner.now else None
@@ -72,10 +75,19 @@ def _retest_red_main(state: State, planner: Planner) -> float | None:
 
 def _retests(state: State) -> list[Build]:
     subject = change.id if (change := _whose_tests(state)) else None
-    own = (
-        each for each in controls.of_main(state) if each.subject == subject and each.purpose != "fix_search"
-    )
+    own = (each for each in _tests_of_main(state) if each.subject == subject)
     return [each for each in own if controls.width(each) != Width.EVERYTHING]
+
+
+def _tests_of_main(state: State) -> list[Build]:
+    """Without the checks of fixes, which may be thousands."""
+    root, indexes = state.root, state.indexes
+    if indexes.tests_of_main[0] != (key := (root.id, len(root.builds), *root.builds[-1:])):
+        indexes.tests_of_main = (
+            key,
+            [each for each in controls.of_main(state) if each.purpose != "fix_search"],
+        )
+    return indexes.tests_of_main[1]
 
 
 def recovers_at(state: State) -> float | None:
@@ -116,13 +128,31 @@ def _since(tests: Sequence[Build], passed: Build) -> list[Build]:
     return [each for each in tests if each.id > passed.id and each.state not in ("cancelled", "lost")]
 
 
-def _check_passes(state: State, planner: Planner) -> None:
+def search_rest_seconds(state: State) -> int:
+    return len(state.queue) // CHANGES_A_SECOND
+
+
+def _checks(tests: Sequence[Build]) -> dict[int | None, list[Build]]:
+    """By change, the builds of a red main that ask why it fails that change's tests. They clear nothing."""
+    checks = defaultdict(list)
+    for each in tests:
+        if each.purpose == "fix_search":
+            checks[each.subject].append(each)
+    return checks
+
+
+def _check_passes(state: State, planner: Planner) -> float | None:
     """A change may pass on a red main merely because its diff does not select the broken tests."""
-    room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in controls.of_main(state))
+    checked_at = planner.controls.fixes_checked_at
+    if checked_at <= planner.now < (due := checked_at + search_rest_seconds(state)):
+        return due
+    planner.controls.fixes_checked_at, checks = planner.now, _checks(tests := controls.of_main(state))
+    room = max(1, int(CHECKS_SHARE * planner.capacity)) - sum(build.live for build in tests)
     for change, passed in _passes_alone(state):
-        if room >= 0 and not _since(controls.checks(state, change.id), passed):
+        if room >= 0 and not planner.spent and not _since(checks[change.id], passed):
             planner.controls.check_fix(change, passed)
             room -= 1
+    return None
 
 
 def likely_fix(state: State) -> Change | None:
@@ -133,10 +163,11 @@ def likely_fix(state: State) -> Change | None:
     # What main fails with an empty diff, it fails with any.
     bare = (each for each in tests if not controls.runs_tests(each) and each.state == "failed")
     always_fail = set(map(_failed_test, bare)) if MAIN in state.doubt.failing else set()
+    failures = (each.id for each in tests if each.state == "failed" and _failed_test(each) in always_fail)
+    last_failure, checks = max(failures, default=0), _checks(tests)
     for change, passed in _passes_alone(state):
-        later = _since(tests, passed)
-        checked = {each.state for each in _since(controls.checks(state, change.id), passed)}
-        still_fails = any(each.state == "failed" and _failed_test(each) in always_fail for each in later)
+        checked = {each.state for each in _since(checks[change.id], passed)}
+        still_fails = last_failure > passed.id
         if "passed" not in checked and ("failed" in checked or still_fails):
             return change
     return None

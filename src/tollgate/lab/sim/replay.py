@@ -18,7 +18,7 @@ from tollgate.core import records as r
 from tollgate.core.gate import Gate
 from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
-from tollgate.core.verdicts.main_health import likely_fix
+from tollgate.core.verdicts.main_health import likely_fix, search_rest_seconds
 from tollgate.lab.sim.attempts import Breach
 from tollgate.lab.sim.jobs import Suite, WorkloadJobs
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
@@ -141,7 +141,7 @@ class Simulation:
         self._down: Counter[str] = Counter()
         self._gate_is_up = True
         self._waiting: list[Event] = []
-        self._wake_at = self._rest_until = 0.0
+        self._wake_at = self._rest_until = self._admin_due = 0.0
         self._begin_term()
         for event in workload.events:
             if not isinstance(event, FlakeRate):
@@ -227,8 +227,10 @@ class Simulation:
     def _step(self) -> None:
         world = self.world
         state, leader = world.state, world.leader
-        if (fix := likely_fix(state)) and fix is not state.head and not state.landing:
-            world.gate.requests.promote(self.now, fix)
+        if self.now >= self._admin_due:
+            self._admin_due = self.now + search_rest_seconds(state)
+            if (fix := likely_fix(state)) and fix is not state.head and not state.landing:
+                world.gate.requests.promote(self.now, fix)
         world.step()
         self._rest_until = self.now + self._delays.step
         self._wake_at = math.inf if leader.wake_at is None else leader.wake_at
