@@ -104,6 +104,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [forge](forge.md): Keeping pull requests and the queue in agreement
 - [requests-without-io](requests-without-io.md): Deciding about requests apart from the I/O
 - [forge-rules](forge-rules.md): Applying the forge's rules for merging
+- [existing-ci](existing-ci.md): Running builds on a team's own CI
 - [checks-from-the-forge](checks-from-the-forge.md): Reading a CI's results from statuses and check runs
 - [trying-a-ci](trying-a-ci.md): How `check` finds the usual mistakes in a team's CI
 - [github](github.md): Supporting GitHub without access to it

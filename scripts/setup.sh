@@ -66,6 +66,13 @@ from_npm() {
         ln -sf "../$1/node_modules/.bin/$1" ".tools/bin/$1"
 }
 
+# from_pypi PROGRAM PACKAGE...: in an environment of its own, so that it limits none of the gate's versions.
+from_pypi() {
+    python -m venv "$PWD/.tools/$1" &&
+        "$PWD/.tools/$1/bin/pip" install --quiet --disable-pip-version-check "${@:2}" &&
+        ln -sf "../$1/bin/$1" ".tools/bin/$1"
+}
+
 # GitHub's published schemas, for the stand-in that the tests run. Only the files in use are unpacked.
 unpack_github_schemas() {
     local folder=.tools/github-schemas package name version
@@ -104,10 +111,12 @@ install_test_tools() {
     }
     have chromium || install_from_debian chromium || missing chromium "the browser tests are skipped"
     have gitea || from_conda_forge gitea 'gitea=1.25' || missing "Gitea 1.25" "the Gitea tests are skipped"
+    have buildbot || from_pypi buildbot buildbot{,-worker,-www}==4.3.0 buildbot-gitea==1.8.0 ||
+        missing buildbot "the test with Buildbot is skipped"
     unpack_github_schemas || missing npm "the GitHub tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
     local tool
-    for tool in ssh:openssh-client cc:build-essential make:make ninja:ninja-build pkill:procps; do
+    for tool in ssh:openssh-client cc:build-essential make:make curl:curl ninja:ninja-build pkill:procps; do
         have "${tool%:*}" || install_from_debian "${tool#*:}" || missing "${tool%:*}" "the tests that use it can't run"
     done
     have go || from_conda_forge go 'go-nocgo=1.26' || missing go "the tests of cached results are skipped"

@@ -54,6 +54,13 @@ def test_checkout_cost():
     assert "git status" in run("benchmarks.checkout_cost", "--files=20", "--differing=2")
 
 
+def test_existing_ci():
+    if not all(map(shutil.which, ("gitea", "buildbot"))):
+        pytest.skip("gitea or buildbot is not on PATH")
+    figures = json.loads(run("existing_ci", "--changes=4", "--max-builds=4", "--job-seconds=3"))
+    assert figures["changes"] == {"merged": 3, "failed": 1} and figures["leaders"] >= 3
+
+
 def test_forecast():
     assert "| smoke, mean |" in run("forecast", "smoke", "--seeds=1", "--processes=1")
 

@@ -22,6 +22,7 @@ async def test_a_build_is_one_new_commit_on_its_base_with_no_text_of_the_authors
         site.host.first,
     ]
     assert "skip" not in site.host.git("log", "--format=raw", pushed.commit).lower()
+    assert site.current.checkpoints.in_order("after store started", "before push ci")
 
 
 async def test_the_ci_has_at_most_max_builds_and_they_share_pushes(site, ci, tmp_path):

@@ -1,12 +1,17 @@
 """What the reports of a CI are worth."""
 
+import asyncio
+from types import SimpleNamespace
+
 import pytest
 
 from tests.ci.rig import Pushed, honest
-from tests.coordinator.rig import until
+from tests.coordinator.rig import loop_runs_dry, until
 from tollgate.base.errors import NotFound, TollgateError
+from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import ShardResult
+from tollgate.core.verdicts import ci_losses
 
 
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
@@ -166,3 +171,47 @@ async def test_an_edit_of_the_checks_voids_the_builds_that_lacked_one(site, ci):
     assert not (await ci.report(pushed, "passed")).counted
     assert (await ci.ended(pushed)).state == "cancelled"
     assert await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize(
+    ("order", "is_confirmed"),
+    [
+        ("Ll Pp Ll Pp Ll Pp Ll Pp", True),
+        ("Ll Pp Ll Pp Ll Pp Ll", False),
+        ("Ll Ll Ll Ll Pp Pp Pp Pp", False),
+        ("Ll PLpl Pp Ll Pp Ll Pp", False),
+        ("Ll Pp LPlp Ll Pp Ll Pp", False),
+    ],
+)
+def test_losses_and_passes_count_only_if_they_take_turns(order, is_confirmed):
+    """A capital starts a loss or a pass, and a small letter ends it."""
+
+    def builds(letter: str, **facts: object) -> list[SimpleNamespace]:
+        places = ([n for n, each in enumerate(order, 1) if each == case] for case in (letter, letter.lower()))
+        return [
+            SimpleNamespace(started_index=a, ended_index=b, **facts) for a, b in zip(*places, strict=True)
+        ]
+
+    state = SimpleNamespace(
+        passed=lambda _: None,
+        chain_builds=lambda _: builds("L", reason="unbuildable", excused=False),
+        builds=dict(enumerate(builds("P", state="passed"))),
+    )
+    assert ci_losses.is_confirmed(state, None) == is_confirmed
+
+
+@pytest.mark.parametrize("state", ["failed", "error"])
+def test_a_checks_failure_or_error_stands_for_good(state):
+    run = CiRun("commit", "branch", (Check("test", state),))
+    assert run.after(Check("test", "passed")) == run
+
+
+async def test_a_report_is_answered_only_once_it_is_stored(site, ci):
+    pushed = await ci.begin()
+    trap = site.current.trap("before store check_reported", alone=True)
+    reporting = asyncio.create_task(ci.report(pushed, "failed"))
+    await until(lambda: trap.sprung)
+    await loop_runs_dry()
+    assert not reporting.done()
+    trap.go_on.set()
+    assert (await reporting).counted

@@ -1,5 +1,6 @@
 """The whole audit."""
 
+from tollgate.audit.ci_checks import check_ci
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import Findings
 from tollgate.audit.git_checks import GitChecks
@@ -15,4 +16,5 @@ def audit(evidence: Evidence) -> tuple[History, Findings]:
     GitChecks(evidence, history, findings).run()
     check_clients(evidence.clients, history, findings)
     check_workers(evidence.ran, history, findings)
+    check_ci(evidence.events, history, findings)
     return history, findings

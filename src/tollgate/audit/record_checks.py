@@ -3,6 +3,7 @@
 from collections.abc import Container, Sequence
 from itertools import islice
 
+from tollgate.audit.ci_checks import is_of_ci, lost_between_passes
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import Build, History, ended_by, later_parts
@@ -284,7 +285,12 @@ class _Checker:
         if not (build := self._build(event["build"])) or not build.candidate:
             return
         aborted = bool(build.endings) and build.endings[0] in build.candidate.aborts
-        if aborted:
+        if aborted and is_of_ci(build):
+            in_turn = lost_between_passes(history, build.candidate.aborts)
+            self._require(
+                "unbuildable", in_turn, f"{what} as unbuildable, which an outage of the CI explains"
+            )
+        elif aborted:
             self._unbuildable(build.candidate.aborts, what)
         cause = (
             aborted

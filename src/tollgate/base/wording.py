@@ -7,7 +7,7 @@ FAILURES = {
     "timeout": "its tests ran out of time",
     "conflict": "it conflicts with what has landed",
     "parent": "a change that it depends on did not land",
-    "unbuildable": "it can't be checked out, or its job keeps destroying its own run",
+    "unbuildable": "it can't be checked out, or its runs keep ending without a result",
 }
 MOST_LISTED = 5
 

@@ -99,6 +99,9 @@ def _describe_live(build: Build, now: float) -> str:
     name = f"build {build.id}" + (", of main alone," if build.kind == "main" else "")
     if build.started_at is None:
         return f"{name} waits for {'free workers' if build.attempt else 'its merge'}"
+    if build.ci:
+        waiting = ", ".join(check.name for check in build.ci.having("expected", "running"))
+        return f"{name} has been on the CI for {_roughly(now - build.started_at)}, and waits for {waiting}"
     ended = {result.shard for result in build.results}
     silent = {symptom.shard for symptom in build.symptoms if symptom.test is None} - ended
     shard = min(silent or set(build.shard_numbers) - ended)

@@ -6,7 +6,7 @@ neither, and an outage looks just like a tree that it won't run. So time stands 
     the tree        ──x        ├──x        ├──x        ├──x
     any other tree      ├─ passes  ├─ passes   ├─ passes   ├─ passes
 
-One outage can't strike two of those losses and spare the pass between them.
+One outage can't strike two of those losses and spare the pass between them. See journal/existing-ci.md.
 """
 
 from tollgate.core.ci_runs import CI_MACHINE

@@ -63,6 +63,11 @@ function describeShard(build, shard) {
   return h("span.dim", {}, `${sentence(outcomeOf(build, shard))}${took}, on ${shard.worker} of ${shard.machine}`);
 }
 
+function describeCheck(check) {
+  const isLink = /^https?:\/\//.test(check.url);
+  return [isLink ? h("a", { href: check.url, rel: "noreferrer" }, check.name) : check.name, ` (${check.said || check.state})`];
+}
+
 function describe(build, excused) {
   const code = (text) => h("code", {}, text);
   const tests = failedTests(build);
@@ -73,6 +78,8 @@ function describe(build, excused) {
       Change: build.change && changeLink(build.change),
       Base: hash(build.base),
       Tree: hash(build.tree),
+      Branch: build.ci && code(build.ci.branch),
+      Checks: build.ci && several(build.ci.checks, Infinity, describeCheck),
       Attempt: build.attempt,
       Ran: runTime(build),
       [tests.length > 1 ? "Failing tests" : "Failing test"]: several(tests, MOST_TESTS, code),

@@ -1,0 +1,43 @@
+# Running builds on a team's own CI
+
+## The problem
+
+An outside study tried 0.4.0 as a large company would, and could not adopt it: the gate replaced their CI, where other queues drive it. Its two bridges, written as jobs, showed what goes wrong. These figures are the study's, and were not measured here.
+
+| Bridge | Outcome |
+| --- | --- |
+| The job pushes `HEAD` | 35 of 52 pushes failed, since made bases are not on the origin. Repeated builds shared a commit, so one status counted twice. With that fixed, 8 of 25 branches leaked. |
+| A runner plugin with a new commit for each build | Right verdicts, but each build held an idle worker with push credentials, and no run was cancelled. |
+
+So the leader does it, behind the same interface as the pool (`pool/executor.py`). [checks-from-the-forge](checks-from-the-forge.md) covers how statuses are read.
+
+## One shard, or one for each check
+
+The first plan was a shard for each check, since the record and the audit already demand that every shard passes. It was dropped before it was built. Scouts, sentries and probes run single shards, and the planner charges them only for those. A CI runs everything on each push, so with five checks the planner would have started up to five times as many scouts as the CI has room for, ahead of builds that the queue needs.
+
+A build is therefore one shard, and `max_builds` is exactly the capacity. Its checks are records of their own, and `rules.result_counts` and the audit each compare a pass with them. The cost is that the policy doesn't learn which check failed. Using the check's name as a test's name was rejected: the policy takes two failures of one test for strong evidence, and a whole check flakes far more often than a test.
+
+## Lost builds, where the gate sees no machines
+
+The proof of a failure uses only the order of records, so it carries over unchanged. Two rules speak of machines. A timeout must repeat on another machine, which never comes up, since a missed deadline loses the build. The other ends the retries of a tree that can't be run. These options were worked through on paper:
+
+| Option | Why not |
+| --- | --- |
+| The CI is one machine, under the pool's rule | That rule takes three aborts, with a pass on that machine after the first. A worker knows a server's fault from the tree's, and a CI does not. So one stray error, a pass, and then an outage would fail a good change. So would a build whose webhook was lost in an outage, and whose deadline comes after the recovery. |
+| Each run is a machine of its own | No machine is ever proven, so the retries never end. |
+| The third loss in a row is a failure, with the usual proof | It is sound, but an outage would show as flaky tests, and a change would be told that tests failed when none ran. |
+| Pause and name the change | One deleted workflow file would stop everybody until an admin came. |
+
+In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain retries, four more losses must each be followed by a pass of another tree, each begun after the one before has ended. No fewer than four outages explain that. If the CI loses a share p of all runs at random, a good change fails with a chance below p to the sixth power, which is 0.006% at one in five. The cost is time: a change that hangs takes six timeouts, so the manual asks for a time limit in the tests themselves.
+
+## Smaller choices
+
+- **The record comes before the push.** A report can then never precede its build, and a new leader knows every commit that counts. It adopts a build whose branch is there, loses the others without blame, and deletes the rest of its gate's branches. It lists them first, and then proves by a write that it still leads. In the other order, a leader that had been paused would delete its successor's branches.
+- **`start_seconds` is unset by default.** Any default would lose every build of a CI that reports only at its end. The cost is that a lost webhook takes a whole timeout, so the manual's example sets it.
+- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. Doing that at all times was rejected: a repeated `curl`, or a CI with one link while queued and another while running, would lose every build. A CI that sends only endings, and gives up on a failed request, can still pass by a rerun. The pass is then a true one of that tree, as the gate's own retry would have been.
+- **A refused push is halved** until the refused branches are known, since a host may object to one tree, as for a leaked secret.
+- **The hook is a command, not a URL.** Buildbot takes three calls to cancel a commit's build, and no CI takes a request of our design.
+
+## What it leaves open
+
+The order of two endings is the order in which the gate heard of them. After lost webhooks, that can be wrong by one round of polling.
