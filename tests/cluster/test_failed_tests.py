@@ -27,3 +27,28 @@ def test_a_failed_test_is_known_while_its_job_goes_on(gate, project, tmp_path):
 
     assert api.verdict(change)["reason"] == "tests"
     assert "test_a.py::test_sum" in gate.cli("show", change).stdout
+
+
+TWO_TESTS = """
+import os, pathlib
+
+def test_sum(): assert not pathlib.Path("broken").exists()
+
+def test_other(): assert "TOLLGATE_ONLY_TESTS" not in os.environ
+"""
+
+
+def test_short_runs_of_real_pytest_prove_a_verdict_with_no_setting(gate, project):
+    suite = project.branch("suite", {"test_a.py": TWO_TESTS})
+    project.git("push", "origin", f"{suite}:refs/heads/main")
+    gate.job = f"{sys.executable} -m pytest -q -p no:asyncio"
+    api = gate.up("--test-output", "pytest")
+
+    change = api.approve(project.branch("broken"))
+
+    assert api.verdict(change)["reason"] == "tests"
+    (proved,) = [each for each in api.get("/v1/events?limit=10000")["events"] if each["type"] == "proved"]
+    assert proved["cited"]["again"]
+    assert "a short run" in gate.cli("show", change).stdout
+    gate.check_promises()
+    assert gate.json("audit")["checked"]["ladder"]

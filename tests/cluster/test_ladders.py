@@ -15,10 +15,9 @@ if git diff --name-only "$TOLLGATE_BASE" HEAD | grep -qx a && [ -e a ] && [ -e b
 fi
 while [ -e {holds}/$TOLLGATE_KIND ]; do sleep 0.2; done
 """
-LARGE_POOL = (
-    *("--workers", LADDERS_FROM, "--nodes-per-process", 25, "--workers-per-machine", 25),
-    *("--test-output", "pytest"),
-)
+LARGE_POOL = (*("--workers", LADDERS_FROM, "--nodes-per-process", 25, "--workers-per-machine", 25),)
+# With `test_output`, short runs would be tried first.
+NAMES_TESTS = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n"
 
 
 def events(api, type, **fields):
@@ -30,7 +29,9 @@ def events(api, type, **fields):
 def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, method):
     (holds := tmp_path / "holds").mkdir()
     gate.job = JOB.format(holds=shlex.quote(str(holds)))
-    api = gate.up(*LARGE_POOL, "--coordinators", 2, settings=f'[repo]\nmerge_method = "{method}"\n')
+    api = gate.up(
+        *LARGE_POOL, "--coordinators", 2, settings=f'[repo]\nmerge_method = "{method}"\n{NAMES_TESTS}'
+    )
     assert api.endings(api.approve(project.branch("first"))) == ["merged"]
     for kind in ("chain", "main"):
         (holds / kind).touch()
@@ -60,7 +61,7 @@ def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, met
 def test_a_ladder_goes_on_from_a_backup(gate, project, tmp_path):
     (holds := tmp_path / "holds").mkdir()
     gate.job = JOB.format(holds=shlex.quote(str(holds)))
-    api, config = gate.up(*LARGE_POOL), ("--config", gate.folder / "tollgate.toml")
+    api, config = gate.up(*LARGE_POOL, settings=NAMES_TESTS), ("--config", gate.folder / "tollgate.toml")
     (holds / "main").touch()
     broken = api.approve(project.branch("broken", {"a": "new", "b": "new"}))
     until(lambda: events(api, "planned", purpose="sentry"))

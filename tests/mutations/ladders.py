@@ -3,7 +3,7 @@
 from tests.mutations.mutation import Mutation
 
 RULES, STORIES = "tests/stories/test_ladder_rules.py", "tests/stories/test_ladders.py"
-AUDIT = "tests/audit/test_ladders.py"
+AUDIT, SHORT = "tests/audit/test_ladders.py", "tests/stories/test_short_ladders.py"
 LISTED = {
     ("core/verdicts/ladder.py", RULES): [
         ("it takes twelve failures", "len(self.failures) >= self.failures_needed", "self.failures"),
@@ -31,9 +31,25 @@ LISTED = {
         ("two chain builds fail", "if len(self._failed) >= LEAST_FAILURES else", "if True else"),
         ("the last control passes later", "each.ended_index > self._told(deciding)", "True"),
     ],
-    ("core/verdicts/ladder_planner.py", RULES): [
+    ("core/verdicts/short_ladder.py", SHORT): [
+        ("a short run must itself fail", 'each.reason == "tests" and each.told_of', "each.told_of"),
+        ("a test that flakes takes more", " + flakes if flakes else", " if False else"),
+        ("short runs fail on several machines", "is_beyond_chance and self.is_spread", "is_beyond_chance"),
+        ("each turn follows the last", "found[-1].ended_index < each.started_index", "True"),
+        ("short runs are many", ">= self.runs_needed", ">= 1"),
+        ("one short pass ends it", "any(each.confirms(test) for each in self.with_it)", "False"),
+        ("two short sentries end it", "any(map(all, pairwise(told)))", "False"),
+    ],
+    ("core/verdicts/short_trial.py", SHORT): [
+        ("a whole build fails that test", ' == "tests" and each.told_of(self._test)', ' == "tests"'),
+        ("a sentry passes after that", "each.ended_index > deciding.told_of(self._test)", "True"),
+        ("short runs need a green main", " or self._is_main_in_doubt:", ":"),
+    ],
+    ("core/verdicts/leads.py", RULES): [
         ("a first failure held the suspect", " and state.holds(each.build, suspect)", ""),
         ("a first failure is one", "if build.told_of(cause) and ", "if "),
+    ],
+    ("core/verdicts/ladder_planner.py", RULES): [
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
         ("a witness ran every shard", "not (build.only or build.focus)", "True"),
         ("a clock that went back puts no rung off", "elif went_back or ", "elif "),
@@ -41,6 +57,16 @@ LISTED = {
     ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "if not ladder.setback and (", "if ladder.is_open and ("),
         ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
+    ],
+    ("core/verdicts/proof.py", SHORT): [
+        ("runs in turn heed a flake in short ones", "shares.append(SHARE_IF_MIXED)", "pass"),
+    ],
+    ("core/model.py", SHORT): [
+        (
+            "a sentry confirms the test",
+            "any(test in result.confirmed for result in self.results)",
+            "bool(self.results)",
+        ),
     ],
     ("core/planner.py", RULES): [
         ("a ladder that no control can serve ends", "elif trial.is_outdated:", "elif False:"),

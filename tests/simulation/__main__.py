@@ -9,6 +9,7 @@ import click
 
 from tests.simulation.large_pool import LargePool
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
+from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
 
 
 def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
@@ -26,9 +27,12 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--policy", "policies", multiple=True, type=click.Choice(POLICY_NAMES), default=POLICY_NAMES)
 @click.option("--jobs", type=int, help="Processes. Default: one for each core.")
 @click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
-def main(seeds: int, first: int, policies: tuple[str, ...], jobs: int | None, large: bool) -> None:
+@click.option("--short", is_flag=True, help="With a job that runs named tests.")
+def main(
+    seeds: int, first: int, policies: tuple[str, ...], jobs: int | None, large: bool, short: bool
+) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
-    kind = LargePool if large else Simulation
+    kind = ((Simulation, ShortRuns), (LargePool, LargePoolWithShortRuns))[large][short]
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

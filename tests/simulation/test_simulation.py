@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.large_pool import LargePool
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
+from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
 from tests.stories.story import Story
 
 SEEDS = 200
@@ -43,6 +44,14 @@ def test_they_hold_in_a_pool_that_fails_changes_by_ladders(policy, first):
     seen = play(policy, first, LargePool, "--large")
     assert not [landmark for landmark in LADDER_LANDMARKS if not seen[landmark]]
     assert seen["runs with a verdict by a ladder"] > SEEDS_PER_TEST / 3
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+@pytest.mark.parametrize(
+    ("kind", "option"), [(ShortRuns, "--short"), (LargePoolWithShortRuns, "--short --large")]
+)
+def test_they_hold_where_short_runs_prove_verdicts(policy, kind, option):
+    assert play(policy, 0, kind, option)["proved by short runs"]
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

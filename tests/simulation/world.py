@@ -1,5 +1,7 @@
 """The simulator's world, with the checks and the misbehaviour that only tests need."""
 
+from collections.abc import Callable
+
 from msgspec import json
 
 from tests.simulation.hostile import Sabotage
@@ -20,6 +22,8 @@ class World(world.World):
 
     def __init__(self, config: Config, make_policy: MakePolicy, workers: int, machines: int) -> None:
         super().__init__(config, make_policy, Origin(), workers, machines, clock_offset=1_800_000_000.0)
+        # Whether a job that passes says that it ran the tests which it was asked for.
+        self.confirms: Callable[[Job], bool] = lambda job: True
 
     def take_snapshot(self) -> None:
         """Call it just after `step`."""
@@ -62,7 +66,10 @@ class World(world.World):
         return not self.origin.selective or bool(self.diff(run))
 
     def end(self, job: Job, outcome: Outcome, test: str | None = None, silence: float | None = None) -> None:
-        self.workers.end(job, outcome, self.time - job.began_at, test, silence)
+        confirmed = (
+            job.run.focus.tests if job.run.focus and outcome == "passed" and self.confirms(job) else ()
+        )
+        self.workers.end(job, outcome, self.time - job.began_at, test, silence, confirmed)
 
     def resize_pool(self, live: int) -> None:
         """Kills or brings back nodes, and spares the busy ones while it can."""

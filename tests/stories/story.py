@@ -33,12 +33,20 @@ class Story:
         repo: dict[str, Any] | None = None,
         selective: bool = False,
         runs_all_tests: bool = False,
+        runs_named_tests: bool | None = None,
         forks_early: bool = False,
         **queue: Any,
     ) -> None:
         config = Config(
             repo=Repo(url="origin", **repo or {}),
-            jobs=(Job(command="test", shards=shards, runs_all_tests=runs_all_tests),),
+            jobs=(
+                Job(
+                    command="test",
+                    shards=shards,
+                    runs_all_tests=runs_all_tests,
+                    runs_named_tests=runs_named_tests,
+                ),
+            ),
             queue=Queue(policy=policy if isinstance(policy, str) else "classic", **queue),
         )
         self.world = World(config, POLICIES[policy] if isinstance(policy, str) else policy, workers, machines)

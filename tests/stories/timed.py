@@ -15,7 +15,7 @@ from tollgate.lab.sim.workers import Job
 
 # All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.
 RUN, SERVICE_AT, FAILS_AT, SILENT_AT, HUNG_AT = 100, 30, 40, 50, 170
-TICK = 2
+TICK, SHORT_RUN = 2, 6
 SHARDS = 2
 LARGE, SMALL = LADDERS_FROM * SHARDS, LADDERS_FROM * SHARDS - 1
 
@@ -64,6 +64,9 @@ class TimedStory(Story):
 
     def _go_on(self, job: Job, build: Build, age: float) -> None:
         world = self.world
+        if build.is_short:
+            self._go_on_short(job, build, age)
+            return
         if job.shard == 0 and age >= SERVICE_AT and job not in self._served:
             self._served.add(job)
             if self.is_down(build) and world.has_tests(job.run):
@@ -82,6 +85,16 @@ class TimedStory(Story):
             world.end(job, "timeout", silence=age)
         elif age >= SILENT_AT and not job.held.symptoms:
             self.workers.show(job, (Symptom(job.shard, age, None),))
+
+    def _go_on_short(self, job: Job, build: Build, age: float) -> None:
+        """Any test needs the service when it runs alone."""
+        (test,), culprit = build.focus.tests, self.world.culprit(job.run)
+        if age < SHORT_RUN or self.is_slow(build):
+            return
+        if self.is_down(build) or (culprit and culprit.name == test and not self.is_lucky(build)):
+            self.world.end(job, "failed", self.name_of(build, test))
+        else:
+            self.world.end(job, "passed", silence=1)
 
     def until(self, condition: Callable[[], object], *, runs: float = 20) -> None:
         deadline = self.age + runs * RUN

@@ -10,7 +10,7 @@ from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, History, Ladder
 
 FAILURES, MORE_PER_FAILED_CONTROL, CHAIN_FAILURES = 12, 4, 2
-FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS = 4, 9
+FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS = 5, 9
 # As a share of a run: how far apart two starts must be.
 MARGIN = 0.2
 

@@ -1,25 +1,24 @@
 """Opens ladders, starts their builds and ends them. A new leader finds all that it needs in the state."""
 
 import math
-from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 from itertools import filterfalse
-from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from tollgate.core import records as r
-from tollgate.core import rules
 from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate, Focus, Span
+from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate
 from tollgate.core.pauses import Pauses
-from tollgate.core.verdicts import controls, ladder_trial, rungs, short_ladder, short_rounds
+from tollgate.core.verdicts import controls, ladder_trial, rungs
 from tollgate.core.verdicts.control_planner import as_control
 from tollgate.core.verdicts.controls import Width
 from tollgate.core.verdicts.ladder import FAILURES, Evidence, lacks
-from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup, Witness
-from tollgate.core.verdicts.short_trial import ShortTrial
+from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, Setup, Witness
+from tollgate.core.verdicts.leads import Lead as Lead
+from tollgate.core.verdicts.leads import first_failures, holding, own_leads
+from tollgate.core.verdicts.short_planner import ShortPlanner
 
 # A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
 SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
@@ -27,30 +26,12 @@ SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
 REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 # One that has come to nothing after so many builds never will.
 MOST_BUILDS = 120
-MOST_CAUSES = 4
-RECENT_FAILURES = 12
-# A tree gets short ladders on at most so many tests.
-MOST_SHORT_TESTS = 3
-# Short runs that were too slow rest for so many whole runs, and so many times longer with each repeat.
-SLOW_REST_FACTOR, LONGEST_SLOW_REST = 4, 64
-
-
-class Lead(NamedTuple):
-    """A failure that may be a suspect's."""
-
-    build: Build
-    # As in `FirstFailure`.
-    cause: str
-    # The shard, if it is expected there in the suspect's tree and in the one ahead.
-    shard: int | None = None
 
 
 class LadderPlanner:
     def __init__(self, ledger: Ledger, pauses: Pauses, shards: int, focusing: Collection[int]) -> None:
         self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
-        self._focusing = focusing
-        # When short runs were last too slow, and for how many whole runs they then rest.
-        self._slow_at, self._slow_rest = 0.0, 0
+        self._short = ShortPlanner(ledger, pauses, shards, focusing)
         # By candidate: each ladder that may have live builds, and when to look at it again.
         self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if _is_active(ladder)}
         self._wake_at = dict.fromkeys(self._open, -math.inf)
@@ -97,9 +78,11 @@ class LadderPlanner:
         """It does nothing if no lead is a failure of a build that holds the suspect."""
         state, before = self._state, self._state.ladders.get(suspect.id)
         # After a setback, what this very tree has shown counts for more than a policy's guess.
-        firsts = _firsts(self._holding(suspect, leads)) if not before or _refutes_nothing(before) else ()
+        firsts = (
+            first_failures(holding(state, suspect, leads)) if not before or _refutes_nothing(before) else ()
+        )
         shard = leads[0].shard if firsts and self._shards > 1 else None
-        if not (firsts := firsts or _firsts(self._own_leads(suspect))):
+        if not (firsts := firsts or first_failures(own_leads(state, suspect))):
             return
         only = (shard,) if shard is not None and 0 <= shard < self._shards else ()
         also = debts.to_blame(state, suspect, base.depth)
@@ -109,34 +92,8 @@ class LadderPlanner:
         self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base, *, thorough: bool
     ) -> None:
         """It does nothing unless a test has newly failed that its job can run alone."""
-        state, before = self._state, self._state.ladders.get(suspect.id)
-        spent = before.spent_tests if before else ()
-        rests = 0 <= self._ledger.now - self._slow_at < self._slow_rest * state.trend.median_run_seconds
-        if not self._focusing or rests or len(spent) >= MOST_SHORT_TESTS or state.health == "red":
-            return
-        # A tree that has passed a whole run is at worst unsteady, which takes a whole ladder to show.
-        own = [each for each in state.builds_of(suspect) if each.kind != "main" and not each.focus]
-        if any(each.state == "passed" and (each.is_of_ladder or not each.only) for each in own):
-            return
-        failed = [Lead(each, test) for each in own if not each.excused for test in each.named_at]
-        votes = Counter(each.cause for each in failed)
-        votes.update({each.cause for each in leads})
-        named = (each for each in (*leads, *failed) if each.cause not in (HUNG, "", *spent))
-        for lead in sorted(named, key=lambda each: (-votes[each.cause], each.cause in state.flaky_tests)):
-            shard = lead.build.sign_of(lead.cause)[1]
-            if shard in self._focusing and (firsts := _firsts(self._holding(suspect, [lead]))):
-                is_unsteady = before is not None or lead.cause in state.flaky_tests
-                terms = short_ladder.terms(self._pauses.machines, thorough=thorough, is_unsteady=is_unsteady)
-                also = debts.to_blame(state, suspect, base.depth)
-                setup = Setup(
-                    base=base, also=also, only=(shard,), firsts=firsts, priority=priority, short=terms
-                )
-                self._begin(suspect, setup)
-                return
-
-    def _holding(self, suspect: Candidate, leads: Iterable[Lead]) -> Iterable[Lead]:
-        state = self._state
-        return (each for each in leads if each.build.job == state.job and state.holds(each.build, suspect))
+        if setup := self._short.setup(suspect, leads, priority, base, thorough=thorough):
+            self._begin(suspect, setup)
 
     def _begin(self, suspect: Candidate, setup: Setup) -> None:
         state = self._state
@@ -179,6 +136,7 @@ class LadderPlanner:
         is_whole_pass = (
             build.state == "passed" and not (build.only or build.focus) and build.purpose == "queue"
         )
+        is_whole_pass = is_whole_pass and not build.lost_shards
         return self._state.runs_all_tests and is_whole_pass and build.job == self._state.job
 
     def _offer(self, witness: Witness, candidates: Iterable[int]) -> None:
@@ -215,53 +173,14 @@ class LadderPlanner:
         return min((at for at in self._wake_at.values() if now < at < math.inf), default=None)
 
     def _advance(self, suspect: Candidate) -> None:
-        (self._advance_short if self._open[suspect.id].setup.short else self._advance_whole)(suspect)
-
-    def _advance_short(self, suspect: Candidate) -> None:
-        state, now = self._state, self._ledger.now
-        trial = ShortTrial(state, suspect, rules.failures(state, suspect, self._pauses.machines))
-        evidence, ladder = trial.evidence, trial.evidence.ladder
-        outcome = "passed" if trial.has_passed else evidence.outcome()
-        self._wake_at[suspect.id] = short_rounds.too_slow_at(evidence, state.trend.median_run_seconds)
-        if isinstance(outcome, str) or len(ladder.builds) >= MOST_BUILDS:
-            self.close(suspect.id, outcome if isinstance(outcome, str) else "unfit")
+        if not (ladder := self._open[suspect.id]).setup.short:
+            self._advance_whole(suspect)
             return
-        if self._wake_at[suspect.id] <= now:
-            if self._slow_at <= ladder.opened_at:
-                self._slow_rest = min(SLOW_REST_FACTOR * max(self._slow_rest, 1), LONGEST_SLOW_REST)
-            self._slow_at = now
-            self.close(suspect.id, "unfit")
-            return
-        if outcome and not ladder.cited:
-            self._ledger.write(r.Proved(now, suspect.id, outcome))
-            self._slow_rest = 0
-        if not self._pauses.may_build:
-            self._wake_at[suspect.id] = -math.inf
-        elif not ladder.cited:
-            due = short_rounds.starts(evidence, now)
-            self._wake_at[suspect.id] = min(self._wake_at[suspect.id], due.wake_at)
-            for is_sentry in [True] * due.sentries + [False] * due.with_it:
-                self._start_short(suspect, ladder.setup.base, ladder.setup.also, is_sentry=is_sentry)
-        elif last := trial.next_last_control(now):
-            if last[0] <= now:
-                self._start_short(suspect, Base.of(last[1]), last[1].also, is_sentry=True)
-            else:
-                self._wake_at[suspect.id] = last[0]
-
-    def _start_short(
-        self, suspect: Candidate, base: Base, also: tuple[Span, ...], *, is_sentry: bool
-    ) -> None:
-        ledger, setup = self._ledger, self._open[suspect.id].setup
-        if is_sentry:
-            why = f"runs the failed test of change {suspect.change} without it"
-            ahead = self._state.candidates[suspect.parent or 0]
-            planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, base)
-            planned = replace(planned, purpose="sentry", subject=suspect.change)
+        outcome = self._short.advance(suspect) if len(ladder.builds) < MOST_BUILDS else "unfit"
+        if isinstance(outcome, str):
+            self.close(suspect.id, outcome)
         else:
-            why = "It runs only the failed test"
-            planned = ledger.planned(suspect, "scout", self._shards, setup.priority, why, base)
-            planned = replace(planned, purpose="ladder")
-        ledger.begin(replace(planned, also=also, only=setup.only, focus=Focus((setup.firsts[0].cause,))))
+            self._wake_at[suspect.id] = outcome
 
     def _advance_whole(self, suspect: Candidate) -> None:
         state, ledger, evidence = self._state, self._ledger, ladder_trial.evidence(self._state, suspect)
@@ -320,22 +239,6 @@ class LadderPlanner:
             for build in filterfalse(_may_land, self._live(ladder)):
                 self._ledger.cancel(build, why)
 
-    def _own_leads(self, suspect: Candidate) -> list[Lead]:
-        """From the failures of this very tree: what most of them agree on, or else any failure."""
-        state = self._state
-        builds = (each for each in state.builds_of(suspect) if each.kind != "main" and not each.excused)
-        troubled = (each for each in builds if (each.told_of("") or each.told_of(HUNG)) and not each.focus)
-        failed = [each for each in troubled if not controls.was_only_slow(state, each)][-RECENT_FAILURES:]
-        hung = [each for each in failed if each.told_of(HUNG)]
-        # Those that name nothing may have met an outage.
-        if len(hung) > sum(bool(each.named_at) for each in failed if not each.silent_index):
-            return [Lead(each, HUNG) for each in hung]
-        tests = Counter(test for each in failed for test in each.named_at)
-        named = sum(bool(each.named_at) for each in failed)
-        least = 1 if len(failed) == 1 else max(2, named / 3)
-        causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
-        return [Lead(each, cause) for cause in causes for each in failed]
-
 
 def _is_active(ladder: Ladder) -> bool:
     """A short one that is complete still starts its last control."""
@@ -352,14 +255,3 @@ def _refutes_nothing(ended: Ladder) -> bool:
 def _may_land(build: Build) -> bool:
     """Under a flapping service, sentries would otherwise stop every build that was about to pass."""
     return build.kind == "chain" and not build.binds and not build.silent_index
-
-
-def _firsts(leads: Iterable[Lead]) -> tuple[FirstFailure, ...]:
-    """For each cause, the failure that began first. Tests come before a hang, and that before any failure."""
-    by_cause: dict[str, FirstFailure] = {}
-    for build, cause, _ in leads:
-        known, began = by_cause.get(cause), build.started_at or 0
-        if build.told_of(cause) and not build.excused and not (known and known.started_at <= began):
-            by_cause[cause] = FirstFailure(build.id, cause, began, build.sign_of(cause)[0])
-    named = [first for cause, first in by_cause.items() if cause not in (HUNG, "")]
-    return tuple(named or filter(None, [by_cause.get(HUNG) or by_cause.get("")]))[:MOST_CAUSES]

@@ -29,6 +29,8 @@ ASSUMED_PASSES, OWN_CONTROL_WEIGHT = 16, 10
 BY_CHANCE = 1e-5
 LEAST_FAILURES, MOST_FAILURES = 2, 12
 SHARE_OF_A_FLAKE = 0.1
+# Of a test that has both passed and failed in the suspect's short runs.
+SHARE_IF_MIXED = 0.2
 TESTS_OF_A_BUILD = 2
 
 
@@ -146,6 +148,8 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     ]
     # Most of those runs may not have selected the test, so each of its known flakes counts by itself too.
     shares.append(min(SHARE_OF_A_FLAKE * state.flaky_tests.get(test, 0), 0.5))
+    if any(_has_flaked_alone(state, suspect, each) for each in failed_tests(deciding)):
+        shares.append(SHARE_IF_MIXED)
     if cause != test and sum(bool(failed_tests(each)) for each in failed) > 1:
         # A break would have failed the same test again.
         shares.append(UNSTEADY_SHARE)
@@ -155,6 +159,19 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     needed = min(math.ceil(math.log(BY_CHANCE, share)), MOST_FAILURES)
     # What failed a control may as well have failed one of the suspect's builds.
     return max(0, needed + flakes - len(failed)), max(0, needed - len(passed))
+
+
+def _has_flaked_alone(state: State, suspect: Candidate, test: str) -> bool:
+    if suspect.id not in state.ladders:
+        return False
+    ahead = state.builds_of(state.candidates[suspect.parent or 0])
+    with_it = [each for each in state.builds_of(suspect) if each.is_short]
+    without = [each for each in ahead if each.is_short]
+
+    def is_mixed(failing: Sequence[Build], passing: Sequence[Build]) -> bool:
+        return any(each.told_of(test) for each in failing) and any(each.confirms(test) for each in passing)
+
+    return is_mixed(with_it + without, with_it) or is_mixed(without, without)
 
 
 def _causes(build: Build) -> set[str]:

@@ -19,8 +19,8 @@ from tollgate.core.verdicts.ladder import ALIKE, FAILURES
 from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, ShortTerms
 
 TURNS = 4
-# In a small pool, for a test that has never flaked: one run with the suspect, and one without, in each turn.
-FEWEST_RUNS = TURNS
+# In a small pool, for a test that has never flaked. With 4, chance would do it more often than in turn.
+FEWEST_RUNS = 5
 # For one that has. Chance alone then does it under 20 times in a million, at any rate of flakes.
 UNSTEADY_RUNS = 9
 MACHINES = 3

@@ -1,42 +1,51 @@
 """Says which runs an open short ladder should start, and when. No promise rests on this.
 
-They start in *rounds*. A round follows the end of the last, so that each gives one turn.
+They start in pairs, one with the suspect and one without. A pair follows each turn at once. The others come
+at uneven times in between, since a flapping service could keep step with even ones.
 """
 
 import math
+import statistics
 
 from tollgate.core.verdicts.rungs import LEAST_STEP_SECONDS, Starts
 from tollgate.core.verdicts.short_ladder import TURNS, ShortEvidence
 
-# On each side, in one round.
-MOST_AT_ONCE = 4
-# A round does not wait for a run that has lasted so many times as long as the sentries that passed.
+# A turn does not wait for a run that has lasted so many times as long as the sentries that passed.
 STRAGGLES = 1.5
 # Once a short run takes this share of a whole one, whole runs give the verdict sooner.
 LONGEST_SHARE = 0.35
+# A checkout or a busy machine may cost this much.
+LEAST_PATIENCE_SECONDS = 30.0
+GOLDEN_RATIO = 1.618
 
 
 def starts(evidence: ShortEvidence, now: float) -> Starts:
-    live = [each for each in (*evidence.with_it, *evidence.sentries) if each.live]
-    lengths = sorted((each.ended_at or 0) - (each.started_at or 0) for each in evidence.passes)
-    if live and (not lengths or any(each.state == "waiting" for each in live)):
+    own, turns, needed = (*evidence.with_it, *evidence.sentries), evidence.turns(), evidence.runs_needed
+    live = [each for each in own if each.live]
+    if any(each.state == "waiting" for each in live):
         return Starts()
-    if live:
-        patience = max(STRAGGLES * lengths[len(lengths) // 2], LEAST_STEP_SECONDS)
-        # A clock that went back must not put it off.
-        if now < (due := max(each.started_at or 0 for each in live) + patience) <= now + patience:
-            return Starts(wake_at=due)
-    turns, needed = len(evidence.turns()), evidence.runs_needed
-
-    def share(lacking: int, least: int) -> int:
-        return min(max(math.ceil(lacking / max(TURNS - turns, 1)), least), MOST_AT_ONCE)
-
-    hopeful = len(evidence.failures) + sum(each.live for each in evidence.with_it)
-    lacks_one = turns < TURNS or not evidence.is_spread
-    return Starts(share(needed - hopeful, lacks_one), share(needed - len(evidence.passes), 1))
+    if not evidence.passes:
+        return Starts() if any(each.live for each in evidence.sentries) else Starts(1, 1)
+    lengths = ((each.ended_at or 0) - (each.started_at or 0) for each in evidence.passes)
+    length, due = max(statistics.median(lengths), LEAST_STEP_SECONDS), math.inf
+    if len(turns) < TURNS or not evidence.is_spread:
+        side = evidence.sentries if len(turns) == TURNS // 2 else evidence.with_it
+        next_turn = (each for each in side if each.live and each.started_index > turns[-1].ended_index)
+        due = max(((each.started_at or 0) + STRAGGLES * length for each in next_turn), default=now)
+    hopeful = min(
+        len(evidence.failures) + sum(each.live for each in evidence.with_it),
+        len(evidence.passes) + sum(each.live for each in evidence.sentries),
+    )
+    if hopeful + max(0, TURNS - 1 - len(turns)) < needed:
+        step = length * (TURNS - 2) / (needed - 2) * (0.5 + len(evidence.with_it) * GOLDEN_RATIO % 1)
+        due = min(due, max(each.started_at or each.planned_at for each in own) + step)
+    # A clock that went back must not put it off.
+    is_later = now < due <= now + STRAGGLES * length or (due > now and live)
+    return Starts(wake_at=due) if is_later else Starts(1, 1)
 
 
 def too_slow_at(evidence: ShortEvidence, run: float) -> float:
     """When to give up if no sentry has passed, as under a job that ignores the request."""
     began = [each.started_at or 0 for each in evidence.sentries if each.state == "running"]
-    return max(began) + LONGEST_SHARE * run if run and began and not evidence.passes else math.inf
+    patience = max(LONGEST_SHARE * run, LEAST_PATIENCE_SECONDS)
+    return max(began) + patience if run and began and not evidence.passes else math.inf

@@ -7,7 +7,7 @@ from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 
 HUNG = "(a timeout)"
 FAILURES, MORE_PER_FAILED_SENTRY, MARGIN = 12, 4, 0.2
-FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, SHORT_MACHINES = 4, 9, 3
+FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, SHORT_MACHINES = 5, 9, 3
 
 
 def told(build: Attempt, cause: str) -> int:

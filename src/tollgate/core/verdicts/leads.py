@@ -1,0 +1,54 @@
+"""Chooses the failure that a ladder should repeat."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from tollgate.core.model import HUNG, Build, Candidate
+from tollgate.core.state import State
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.ladder_model import FirstFailure
+
+MOST_CAUSES = 4
+RECENT_FAILURES = 12
+
+
+class Lead(NamedTuple):
+    """A failure that may be a suspect's."""
+
+    build: Build
+    # As in `FirstFailure`.
+    cause: str
+    # The shard, if it is expected there in the suspect's tree and in the one ahead.
+    shard: int | None = None
+
+
+def holding(state: State, suspect: Candidate, leads: Iterable[Lead]) -> Iterable[Lead]:
+    return (each for each in leads if each.build.job == state.job and state.holds(each.build, suspect))
+
+
+def own_leads(state: State, suspect: Candidate) -> list[Lead]:
+    """From the failures of this very tree: what most of them agree on, or else any failure."""
+    builds = (each for each in state.builds_of(suspect) if each.kind != "main" and not each.excused)
+    troubled = (each for each in builds if (each.told_of("") or each.told_of(HUNG)) and not each.focus)
+    failed = [each for each in troubled if not controls.was_only_slow(state, each)][-RECENT_FAILURES:]
+    hung = [each for each in failed if each.told_of(HUNG)]
+    # Those that name nothing may have met an outage.
+    if len(hung) > sum(bool(each.named_at) for each in failed if not each.silent_index):
+        return [Lead(each, HUNG) for each in hung]
+    tests = Counter(test for each in failed for test in each.named_at)
+    named = sum(bool(each.named_at) for each in failed)
+    least = 1 if len(failed) == 1 else max(2, named / 3)
+    causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
+    return [Lead(each, cause) for cause in causes for each in failed]
+
+
+def first_failures(leads: Iterable[Lead]) -> tuple[FirstFailure, ...]:
+    """For each cause, the failure that began first. Tests come before a hang, and that before any failure."""
+    by_cause: dict[str, FirstFailure] = {}
+    for build, cause, _ in leads:
+        known, began = by_cause.get(cause), build.started_at or 0
+        if build.told_of(cause) and not build.excused and not (known and known.started_at <= began):
+            by_cause[cause] = FirstFailure(build.id, cause, began, build.sign_of(cause)[0])
+    named = [first for cause, first in by_cause.items() if cause not in (HUNG, "")]
+    return tuple(named or filter(None, [by_cause.get(HUNG) or by_cause.get("")]))[:MOST_CAUSES]

@@ -1,0 +1,120 @@
+"""Chooses a short ladder's test, and starts its runs. `ladder_planner` opens and closes it."""
+
+import math
+from collections import Counter
+from collections.abc import Collection, Sequence
+
+from msgspec.structs import replace
+
+from tollgate.core import records as r
+from tollgate.core import rules
+from tollgate.core.diffs import debts
+from tollgate.core.ledger import Ledger
+from tollgate.core.model import HUNG, Base, Candidate, Focus, Span
+from tollgate.core.pauses import Pauses
+from tollgate.core.verdicts import short_ladder, short_rounds
+from tollgate.core.verdicts.ladder_model import Ladder, Setback, Setup
+from tollgate.core.verdicts.leads import Lead, first_failures, holding
+from tollgate.core.verdicts.short_trial import ShortTrial
+
+# A tree gets short ladders on at most so many tests.
+MOST_TESTS = 3
+# Short runs that were too slow rest for so many whole runs, and so many times longer with each repeat.
+REST_FACTOR, LONGEST_REST = 8, 64
+
+
+class ShortPlanner:
+    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int, focusing: Collection[int]) -> None:
+        self._ledger, self._state, self._pauses = ledger, ledger.state, pauses
+        self._shards, self._focusing = shards, focusing
+        # When short runs were last too slow, and for how many whole runs they then rest.
+        self._slow_at, self._rest = 0.0, 0
+
+    def setup(
+        self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base, *, thorough: bool
+    ) -> Setup | None:
+        state = self._state
+        rests = 0 <= self._ledger.now - self._slow_at < self._rest * state.trend.median_run_seconds
+        if not self._focusing or rests or state.health == "red":
+            return None
+        for lead in holding(state, suspect, self._likeliest_first(suspect, leads)):
+            shard = lead.build.sign_of(lead.cause)[1]
+            if shard in self._focusing and (firsts := first_failures([lead])):
+                is_unsteady = suspect.id in state.ladders or lead.cause in state.flaky_tests
+                terms = short_ladder.terms(self._pauses.machines, thorough=thorough, is_unsteady=is_unsteady)
+                also = debts.to_blame(state, suspect, base.depth)
+                return Setup(
+                    base=base, also=also, only=(shard,), firsts=firsts, priority=priority, short=terms
+                )
+        return None
+
+    def _likeliest_first(self, suspect: Candidate, leads: Sequence[Lead]) -> list[Lead]:
+        state, before = self._state, self._state.ladders.get(suspect.id)
+        spent = before.spent_tests if before else ()
+        own = [each for each in state.builds_of(suspect) if each.kind != "main" and not each.focus]
+        # A tree that has passed is at worst unsteady, which only whole runs can weigh.
+        has_passed = any(each.state == "passed" and (each.is_of_ladder or not each.only) for each in own)
+        if has_passed or len(spent) >= MOST_TESTS:
+            return []
+        failed = [Lead(each, test) for each in own if not each.excused for test in each.named_at]
+        votes = Counter(each.cause for each in failed)
+        votes.update({each.cause for each in leads})
+        named = (each for each in (*leads, *failed) if each.cause not in (HUNG, "", *spent))
+        return sorted(named, key=lambda each: (-votes[each.cause], each.cause in state.flaky_tests))
+
+    def advance(self, suspect: Candidate) -> Setback | float:
+        """Returns why its ladder must end, or else when to look at it again."""
+        state, now, run = self._state, self._ledger.now, self._state.trend.median_run_seconds
+        trial = ShortTrial(state, suspect, rules.failures(state, suspect, self._pauses.machines))
+        evidence, ladder = trial.evidence, trial.evidence.ladder
+        if isinstance(outcome := "passed" if trial.has_passed else evidence.outcome(), str):
+            return outcome
+        if (too_slow_at := short_rounds.too_slow_at(evidence, run)) <= now:
+            self._note_slow(ladder)
+            return "unfit"
+        if (
+            ladder.setup.short
+            and 0 < self._pauses.machines < ladder.setup.short.machines
+            and not evidence.is_spread
+        ):
+            return "dropped"
+        if outcome and not ladder.cited:
+            self._ledger.write(r.Proved(now, suspect.id, outcome))
+            if 0 < short_rounds.LONGEST_SHARE * run < min(each.seconds for each in evidence.passes):
+                self._note_slow(ladder)
+            else:
+                self._rest = 0
+        if not self._pauses.may_build:
+            return -math.inf
+        if not ladder.cited:
+            due = short_rounds.starts(evidence, now)
+            for is_sentry in [True] * due.sentries + [False] * due.with_it:
+                self._start(suspect, ladder.setup.base, ladder.setup.also, is_sentry=is_sentry)
+            return min(too_slow_at, due.wake_at)
+        if not (last := trial.next_last_control(now)):
+            return math.inf
+        due_at, deciding = last
+        if due_at > now:
+            return due_at
+        self._start(suspect, Base.of(deciding), deciding.also, is_sentry=True)
+        return math.inf
+
+    def _note_slow(self, ladder: Ladder) -> None:
+        # Those that were open together count once.
+        if self._slow_at <= ladder.opened_at:
+            self._rest = min(REST_FACTOR * max(self._rest, 1), LONGEST_REST)
+        self._slow_at = self._ledger.now
+
+    def _start(self, suspect: Candidate, base: Base, also: tuple[Span, ...], *, is_sentry: bool) -> None:
+        ledger, setup = self._ledger, self._state.ladders[suspect.id].setup
+        if is_sentry:
+            why = f"runs the failed test of change {suspect.change} without it"
+            ahead = self._state.candidates[suspect.parent or 0]
+            planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, base)
+            planned = replace(planned, purpose="sentry", subject=suspect.change)
+        else:
+            why = "It runs only the failed test"
+            planned = replace(
+                ledger.planned(suspect, "scout", self._shards, setup.priority, why, base), purpose="ladder"
+            )
+        ledger.begin(replace(planned, also=also, only=setup.only, focus=Focus((setup.firsts[0].cause,))))
