@@ -39,6 +39,8 @@ class LadderPlanner:
         self._stepped_at = -math.inf
         # Of the state when `step` last went through every ladder.
         self._blame_from = self._dropped = -1
+        # `_holdings`, and the record as of which they hold.
+        self._held: tuple[int, list[tuple[int, int]]] = (-1, [])
         # The pass that began last. It may be early enough for a ladder that has yet to open.
         self._latest: Witness | None = None
 
@@ -67,12 +69,21 @@ class LadderPlanner:
         )
         if before and 0 <= self._ledger.now - before.opened_at < rest:
             return False
-        ahead = total = 0
-        for id in filter(self._stands, self._open):
-            # One that has only just opened holds nothing yet.
-            total += (held := max(FAILURES, sum(each.unfinished for each in self._live(self._open[id]))))
-            ahead += held * (state.candidates[id].depth < suspect.depth)
+        holdings = self._holdings()
+        ahead = sum(held for depth, held in holdings if depth < suspect.depth)
+        total = sum(held for _, held in holdings)
         return ahead < SHARE_AHEAD * self._pauses.workers and total < SHARE_IN_ALL * self._pauses.workers
+
+    def _holdings(self) -> list[tuple[int, int]]:
+        """Of each open ladder: its depth, and the workers that it holds. Hundreds may ask in a row."""
+        state = self._state
+        if self._held[0] != state.index:
+            self._held = state.index, []
+            for id in filter(self._stands, self._open):
+                # One that has only just opened holds nothing yet.
+                held = max(FAILURES, sum(each.unfinished for each in self._live(self._open[id])))
+                self._held[1].append((state.candidates[id].depth, held))
+        return self._held[1]
 
     def open(self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base) -> None:
         """It does nothing if no lead is a failure of a build that holds the suspect."""
