@@ -60,6 +60,8 @@ def check_that_the_queue_ends(old):
 def test_the_snapshot_and_the_records_give_the_state_that_they_gave_then(old):
     was = json.loads((old.files / "state.json").read_text())
     pauses = [(each["kind"], each["id"], each["detail"]) for each in was.pop("pauses").values()]
+    # It only told a waiting push that more had passed. No verdict rested on it.
+    del was["last_pass_index"]
     for state in read_states(old):
         assert differences(was, json.loads(msgspec.json.encode(state))) == []
         assert [(each.kind, each.id, each.detail) for each in state.pauses] == pauses

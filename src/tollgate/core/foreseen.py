@@ -28,9 +28,7 @@ def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now
 
 
 def _ended(then: State, id: int, build: int, now: float) -> Change:
-    change, changes = then.changes[id], then.changes
-    unmet = tuple(need for need in change.needs if need not in changes or changes[need].state != "merged")
-    return replace(change, build=build, ended_at=now, next_change=then.next_change, needs=unmet)
+    return replace(then.changes[id], build=build, ended_at=now, next_change=then.next_change)
 
 
 def _merged(then: State, step: Step, now: float) -> list[Change]:
@@ -44,6 +42,8 @@ def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> 
     change = then.changes[rejection.change] = _ended(then, rejection.change, rejection.build, now)
     change.state, change.reason, change.failed_on = "failed", then.builds[rejection.build].reason, then.main
     change.control, change.note = rejection.control, rejection.note
+    merged = {id for id in change.needs if id in then.changes and then.changes[id].merged_as}
+    change.needs = tuple(id for id in change.needs if id not in merged)
     change.landed_meanwhile = tuple(
         commit for commit in change.covers if commit in landed or not then.may_bring(change, commit)
     )

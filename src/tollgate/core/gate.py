@@ -18,7 +18,7 @@ from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
 from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
-from tollgate.core.landings import record_push, record_sequels
+from tollgate.core.landings import finish_records, record_push
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
@@ -79,7 +79,7 @@ class Gate:
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
         self._at(now).write(r.Elected(now, epoch, leader))
-        record_sequels(self._ledger)
+        finish_records(self._ledger)
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
         # The real one is made at the first step, where it may raise.

@@ -110,10 +110,17 @@ def record_push(ledger: Ledger, commits: Sequence[str]) -> None:
     assert landing is not None
     own = len(landing.steps)
     ledger.write(r.Landed(ledger.now, landing.id, tuple(commits[:own]), tuple(commits[own:])))
-    record_sequels(ledger)
+    _record_sequels(ledger)
 
 
-def record_sequels(ledger: Ledger) -> None:
+def finish_records(ledger: Ledger) -> None:
+    """For a new leader. The last may have stored a verdict without its explanation, or part of a push."""
+    for change in filter(None, map(ledger.state.changes.get, sorted(ledger.state.unsaved))):
+        explain(ledger, change, change.because_of, change.evidence)
+    _record_sequels(ledger)
+
+
+def _record_sequels(ledger: Ledger) -> None:
     """Writes whichever records of a confirmed push are missing. It decides nothing."""
     state = ledger.state
     if not (confirmed := state.confirmed):

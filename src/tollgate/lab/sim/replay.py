@@ -303,7 +303,7 @@ class Simulation:
                     for id in step.changes:
                         self._end(id, Ending(state="merged", at=self.now, merged_as=commit))
             case r.Rejected():
-                tree = self.origin.content().plus(self.origin.ancestry(self.names[record.change]))
+                tree = self.origin.content(record.main).plus(self.origin.ancestry(self.names[record.change]))
                 reason, markers = self.world.change(record.change).reason, self.origin.markers(tree)
                 self._end(
                     record.change, Ending(state="failed", at=self.now, reason=reason, deciding_tree=markers)

@@ -1,0 +1,38 @@
+"""The checks on a push that holds several landings, the failures between them, and others' refs."""
+
+from tests.mutations.mutation import Mutation
+
+STORIES, STORM = "tests/stories/test_shared_pushes.py", "tests/simulation/test_slow_origin.py"
+LEADERS, GIT = "tests/coordinator/test_shared_pushes.py", "tests/git/test_shared_pushes.py"
+
+LISTED = {
+    ("core/rules.py", STORIES): [
+        (
+            "a failure in a push has its exact prefix",
+            "_check_blame(state, build, onto, ended, machines)",
+            "pass",
+        ),
+        ("runs in turn wait for a carried flake", "found.proof.second is None or ", ""),
+        ("a ladder waits for a carried outage", "each.change == found.build.change", "False"),
+    ],
+    ("core/verdicts/controls.py", STORIES): [
+        ("a silent control excuses before it is main", ", *state.builds_of(ahead))", ",)"),
+    ],
+    ("core/gate.py", STORIES): [("a new leader completes a push", "finish_records(self._ledger)", "pass")],
+    ("core/foreseen.py", STORM): [
+        ("a pushed failure keeps what it owes", "Ending(change, failed_with=owed)", "Ending(change)"),
+        ("and what landed ahead of it", "commit in landed or ", ""),
+    ],
+    ("coordinator/landing/lander.py", LEADERS): [
+        ("a late pass calls a failure off", "if self._has_a_late_pass(landing):", "if False:"),
+    ],
+    ("coordinator/landing/takeover.py", LEADERS): [
+        ("main confirms no failure of a backup's intent", "return bool(landing.sequels) and", "return 0 and"),
+    ],
+    ("git/origin/shared_pushes.py", GIT): [
+        ("a rider shares its push's fate", "rider.error = error", "pass"),
+        ("a rider is refused only by itself", "error.was_shared = True", "pass"),
+    ],
+}
+
+MUTATIONS = {Mutation(file, *each): [suite] for (file, suite), listed in LISTED.items() for each in listed}

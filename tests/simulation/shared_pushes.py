@@ -1,0 +1,38 @@
+"""A push that holds failures must come to the same as ending its changes one by one."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import asdict
+
+from tollgate.core import records as r
+from tollgate.core import rules
+from tollgate.core.apply import apply
+from tollgate.core.gate import Gate
+from tollgate.core.model import Ending, Landing, Step
+from tollgate.core.state import State
+
+
+def check_one_by_one(before: State, intent: r.LandingIntended, gate: Gate) -> None:
+    """The rules must allow each part once it is first in the queue. This uses `before` up."""
+    state, at, machines, capacity = before, intent.at, gate.pauses.machines, gate.planner.capacity
+    for part in intent.landing.parts:
+        build = state.builds[part.build]
+        if isinstance(part, Step):
+            assert rules.landing_parts(state, [build], len(part.changes), machines, capacity) == [part]
+            apply(state, r.LandingIntended(at, Landing("alone", state.main, (part,))))
+            apply(state, r.Landed(at, "alone", (f"commit of {build.id}",)))
+        else:
+            rules.check_rejection(state, build, machines)
+            assert rules.verdict_by(state, build, machines, capacity), f"{part} would not stand by itself"
+            apply(state, r.Rejected(at=at, main=state.main, **asdict(part)))
+
+
+def check_foreseen(after: State, endings: Sequence[Ending]) -> None:
+    """A restore takes these endings in place of the records."""
+    for ending in endings:
+        real = after.changes[ending.change.id]
+        differing = {name for name, value in asdict(ending.change).items() if value != getattr(real, name)}
+        # Nothing reads these once a change has ended, or has merged.
+        assert differing <= {"times_reached", *["needs"] * bool(real.merged_as)}, (real.id, differing)
+        owed = after.failed_with.get(real.commit, ())
+        assert {span.key for span in ending.failed_with} == {span.key for span in owed}, (ending, owed)
