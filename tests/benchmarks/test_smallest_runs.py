@@ -95,6 +95,11 @@ def test_partners():
     assert "| smoke | " in run("partners", "smoke", "--seeds=1", "--processes=1")
 
 
+def test_dispatch():
+    output = run("dispatch", "--workload=smoke", "--ahead=20", "--undeclared", BEHIND=3, BURST=3)
+    assert output.count("builds/s") == 6
+
+
 def test_real_day(three_changes):
     figures = json.loads(run("real_day", three_changes, "--branches=5", "--speed=60"))
     assert figures["merged"] == 3 and figures["sim_p50"] > 0

@@ -20,8 +20,8 @@ from tollgate.git.signing import Signer
 
 MOST_TEXT = 200
 CACHED_OBJECTS = 1000
-# Each rebuild of the chain asks for those of every queued commit.
-CACHED_PARENTS = 100_000
+# Each rebuild of the chain asks the same of every queued commit.
+CACHED_FACTS = 100_000
 # A change's trees are read when it is approved, and again when it is first merged, which may be hours later.
 CACHED_TREE_BYTES = 64 * 2**20
 # Python has codecs of these names, which git does not know. They take quadratic time.
@@ -81,7 +81,8 @@ class Objects:
         # The last error that damage may explain.
         self.suspect = ""
         self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
-        self._parents = functools.lru_cache(CACHED_PARENTS)(lambda oid: self.commit(oid).parents)
+        self._parents = functools.lru_cache(CACHED_FACTS)(lambda oid: self.commit(oid).parents)
+        self.is_own = functools.lru_cache(CACHED_FACTS)(self._is_own)
         self._trees, self._tree_bytes = OrderedDict[bytes, bytes](), 0
 
     def close(self) -> None:
@@ -121,7 +122,7 @@ class Objects:
         found = self.commit(commit)
         return found.decode(found.author.partition(b"<")[0].strip())
 
-    def is_own(self, commit: str) -> bool:
+    def _is_own(self, commit: str) -> bool:
         """Whether its committer has the gate's address."""
         return f"<{self._committer[1]}>".encode() in self.commit(commit).committer
 
