@@ -162,3 +162,8 @@ def test_wrong_verdicts():
 
 def test_signing():
     assert run("signing", COMMITS=1, KINDS=["ed25519"]).startswith("ed25519: ")
+
+
+def test_paced_pushes():
+    figures = json.loads(run("paced_pushes", "--seconds=3", "--pace=600", "--workers=8"))
+    assert (sum(figures["changes"].values()), figures["breaches"]) == (10, 0)

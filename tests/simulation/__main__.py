@@ -10,6 +10,7 @@ import click
 from tests.simulation.large_pool import LargePool
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
+from tests.simulation.slow_origin import SlowOrigin
 
 
 def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
@@ -28,11 +29,19 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--jobs", type=int, help="Processes. Default: one for each core.")
 @click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
 @click.option("--short", is_flag=True, help="With a job that runs named tests.")
+@click.option("--slow-origin", is_flag=True, help="Instead: with pushes that each end many changes.")
 def main(
-    seeds: int, first: int, policies: tuple[str, ...], jobs: int | None, large: bool, short: bool
+    seeds: int,
+    first: int,
+    policies: tuple[str, ...],
+    jobs: int | None,
+    large: bool,
+    short: bool,
+    slow_origin: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = ((Simulation, ShortRuns), (LargePool, LargePoolWithShortRuns))[large][short]
+    kind = SlowOrigin if slow_origin else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])
