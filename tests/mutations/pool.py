@@ -4,14 +4,31 @@ from tests.mutations.mutation import Mutation
 
 SCHEDULER = "tests/pool/test_scheduler.py"
 RECONCILER = "tests/pool/test_reconciler.py"
+ABILITIES = "tests/pool/test_abilities.py"
+LOST_SHARDS = "tests/stories/test_lost_shards.py"
 HANDOVER = "tests/pool/test_handover.py"
 HEALTH = "tests/pool/test_health.py"
 DIAGNOSIS = "tests/pool/test_diagnosis.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
+    "core/gate.py": (
+        LOST_SHARDS,
+        ("only a job that allows it has a shard moved", " or shard not in self._config.movable_shards", ""),
+    ),
+    "core/verdicts/lost_shards.py": (
+        LOST_SHARDS,
+        ("a proof's shards stay together", ' or (build.kind, build.purpose) != ("chain", "queue")', ""),
+        ("an ended build has no shard moved", 'build.state != "running" or ', ""),
+        ("a move hides no symptom", "if build.symptoms or build.failure:", "if False:"),
+        ("an ended shard stays", "shard not in running or ", ""),
+        ("a shard moves once", "lost.shard == shard for", "False for"),
+        ("it moves to another worker", "build.seat(each).worker == seat.worker", "False"),
+        ("a build outlives one machine", "build.died_on <= {machine} and ", ""),
+        ("and so does a tree", " and not any(each.died_on for each in others)", ""),
+    ),
     "pool/scheduler.py": (
-        SCHEDULER,
+        f"{SCHEDULER} {ABILITIES}",
         (
             "a placed build is not queued again",
             "if dispatch.build not in self.reconciler.placements.by_build:",
@@ -43,7 +60,7 @@ LISTED = {
         ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
     ),
     "pool/reconciler.py": (
-        f"{RECONCILER} {HANDOVER}",
+        f"{RECONCILER} {HANDOVER} tests/pool/test_lost_shards.py",
         (
             "a result is for the wanted build",
             "(held.build, held.shard) == (wanted[0].build, wanted[1])",
@@ -79,6 +96,12 @@ LISTED = {
         ("a worker that gave notice blames nothing", "if shard in placement.leaving:\n", "if False:\n"),
         ("nor does its abort", "held.error is not None and shard in placement.leaving", "False"),
         ("a leaving worker gets no shard", "is_leaving or held is not None", "held is not None"),
+        ("a stand-in takes one shard", "self.roster.mark(worker, busy=True)", "pass"),
+        (
+            "the core decides a move",
+            "if not self._listener.move_shard(",
+            "if False and self._listener.move_shard(",
+        ),
         ("a holder is busy", "held is not None or wanted", "wanted"),
         ("a worker with a Start on its way is busy", "busy=worker.awaited or ", "busy="),
         ("a wanted worker is busy", " or wanted is not None)", ")"),
@@ -101,7 +124,7 @@ LISTED = {
         ),
     ),
     "pool/roster.py": (
-        f"{RECONCILER} tests/pool/test_choice.py {HEALTH}",
+        f"{RECONCILER} tests/pool/test_choice.py {HEALTH} {ABILITIES}",
         (
             "an old report is ignored",
             "report.serial < worker.report.serial if same_boot",

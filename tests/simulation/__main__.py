@@ -8,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 import click
 
 from tests.simulation.large_pool import LargePool
+from tests.simulation.moved_shards import MovedShards
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
 from tests.simulation.slow_origin import SlowOrigin
@@ -30,6 +31,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
 @click.option("--short", is_flag=True, help="With a job that runs named tests.")
 @click.option("--slow-origin", is_flag=True, help="Instead: with pushes that each end many changes.")
+@click.option("--moves", is_flag=True, help="Instead: with lost shards that run again alone.")
 def main(
     seeds: int,
     first: int,
@@ -38,10 +40,11 @@ def main(
     large: bool,
     short: bool,
     slow_origin: bool,
+    moves: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = ((Simulation, ShortRuns), (LargePool, LargePoolWithShortRuns))[large][short]
-    kind = SlowOrigin if slow_origin else kind
+    kind = SlowOrigin if slow_origin else MovedShards if moves else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

@@ -3,6 +3,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.large_pool import LargePool
+from tests.simulation.moved_shards import MovedShards
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
 from tests.stories.story import Story
@@ -52,6 +53,11 @@ def test_they_hold_in_a_pool_that_fails_changes_by_ladders(policy, first):
 )
 def test_they_hold_where_short_runs_prove_verdicts(policy, kind, option):
     assert play(policy, 0, kind, option)["proved by short runs"]
+
+
+@pytest.mark.parametrize("policy", ["scouted", "hostile"])
+def test_they_hold_when_lost_shards_run_again_alone(policy):
+    assert play(policy, 0, MovedShards, "--moves")["shard_moved"] > SEEDS_PER_TEST / 5
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

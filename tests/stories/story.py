@@ -34,6 +34,7 @@ class Story:
         selective: bool = False,
         runs_all_tests: bool = False,
         runs_named_tests: bool | None = None,
+        rerun_lost_shards: bool = False,
         forks_early: bool = False,
         **queue: Any,
     ) -> None:
@@ -45,6 +46,7 @@ class Story:
                     shards=shards,
                     runs_all_tests=runs_all_tests,
                     runs_named_tests=runs_named_tests,
+                    rerun_lost_shards=rerun_lost_shards,
                 ),
             ),
             queue=Queue(policy=policy if isinstance(policy, str) else "classic", **queue),

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from tollgate.base.config import Config
 from tollgate.core.model import Build, Seat, ShardResult
+from tollgate.pool.choice import choose_stand_in
 from tollgate.pool.handover import Handover
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.machine_health import MachineHealth
@@ -185,9 +186,10 @@ class WorkerReconciler:
         self.roster.mark(worker, busy=worker.awaited or is_leaving or held is not None or wanted is not None)
 
     def _missing(self, placement: Placement, shard: int, worker: Worker, cell: str) -> None:
-        if shard not in placement.unseen or (worker.report.leaving and placement.stage is Stage.OFFERED):
+        is_offered = placement.stage is Stage.OFFERED or shard in placement.moved
+        if shard not in placement.unseen or (worker.report.leaving and is_offered):
             self._worker_lost(placement, shard, "came back without its shard")
-        elif placement.stage is Stage.STARTED:
+        elif not is_offered:
             # Not at once: the report may be an old one, from a cell that was paused.
             soon = self._now + self._lease * RETURN_SHARE
             self._unseen_until[placement] = min(self._unseen_until[placement], soon)
@@ -303,15 +305,45 @@ class WorkerReconciler:
             placement.unseen.add(shard)
             self._unseen_until[placement] = self._now + self._lease
         else:
-            self._lose(placement, f"the cell of worker {worker.name} went away, and it found no other")
+            why = f"the cell of worker {worker.name} went away, and it found no other"
+            self._lose_shard(placement, shard, why, died=False)
 
     def _worker_lost(self, placement: Placement, shard: int, how: str) -> None:
         """After notice, that counts against neither the tree nor the machine."""
         seat = placement.seats[shard]
         if shard in placement.leaving:
-            self._lose(placement, f"worker {seat.worker} was shut down")
+            self._lose_shard(placement, shard, f"worker {seat.worker} was shut down", died=False)
         else:
-            self._lose(placement, f"worker {seat.worker} {how}", seat.machine)
+            never_had_it = shard in placement.moved and shard in placement.unseen
+            self._lose_shard(placement, shard, f"worker {seat.worker} {how}", died=not never_had_it)
+
+    def _lose_shard(self, placement: Placement, shard: int, why: str, *, died: bool) -> None:
+        machine = placement.seats[shard].machine
+        if not (self._has_work_to_save(placement, shard) and self._move(placement, shard, why, died)):
+            self._lose(placement, why, machine if died else None)
+        elif died:
+            self._health.failed(placement.build, machine, "machine", why, died=True)
+        else:
+            self._health.ended(placement.build)
+
+    def _has_work_to_save(self, placement: Placement, lost: int) -> bool:
+        """If a machine took all its shards along, the policy decides whether it is still worth a run."""
+        others = placement.seats.keys() - placement.leaving - placement.moved - {lost}
+        workers = (self.roster.workers.get(placement.seats[shard].worker) for shard in others)
+        is_running = any(worker and worker.cell and worker.report.held for worker in workers)
+        return placement.stage is Stage.STARTED and (is_running or bool(placement.ended))
+
+    def _move(self, placement: Placement, shard: int, why: str, died: bool) -> bool:
+        worker = choose_stand_in(placement, shard, self.roster, self.placements.of_tree(placement.tree or ""))
+        if worker is None:
+            return False
+        seat = Seat(worker.name, worker.machine.name)
+        if not self._listener.move_shard(placement.build, shard, seat, why, died):
+            return False
+        self.roster.mark(worker, busy=True)
+        self._to_compare += self.placements.move(placement, shard, seat)
+        self._unseen_until[placement] = self._now + self._lease * ACCEPT_SHARE
+        return True
 
     # Changing placements.
 
