@@ -15,6 +15,7 @@ from tollgate.git.merge import hidden, selection
 from tollgate.git.merge.folders import Folders
 from tollgate.git.merge.merger import Merged
 from tollgate.git.merge.moves import Moves
+from tollgate.git.mirror import maintenance
 from tollgate.git.mirror.mirror import Main
 from tollgate.git.trees import ABSENT, Entry
 
@@ -127,7 +128,7 @@ async def approve_anything(queue, dice):
 @pytest.mark.parametrize("seed", range(FIRST_SEED, FIRST_SEED + SEEDS))
 async def test_in_a_random_queue(queue, seed, monkeypatch):
     if seed % 2:
-        for limit in ("TIDIED_EVERY_BUILDS", "REMEMBERED_FOR_VIEWS", "KEPT_VIEWS", "KEPT_BASES"):
+        for limit in ("TIDIED_EVERY_BUILDS", "REMEMBERED_FOR_VIEWS", "KEPT_VIEWS", "REMEMBERED_EDITS"):
             monkeypatch.setattr(job_bases, limit, 3)
         monkeypatch.setattr(hidden, "REMEMBERED_MAINS", 2)
     dice, state, objects, made = random.Random(seed), queue.state, queue.objects, 0
@@ -180,3 +181,16 @@ async def test_a_deep_build_reads_no_more_than_a_shallow_one_even_after_a_landin
     assert counts[-1] == counts[1]
     await queue.land(chain[1])
     assert await reads_for_one_more() <= 2 * counts[1]
+
+
+async def test_a_base_that_has_been_swept_is_written_again(queue, monkeypatch):
+    edit = await queue.approve(queue.main.commit, {b"a/new": queue.file(b"")})
+    undo = await queue.approve(queue.state.changes[edit].commit, {b"a/new": ABSENT})
+    tip = await queue.extend(await queue.extend(queue.state.root, edit), undo)
+    _, first = await queue.derived(tip, "chain", 0)
+    queue.bases._made.clear()
+    monkeypatch.setattr(maintenance.Maintenance, "_work_bytes", lambda _: 2 * maintenance.MOST_WORK_BYTES)
+    for _ in ("announced", "done"):
+        await queue.mirror.maintenance.tidy()
+    assert not queue.mirror.has(first)
+    assert queue.mirror.has((await queue.derived(tip, "chain", 0))[1])

@@ -59,6 +59,7 @@ LISTED = {
     ],
     ("coordinator/merging/job_bases.py", DERIVED): [
         ("a stretch is reused only as it was cut", " and known[0] == cut", ""),
+        ("a swept base is written again", "self._sweeps != self._mirror.maintenance.sweeps or ", ""),
     ],
     ("git/merge/moves.py", "tests/git/test_selection.py"): [
         ("an edit follows its file", "edit._replace(path=path) if path else edit", "edit"),

@@ -13,6 +13,7 @@ from tollgate.git.mirror.mirror import Main
 from tollgate.local.ports import reserve_ports
 from tollgate.packs.faults import FetchFailed, ServerFault
 from tollgate.packs.publish import packer, publisher
+from tollgate.packs.publish.packer import Packer
 from tollgate.worker.cache import cache as cache_module
 from tollgate.worker.cache import folder, lock
 from tollgate.worker.cache import repository as shared
@@ -246,3 +247,23 @@ async def test_packs_need_the_right_token_and_a_well_formed_name(network, host):
 async def test_a_cache_that_lacks_a_tickets_root_does_not_cover_it(network):
     ticket = (await network.supply(cache := network.machine(), network.host.change("a"))).ticket
     assert cache.covers(ticket) and not cache.covers(replace(ticket, root="0" * 40))
+
+
+async def test_trees_whose_parents_a_stream_lacks_are_not_each_compared_with_main(network, monkeypatch):
+    main, trees = await network.leader.origin.read_main(), []
+    onto, added, compared = main.history, Packer.added, []
+    for number in range(8):
+        trees.append((onto := await network.leader.merged(onto, network.host.change(f"c{number}"))).tree)
+
+    async def noted(*arguments):
+        found = await added(*arguments)
+        compared.extend(path for each in found for path in each.files.values())
+        return found
+
+    monkeypatch.setattr(Packer, "added", noted)
+    await network.publisher.publish(main, zip(trees[::2], trees[1::2], strict=True))
+    assert len(compared) == 8
+    await (cache := network.machine()).ensure(
+        network.cell_url, await network.publisher.ticket(main, trees[7])
+    )
+    assert {f"src/c{number}.txt" for number in range(8)} < set(files_of(cache, trees[7]))

@@ -6,6 +6,7 @@ became ready while the last one was packed, and no build waits for the base of a
 
 import asyncio
 import heapq
+import time
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
@@ -19,6 +20,8 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns
 
 MOST_AT_ONCE = 200
+# From one batch to the next. Each costs two runs of git and a request from each cell, however few it holds.
+LEAST_GAP_SECONDS = 0.08
 
 
 class Dispatcher:
@@ -78,6 +81,7 @@ class Dispatcher:
             while not self._ready:
                 self._some_are_ready.clear()
                 await self._some_are_ready.wait()
+            next_at = time.monotonic() + LEAST_GAP_SECONDS
             ids = heapq.nsmallest(MOST_AT_ONCE, self._ready, key=lambda id: self._ready[id].dispatch.priority)
             batch, serve_batch = [self._ready.pop(id) for id in ids], self._engine.faults.serve_batch
             try:
@@ -92,6 +96,8 @@ class Dispatcher:
                 await self._assembler.back_off(error)
                 for ready in batch:
                     self._retry(ready.dispatch)
+            if (rest := next_at - time.monotonic()) > 0:
+                await asyncio.sleep(rest)
 
     async def _start(self, batch: list[ReadyBuild]) -> None:
         if live := [each for each in batch if each.build.live]:

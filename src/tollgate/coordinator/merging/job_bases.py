@@ -19,7 +19,7 @@ from tollgate.runtime.turns import Turns
 TIDIED_EVERY_BUILDS = 200
 # What a piece of work touched is forgotten once it is not queued, and so many views have not needed it.
 REMEMBERED_FOR_VIEWS = 200
-KEPT_VIEWS, KEPT_BASES = 64, 256
+KEPT_VIEWS, REMEMBERED_EDITS = 64, 200_000
 
 # A candidate, and its tree.
 _Place = tuple[int, str]
@@ -66,12 +66,12 @@ class JobBases:
         self._touched_earlier: dict[Hashable, list[Touched] | None] = {}
         self._builds_served = self._views_made = 0
         self.forget()
-        mirror.maintenance.in_use["bases"] = lambda: [*self._made.values(), *self._written.values()]
+        mirror.maintenance.in_use["bases"] = lambda: list(self._made.values())
 
     def forget(self) -> None:
         """Drops all that assumes an object to be on disk."""
         self._generation, self._hidden = self._mirror.generation, HiddenPaths(self._mirror)
-        self._written: selection.Written = {}
+        self._sweeps, self._written = self._mirror.maintenance.sweeps, selection.Written()
         self._views: dict[_View, dict[_Place, Hidden]] = {}
         # By the candidate at the end of each.
         self._stretches: dict[int, tuple[_Cut, Stretch]] = {}
@@ -176,11 +176,12 @@ class JobBases:
     def _tidy(self) -> None:
         if self._generation != self._mirror.generation:
             self.forget()
+        if self._sweeps != self._mirror.maintenance.sweeps or self._written.edits > REMEMBERED_EDITS:
+            self._sweeps, self._written = self._mirror.maintenance.sweeps, selection.Written()
         self._builds_served += 1
         if self._builds_served % TIDIED_EVERY_BUILDS == 0:
             candidates = self._state.candidates
             self._made = {id: each for id, each in self._made.items() if id in self._state.live_builds}
-            self._written = dict([*self._written.items()][-KEPT_BASES:])
             for gone in [id for id in self._stretches if id not in candidates or candidates[id].void]:
                 del self._stretches[gone]
             for known in self._views.values():

@@ -7,12 +7,17 @@ from collections import deque
 from collections.abc import Iterator, Mapping
 
 from tollgate.git.objects import Objects
+from tollgate.git.reader import object_id
 from tollgate.git.trees import ABSENT, Entry, Listing
 from tollgate.runtime.turns import Turns
 
 # The trees of neighbouring builds have nearly all their folders in common.
 SHARED_LISTINGS, MOST_SHARED_BYTES = 2048, 2**13
 _shared_listing = functools.lru_cache(SHARED_LISTINGS)(Listing)
+_EMPTY_TREE = object_id(b"tree", b"")
+
+# Folders that are on disk, by the folder and the edits that each was made of.
+EditedFolders = dict[tuple[Entry, tuple[tuple[bytes, Entry], ...]], Entry]
 
 
 class Folders:
@@ -63,30 +68,38 @@ class Folders:
                 else:
                     yield prefix + name, entry
 
-    async def write_edited(self, edits: Mapping[bytes, Entry]) -> str:
+    async def write_edited(self, edits: Mapping[bytes, Entry], written: EditedFolders | None = None) -> str:
         """Returns the new tree's id. An edit may remove a whole folder, whatever is edited inside it."""
-        folders, removed, turns = {b"": self._copy(b"")}, set[bytes](), Turns()
+        folders: dict[bytes, dict[bytes, Entry]] = {b"": {}}
+        written, removed, turns = {} if written is None else written, set[bytes](), Turns()
         for path, entry in edits.items():
             if not entry.id and is_folder(self.entry(path)):
                 removed.add(path)
             folder, _, name = path.rpartition(b"/")
             above = folder
             while above not in folders:
-                folders[above], above = self._copy(above), above.rpartition(b"/")[0]
-                await turns.take()
-            folders[folder].put(name, entry)
+                folders[above], above = {}, above.rpartition(b"/")[0]
+            folders[folder][name] = entry
             await turns.take()
         # Longest path first, so that each folder is written before the one that holds it.
         for folder in sorted(folders, key=len, reverse=True):
-            pieces = []
-            for piece in folders[folder].pieces():
-                pieces.append(piece)
-                await turns.take()
-            id = self._objects.write_tree(content := b"".join(pieces))
+            old = self.entry(folder) if folder else Entry(stat.S_IFDIR, self.id)
+            if (key := (old, tuple(folders[folder].items()))) not in written:
+                written[key] = await self._write(old, folders[folder], turns)
             if folder and folder not in removed:
                 above, _, name = folder.rpartition(b"/")
-                folders[above].put(name, Entry(stat.S_IFDIR, bytes.fromhex(id)) if content else ABSENT)
-        return id
+                folders[above][name] = ABSENT if written[key].id == _EMPTY_TREE else written[key]
+        return written[key].id.hex()
+
+    async def _write(self, folder: Entry, edits: Mapping[bytes, Entry], turns: Turns) -> Entry:
+        listing, pieces = Listing(self._objects.read_tree(folder.id) if is_folder(folder) else b""), []
+        for name, entry in edits.items():
+            listing.put(name, entry)
+            await turns.take()
+        for piece in listing.pieces():
+            pieces.append(piece)
+            await turns.take()
+        return Entry(stat.S_IFDIR, bytes.fromhex(self._objects.write_tree(b"".join(pieces))))
 
     def _listing(self, id: bytes) -> Listing:
         """Not to be edited."""
@@ -94,11 +107,6 @@ class Folders:
             content = self._objects.read_tree(id)
             self._listings[id] = (_shared_listing if len(content) <= MOST_SHARED_BYTES else Listing)(content)
         return self._listings[id]
-
-    def _copy(self, folder: bytes) -> Listing:
-        """Empty if there is no such folder."""
-        nearest, id = self.folders_to(folder)[0]
-        return Listing(self._objects.read_tree(id) if nearest == folder else b"")
 
 
 def is_folder(entry: Entry) -> bool:

@@ -10,10 +10,11 @@ tree, and a job may choke on a path that is missing. Its neighbours in the tree 
 import asyncio
 import stat
 from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from tollgate.git.commits import parse_landed
-from tollgate.git.merge.folders import Folders, as_file, is_folder
+from tollgate.git.merge.folders import EditedFolders, Folders, as_file, is_folder
 from tollgate.git.merge.moves import Moves
 from tollgate.git.merge.stand_ins import StandIns, has_no_like
 from tollgate.git.objects import Objects
@@ -26,8 +27,13 @@ PATHS_PER_TURN = 200
 MOST_TWIN_BYTES = 2**20
 
 
-# The commits that were made, by a base and its edits.
-Written = dict[tuple[str, frozenset[tuple[bytes, Entry]]], str]
+@dataclass
+class Written:
+    """What earlier bases have put on disk. The next one often needs the same, or nearly."""
+
+    commits: dict[tuple[str, frozenset[tuple[bytes, Entry]]], str] = field(default_factory=dict)
+    folders: EditedFolders = field(default_factory=dict)
+    edits: int = 0
 
 
 class Touched(NamedTuple):
@@ -122,10 +128,12 @@ async def write_showing(
                 await reveal(changed.path, _as_deleted(changed))
     if not edits:
         return base
-    written, key = {} if written is None else written, (base, frozenset(edits.items()))
-    made = written.pop(key, "") or await _write_child(objects, base, edits, "all that its changes touch", at)
-    written[key] = made
-    return made
+    written, key = written or Written(), (base, frozenset(edits.items()))
+    if key not in written.commits:
+        edited = await start.write_edited(edits, written.folders)
+        written.commits[key] = objects.write_commit(edited, [base], "A base that selects tests\n", at=int(at))
+        written.edits += len(edits)
+    return written.commits[key]
 
 
 async def _followed(moves: Moves, touched: Touched, edit: Difference, tested: Folders) -> Difference:
