@@ -26,6 +26,9 @@ A CI may run one build at a time, so a silent build is given up only once nothin
 Garbling changes a test's inputs, so a tool that keeps results would run it anyway. No trial from outside shows a replay. For that, `check` reads the usual definition files on main, and fails if they run Go, Bazel, Gradle, Nx, Turborepo or Pants and
 never mention its switch.
 
+It was tried with real Buildbot on one worker, with Gitea Actions, with the stand-in for GitHub, and with reports by `POST /v1/checks`.
+Protecting the branches, so that only the gate may push them, does not work on Gitea 1.25: it then lets nobody delete them.
+
 ## What it costs, and what it misses
 
 `check` takes as long as a run of the CI, and costs three runs. Test files are known by their names. One garbled file is enough to fail the third build, so it shows that a control runs some tests that its diff does not touch, and not that it runs them all.

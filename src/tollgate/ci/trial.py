@@ -125,7 +125,9 @@ class CiTrial:
             if builds:
                 await push(self._mirror, [f":refs/heads/{each.branch}" for each in builds])
         except PushRefused as error:
-            raise TollgateError(f"let the gate delete branches under tollgate-ci/: {error}") from None
+            raise TollgateError(
+                f"let the gate delete branches under tollgate-ci/, even if they must go unprotected: {error}"
+            ) from None
 
     async def _judge_change(self, build: _Build) -> str:
         """It may fail, since a new file can break a rule."""
