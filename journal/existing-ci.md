@@ -32,6 +32,7 @@ In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain re
 
 ## Smaller choices
 
+- **No pass on a CI is a witness.** A gate with `[ci]` counts as running every test, so that no base is made. In the first version that also let [ladders](ladder.md) cite other passes as witnesses. Reading the rule again showed the mistake: only controls must turn caches off, so another pass may have replayed the very test that an outage fails.
 - **The record comes before the push.** A report can then never precede its build, and a new leader knows every commit that counts. It adopts a build whose branch is there, loses the others without blame, and deletes the rest of its gate's branches. It lists them first, and then proves by a write that it still leads. In the other order, a leader that had been paused would delete its successor's branches.
 - **`start_seconds` is unset by default.** Any default would lose every build of a CI that reports only at its end. The cost is that a lost webhook takes a whole timeout, so the manual's example sets it.
 - **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. Doing that at all times was rejected: a repeated `curl`, or a CI with one link while queued and another while running, would lose every build. A CI that sends only endings, and gives up on a failed request, can still pass by a rerun. The pass is then a true one of that tree, as the gate's own retry would have been.
@@ -41,3 +42,5 @@ In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain re
 ## What it leaves open
 
 The order of two endings is the order in which the gate heard of them. After lost webhooks, that can be wrong by one round of polling.
+
+A build's commit does not descend from the authors' commits, so by git's rules each push sends the files of its changes again, once for all its branches. That was not measured.

@@ -148,6 +148,18 @@ async def test_a_push_of_builds_that_hangs_holds_no_landing_up(site, ci):
     assert (await site.verdict(1)).state == "merged"
 
 
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_under_a_pace_branches_ride_with_the_gates_other_pushes(site, ci, tmp_path, method):
+    site.host.hook("pre-receive", f"tr -d '\\n' >>{tmp_path}/pushes; echo >>{tmp_path}/pushes")
+    site.configure("repo", pushes_per_minute=200.0, merge_method=method)
+    await ci.begin()
+    for name in "bc":
+        await site.approve(site.host.change(name))
+    assert await ci.finish(1, 2, 3) == ["merged"] * 3
+    pushes = (tmp_path / "pushes").read_text().splitlines()
+    assert any("/tollgate-ci/" in each and "refs/tollgate/" in each for each in pushes)
+
+
 async def test_a_dry_run_touches_no_branch_and_says_why(site, ci):
     site.host.git("update-ref", live := f"{FOLDER}chain/main/7-{'0' * 12}", site.host.first)
     site.configure("repo", dry_run=True)

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import pairwise
 
+from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, History, Ladder
@@ -134,7 +135,7 @@ class _Check:
 
     def _witnesses(self, first: Build, control: Build, second: Build) -> None:
         witnesses = [self._history.builds[id] for id in self._ladder.cited.get("witnesses", ())]
-        may_witness = self._history.era.runs_all_tests and len(witnesses) == 2
+        may_witness = self._history.era.runs_all_tests and len(witnesses) == 2 and not is_of_ci(second)
         self._require(may_witness, "its second failure began before its control had passed")
         if not may_witness:
             return

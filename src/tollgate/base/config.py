@@ -136,7 +136,7 @@ class Ci(Section, frozen=True, kw_only=True):
     start_seconds: Seconds | None = None
     timeout_seconds: Seconds = 7200.0
     # For Jenkins, whose failed builds have the status `error`. Without it, each is retried six times. It is
-    # off since other systems use that status for their own troubles.
+    # off since other systems use that status for their own troubles. See journal/existing-ci.md.
     error_is_failure: bool = False
     # Runs on the leader, for each build that is no longer wanted.
     cancel_command: Annotated[str, form(r"\S", "a shell command")] | None = None

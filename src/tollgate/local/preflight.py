@@ -102,6 +102,8 @@ async def check_tokens(config: Config) -> str:
     tokens = Tokens(config.security.tokens_dir)
     for right in ("cluster", "worker", "admin"):
         tokens.own(right)
+    if config.ci and not config.ci.account:
+        tokens.own("ci")
     every = [token for right in get_args(Right) for token in set(tokens.lines(right))]
     if len(set(every)) < len(every):
         raise TollgateError(f"two files in {config.security.tokens_dir} hold the same token")

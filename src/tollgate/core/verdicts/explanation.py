@@ -110,4 +110,5 @@ def _failure(build: Build) -> str:
     if not (result := build.failure):
         return f"Build {build.id} failed"
     what = "ran out of time" if result.outcome == "timeout" else f"failed {result.test or ''}".rstrip()
-    return f"Build {build.id} {what} in shard {result.shard} after {result.seconds:.0f} s"
+    where = "on the CI" if build.ci else f"in shard {result.shard}"
+    return f"Build {build.id} {what} {where} after {result.seconds:.0f} s"

@@ -148,6 +148,9 @@ class LadderPlanner:
             build.state == "passed" and not (build.only or build.focus) and build.purpose == "queue"
         )
         is_whole_pass = is_whole_pass and not build.lost_shards
+        # On a team's own CI, only a control is sure to use no cached results.
+        if build.ci:
+            return False
         return self._state.runs_all_tests and is_whole_pass and build.job == self._state.job
 
     def _offer(self, witness: Witness, candidates: Iterable[int]) -> None:

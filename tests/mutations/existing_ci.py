@@ -1,0 +1,37 @@
+"""The checks that keep a build on a team's own CI from giving a wrong verdict, or harming another's."""
+
+from tests.mutations.mutation import Mutation
+
+LISTED = {
+    "core/ci_runs.py": [
+        ("a pass needs every check", 'all(check.state == "passed"', 'any(check.state == "passed"'),
+        ("an error outlasts a rerun", ' and each.state not in ("failed", "error")', ""),
+    ],
+    "core/rules.py": [("the core reads the checks itself", "build.ci is None or", "True or")],
+    "core/verdicts/ci_losses.py": [
+        ("losses and passes take turns", "each.started_index > index", "each.ended_index > index"),
+        ("it takes four turns", "ROUNDS = 4", "ROUNDS = 3"),
+    ],
+    "core/verdicts/ladder_planner.py": [("a pass on a CI is no witness", "if build.ci:", "if False:")],
+    "ci/branches.py": [
+        ("a sweep spares other gates", "self._own.fullmatch(name)", "re.match('(.)()', name)"),
+        ("a refusal is one tree's", "isinstance(error, PushRefused) and (half", "False and (half"),
+    ],
+    "ci/follower.py": [
+        ("a rerun is noticed after a failover", "if _may_be_a_rerun(followed, check, tests):", "if False:"),
+        ("a link is http", "if _LINK.fullmatch(each.url) else", "if True else"),
+    ],
+    "ci/inbox.py": [("a report is stored before its answer", "await self._listener.stored()", "pass")],
+    "ci/executor.py": [
+        (
+            "an old leader sweeps nothing",
+            "leader's.\n        await self._listener.stored()",
+            "\n        pass",
+        ),
+        ("a commit is on record before its push", "()\n        await self._listener.stored()", "()"),
+        ("a refused gate pushes nothing", "self.live and self._holds_branch()", "self.live"),
+        ("nor does a dry run", "0 if mirror.repo.dry_run else ", ""),
+    ],
+}
+
+MUTATIONS = {Mutation(file, *check): ["tests/ci"] for file, checks in LISTED.items() for check in checks}
