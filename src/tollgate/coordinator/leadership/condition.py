@@ -49,6 +49,8 @@ class Condition:
     async def check_host(self) -> None:
         """Tells the operator before the first landing does. It waits, to stay out of a failover's way."""
         await asyncio.sleep(HOST_CHECK_DELAY_SECONDS)
+        # Its two pushes would hold a busy gate up for two turns. So it waits for one that goes unused.
+        await self._mirror.pace.until_free(sooner=-self._mirror.pace.gap_seconds)
         while True:
             try:
                 # Moving the fence has shown that it takes custom refs.
