@@ -4,7 +4,7 @@ from tests.mutations.mutation import Mutation
 
 SCHEDULER = "tests/pool/test_scheduler.py"
 RECONCILER = "tests/pool/test_reconciler.py"
-ABILITIES = "tests/pool/test_abilities.py"
+ABILITIES = "tests/pool/test_abilities.py tests/pool/test_labels.py"
 LOST_SHARDS = "tests/stories/test_lost_shards.py"
 HANDOVER = "tests/pool/test_handover.py"
 HEALTH = "tests/pool/test_health.py"
@@ -34,7 +34,7 @@ LISTED = {
             "if dispatch.build not in self.reconciler.placements.by_build:",
             "if True:",
         ),
-        ("a waiting build keeps its machines", "reserved.update(stock.racks)", "pass"),
+        ("a waiting build keeps its machines", "withheld = withheld.union(choice.kept)", "pass"),
         ("a released build leaves the queue", "        self._queued.pop(build, None)\n", ""),
     ),
     "pool/choice.py": (
@@ -42,7 +42,16 @@ LISTED = {
         ("a retry avoids its machines", "{*dispatch.avoid, *doubtful,", "{*doubtful,"),
         ("copies run on different machines", "(sick | used, sick)", "(sick,)"),
         ("a second copy waits for another machine", "return free < count <= live and", "return False and"),
-        ("a machine that can't be tried holds no other back", " and machine.counted_free][:1]", "][:1]"),
+        (
+            "a machine that can't be tried holds no other back",
+            " if any(stock.free_in(stock.bays_of(name)))][:1]",
+            "][:1]",
+        ),
+    ),
+    "pool/stock.py": (
+        ABILITIES,
+        ("a shard gets only a worker that can run it", " if needs <= rack.abilities]", "]"),
+        ("no worker gets two shards of a build", " if worker not in self.withheld)", ")"),
     ),
     "pool/placement.py": (
         RECONCILER,
@@ -134,9 +143,8 @@ LISTED = {
         ("a namesake waits for a worker that moves", "worker.is_moving or ", ""),
         ("a detached worker is not free", "if busy or worker.cell is None:", "if busy:"),
         ("a drained machine gets nothing", "machine.name not in self._drained and ", ""),
-        ("a build gets only workers that understand it", "needs <= rack.abilities and ", ""),
-        ("an outdated machine is not live", " and self.required <= machine.rack.abilities", ""),
-        ("a mixed machine can do what all can", "Abilities.intersection(", "Abilities.union("),
+        ("the last machine with a label stays", " and limit.shortage:", " and False:"),
+        ("an outdated machine is not live", " and self.required <= rack.abilities", ""),
         ("three quarters stay in service", "return room and ", "return "),
         ("enough workers stay in service", " and self.live - machine.counted_live >= least_workers", ""),
         (

@@ -26,7 +26,7 @@ class Recorder:
         self.quorum.set()
         self.awaits_quorum = False
 
-    def pool_changed(self, live_workers, machines):
+    def pool_changed(self, live_workers, machines, limit=None):
         self.sizes.append((live_workers, machines))
 
     def build_started(self, build, seats):

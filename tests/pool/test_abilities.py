@@ -34,11 +34,11 @@ def dispatch(world, build, ticket, **more):
     ("keys", "word"),
     [({"secrets": ("KEY",)}, "job.secrets"), ({"command": "x $TOLLGATE_TRUE_BASE"}, "ticket.true_base")],
 )
-def test_a_machine_that_would_misread_the_job_is_out_of_service_until_all_of_it_is_upgraded(keys, word):
+def test_a_machine_that_would_misread_the_job_is_out_of_service_until_it_is_upgraded(keys, word):
     world = World(each=2, jobs=(Job(**{"command": "x", "shards": 2} | keys),))
     dispatch(world, 1, PLAIN)
     upgrade(world, "m1-0")
-    assert (world.roster.live, world.roster.live_machines, world.starts) == (0, 0, [])
+    assert (world.roster.live, world.roster.live_machines, world.starts) == (1, 1, [])
     assert word in world.roster.summary()[1].quarantined
     upgrade(world, "m1-1")
     assert (world.roster.live, world.out_of_service, world.heard.machines(1)) == (2, {"m0"}, {"m1"})

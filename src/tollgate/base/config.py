@@ -68,6 +68,8 @@ class Job(Section, frozen=True, kw_only=True):
     # A blank one would pass every change.
     command: Annotated[str, form(r"\S", "a shell command")]
     shards: Annotated[int, Meta(ge=1, le=256)] = 1
+    # Its shards run only on workers that have all of these.
+    labels: tuple[Name, ...] = ()
     # Unset: a shard is stopped once it seems hung, and after two hours in any case.
     timeout_seconds: Seconds | None = None
     # The least time after which a silent shard can be stopped as hung.

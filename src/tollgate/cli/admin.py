@@ -99,7 +99,16 @@ async def machines(gate: Gate) -> None:
         print_json(reply)
         return
     rows = [(m["name"], m["cell"], m["workers"], m["busy"], _service(m)) for m in reply["machines"]]
-    print_table(["machine", "cell", "workers", "busy", "state"], rows)
+    heads, labels = (
+        ["machine", "cell", "workers", "busy", "state"],
+        [m.get("labels") for m in reply["machines"]],
+    )
+    if any(labels):
+        print_table(
+            [*heads, "labels"], [(*row, " ".join(own)) for row, own in zip(rows, labels, strict=True)]
+        )
+    else:
+        print_table(heads, rows)
 
 
 @click.command()

@@ -69,6 +69,9 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
     "--machine", default=socket.gethostname, show_default="the host name", help="Names this machine."
 )
 @click.option("--count", default=1, type=click.IntRange(1, 50_000), help="Worker nodes to run.")
+@click.option(
+    "--label", "labels", multiple=True, help="Something that jobs may ask for, such as gpu. Repeat it."
+)
 # Sharing a process saves 9 MiB for each idle node. It is off since one crash then ends many nodes' jobs.
 # Raise it only to fit thousands of nodes on one machine. See journal/operations.md.
 @click.option("--nodes-per-process", default=1, type=click.IntRange(min=1), help="Raise it for scale tests.")
@@ -87,6 +90,7 @@ def worker(
     folder: Path,
     machine: str,
     count: int,
+    labels: tuple[str, ...],
     nodes_per_process: int,
     names: tuple[str, ...],
     tls_ca: str | None,
@@ -112,6 +116,8 @@ def worker(
     nodes = names or tuple(f"{machine}-{number}" for number in range(1, count + 1))
     for name in (machine, *nodes):
         _require_form(name, Name, "--machine or --name")
+    for label in labels:
+        _require_form(label, Name, "--label")
     Tokens(tokens_dir).own("worker")
     folder.mkdir(parents=True, exist_ok=True)
     isolation = Isolation(enabled=not no_isolation, user=job_user, hide=hide, show=show)
@@ -119,7 +125,9 @@ def worker(
 
     def host(group: tuple[str, ...], door: Door | None = None) -> None:
         drain = asyncio.Event()
-        workers = run_workers(urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain, door)
+        workers = run_workers(
+            urls, tokens_dir, folder, machine, group, tls_ca, isolation, drain, door, labels
+        )
         run_role(group[0], workers, on_sigterm=drain.set)
 
     def link(door: Door) -> None:

@@ -21,7 +21,17 @@ from tollgate.core.effects import Effect, Release
 from tollgate.core.landings import finish_records, record_push
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import MAX_SYMPTOMS, Build, Ending, Landed, Pause, Seat, ShardResult, Symptom
+from tollgate.core.model import (
+    MAX_SYMPTOMS,
+    Build,
+    Ending,
+    LabelLimit,
+    Landed,
+    Pause,
+    Seat,
+    ShardResult,
+    Symptom,
+)
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
@@ -259,8 +269,8 @@ class Gate:
 
     # The pool.
 
-    def pool_changed(self, live_workers: int, machines: int) -> None:
-        self.pauses.pool_counted(live_workers, machines)
+    def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
+        self.pauses.pool_counted(live_workers, machines, limit)
 
     def hang_limit(self, shard: int) -> HangLimit:
         passes = self.state.passes.get(shard)

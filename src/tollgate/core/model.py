@@ -306,11 +306,24 @@ class Focus(Struct, frozen=True, omit_defaults=True, gc=False):
     then_rest: bool = False
 
 
-class Seat(Struct, frozen=True, gc=False):
+class LabelLimit(Struct, frozen=True, gc=False):
+    """What is left of a pool if its jobs need labels."""
+
+    # Those that can run some job.
+    workers: int
+    # How many whole builds can run at once.
+    builds: int
+    # If none can: what is lacking, in words.
+    shortage: str
+
+
+class Seat(Struct, frozen=True, omit_defaults=True, gc=False):
     """Where one shard runs."""
 
     worker: str
     machine: str
+    # No other machine had the labels of its job.
+    is_sole: bool = False
 
 
 class LostShard(Struct, frozen=True, gc=False):

@@ -9,7 +9,7 @@ from enum import IntEnum, auto
 
 from tollgate.base.config import Config
 from tollgate.core.id_lists import listed
-from tollgate.core.model import Landing, Pause, PauseKind
+from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind
 from tollgate.core.pause_wording import UNTRACED, pause_in_words, with_others
 from tollgate.core.state import State
 from tollgate.core.verdicts.controls import first_failing
@@ -57,6 +57,8 @@ class Pauses:
     def __init__(self, config: Config, state: State) -> None:
         self._state = state
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
+        self._shards = config.shards
+        # Those that whole builds can use at once.
         self.workers = 0
         self.machines = 0
         # When a refused push may be tried again.
@@ -80,10 +82,14 @@ class Pauses:
         for kind in kinds:
             self._of_this_term.pop(kind, None)
 
-    def pool_counted(self, workers: int, machines: int) -> None:
+    def pool_counted(self, workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         self.workers, self.machines = workers, machines
         self.end("counting_workers", "too_few_workers")
-        if workers < self.min_workers:
+        if limit:
+            self.workers, workers = limit.builds * self._shards, limit.workers
+        if limit and limit.shortage:
+            self.begin(Pause("too_few_workers", limit.shortage))
+        elif workers < self.min_workers:
             self.begin(Pause("too_few_workers", f"{workers} live, {self.min_workers} needed"))
 
     def forge_answered(self, held: Mapping[int, str], outage: str) -> None:

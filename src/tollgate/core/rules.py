@@ -15,6 +15,7 @@ from tollgate.core.model import (
     Change,
     Focus,
     Rejection,
+    Seat,
     ShardResult,
     Step,
 )
@@ -166,15 +167,16 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         if not controls.was_only_slow(state, build)
         if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
-    hung_on = [machine for build in failed if (machine := hung_machine(build))]
-    if len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines):
+    seats = list(filter(None, map(_hung_seat, failed)))
+    hung_on, has_no_other = [seat.machine for seat in seats], sum(seat.is_sole for seat in seats) > 1
+    if has_no_other or (len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines)):
         return failed
     return [build for build in failed if build.reason != "timeout"]
 
 
-def hung_machine(build: Build) -> str | None:
+def _hung_seat(build: Build) -> Seat | None:
     failure = build.failure
-    return build.seat(failure.shard).machine if failure and failure.outcome == "timeout" else None
+    return build.seat(failure.shard) if failure and failure.outcome == "timeout" else None
 
 
 def check_rejection(state: State, build: Build, machines: int) -> None:

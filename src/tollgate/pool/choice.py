@@ -3,8 +3,10 @@
 `stock` holds the machines that can run it, and `copies` are the placements that already run the same tree.
 """
 
-from collections.abc import Sequence, Set
+from collections.abc import Iterable, Sequence, Set
+from functools import partial
 from itertools import chain, islice, zip_longest
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -12,42 +14,72 @@ from tollgate.core.effects import Dispatch
 from tollgate.pool.machine_health import doubtful_machines
 from tollgate.pool.placement import Placement, Request
 from tollgate.pool.roster import Roster
+from tollgate.pool.sharing import share_out
 from tollgate.pool.stock import Stock, Worker
 
 
 def waits_for_another_machine(request: Request, stock: Stock, copies: Sequence[Placement]) -> bool:
     """Two copies that hang on one machine blame nobody, so a second one there would be wasted."""
-    dispatch, count = request.dispatch, len(request.shards)
-    if not copies or dispatch.is_hint or dispatch.prefer:
+    dispatch = request.dispatch
+    if not copies or dispatch.is_hint or dispatch.prefer or len(request.groups) > 1:
         return False
     used = {seat.machine for copy in copies if not copy.is_hint for seat in copy.seats.values()}
     if len(used) != 1:
         return False
+    stock, count = stock.able_to(*request.groups), len(request.shards)
     live, free = stock.outside(used)
     return free < count <= live and stock.free >= count
 
 
-def choose_workers(
-    request: Request, roster: Roster, stock: Stock, copies: Sequence[Placement]
-) -> list[Worker] | None:
-    """A worker for each shard in turn, or None if the build has to wait.
+class Choice(NamedTuple):
+    # One for each shard in turn, or none if the build has to wait.
+    workers: list[Worker]
+    # If it has to: the free workers that later builds must leave to it.
+    kept: Iterable[Worker] = ()
 
-    It waits for room outside the machines that are barred to it, unless the rest could never hold it. It
-    keeps off sick machines, and off those of its copies, only while there is room elsewhere.
+
+def choose_workers(request: Request, roster: Roster, stock: Stock, copies: Sequence[Placement]) -> Choice:
+    chosen: dict[int, Worker] = {}
+    wanted = {needs: len(shards) for needs, shards in request.groups.items()}
+    pick = partial(_pick, request.dispatch, roster, copies)
+    for needs, shards in request.groups.items():
+        able = stock.able_to(needs)
+        workers = pick(able, count := wanted.pop(needs))
+        leaves_too_few = wanted and workers and not share_out(wanted, stock.after(workers).free_by_kind)
+        if leaves_too_few and (shares := share_out(wanted | {needs: count}, stock.free_by_kind)):
+            parts = (pick(stock.only([rack]), shares[needs][rack.abilities]) for rack in able.racks)
+            workers = list(chain.from_iterable(parts))
+        if len(workers) < count:
+            return Choice([], chain(chosen.values(), able.free_in(able.best_fits(1))))
+        chosen.update(zip(shards, _arrange(request.dispatch, shards, workers, copies), strict=True))
+        stock = stock.after(workers) if wanted else stock
+    return Choice([chosen[shard] for shard in request.shards])
+
+
+def _pick(
+    dispatch: Dispatch, roster: Roster, copies: Sequence[Placement], stock: Stock, count: int
+) -> list[Worker]:
+    """Workers for shards that have the same needs, or none if they have to wait.
+
+    They wait for room outside the machines that are barred to them, unless the rest could never hold them.
+    They keep off sick machines, and off those of their copies, only while there is room elsewhere.
     """
-    dispatch, count = request.dispatch, len(request.shards)
     if stock.free < count:
-        return None
+        return []
     barred = _barred(dispatch, roster, copies)
     live, free = stock.outside(barred)
     if free < count <= live:
-        return None
-    prefer = dispatch.prefer or _machine_to_try(dispatch, roster)
+        return []
+    prefer = dispatch.prefer or _machine_to_try(dispatch, roster, stock)
     sick = {machine.name for machine, _ in roster.sick()}
+    # Workers with more labels are left to the shards that need those.
+    plainest = stock.only([rack for rack in stock.racks if rack.labels == stock.racks[0].labels])
+    if plainest is not stock and not prefer and plainest.outside(barred | sick)[1] >= count:
+        stock = plainest
     used = {seat.machine for copy in copies for seat in copy.seats.values()}
     wishes = (barred | disliked.difference(prefer) for disliked in (sick | used, sick))
     avoid = next((names for names in wishes if stock.outside(names)[1] >= count), barred)
-    return _arrange(request, _gather(count, stock, prefer, avoid), copies)
+    return _gather(count, stock, prefer, avoid)
 
 
 def choose_stand_in(
@@ -57,10 +89,9 @@ def choose_stand_in(
     if (request := placement.request) is None:
         return None
     first, machine = request.dispatch, placement.seats[shard].machine
-    again = replace(first, shards=1, only=(shard,), attempt=first.attempt + 1, avoid=(*first.avoid, machine))
+    again = replace(first, attempt=first.attempt + 1, avoid=(*first.avoid, machine))
     others = [copy for copy in copies if copy is not placement]
-    workers = choose_workers(Request(again, request.ticket), roster, roster.stock(request.needs), others)
-    return workers[0] if workers else None
+    return next(iter(_pick(again, roster, others, roster.stock().able_to(request.needs(shard)), 1)), None)
 
 
 def _barred(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> set[str]:
@@ -71,39 +102,42 @@ def _barred(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> 
     return {*dispatch.avoid, *doubtful, *hanging, *on_trial}.difference(dispatch.prefer)
 
 
-def _machine_to_try(dispatch: Dispatch, roster: Roster) -> list[str]:
+def _machine_to_try(dispatch: Dispatch, roster: Roster, stock: Stock) -> list[str]:
     """A sick machine is tried again on a hint, which decides nothing if it goes wrong."""
     sick = roster.sick() if dispatch.is_hint else ()
-    return [machine.name for machine, sickness in sick if sickness.awaits_trial and machine.counted_free][:1]
+    due = (machine.name for machine, sickness in sick if sickness.awaits_trial)
+    return [name for name in due if any(stock.free_in(stock.bays_of(name)))][:1]
 
 
 def _gather(count: int, stock: Stock, prefer: Sequence[str], avoid: Set[str]) -> list[Worker]:
     """Free workers on as few machines as may be. The machines in `prefer` come first, and take turns."""
-    preferred = list(filter(None, map(stock.machine, prefer)))
-    in_turn = zip_longest(*(machine.free.values() for machine in preferred if machine.counted_free))
+    preferred = [stock.bays_of(name) for name in prefer]
+    in_turn = zip_longest(*map(stock.free_in, preferred))
     workers = list(islice(filter(None, chain.from_iterable(in_turn)), count))
-    emptied = set(preferred)
+    emptied = set(chain.from_iterable(preferred))
     while needed := count - len(workers):
-        outside = (machine for machine in stock.best_fits(needed) if machine.name not in avoid)
-        machine = next(each for each in chain(outside, stock.best_fits(needed)) if each not in emptied)
-        emptied.add(machine)
-        workers += islice(machine.free.values(), needed)
+        outside = (bay for bay in stock.best_fits(needed) if bay.machine.name not in avoid)
+        bay = next(each for each in chain(outside, stock.best_fits(needed)) if each not in emptied)
+        emptied.add(bay)
+        workers += islice(stock.free_in([bay]), needed)
     return workers
 
 
-def _arrange(request: Request, workers: list[Worker], copies: Sequence[Placement]) -> list[Worker]:
+def _arrange(
+    dispatch: Dispatch, shards: Sequence[int], workers: list[Worker], copies: Sequence[Placement]
+) -> list[Worker]:
     """Where a retry or a copy must use the same machines, each shard moves to another."""
     workers = sorted(workers, key=lambda worker: (worker.machine.name, worker.name))
-    first = (request.dispatch.attempt - 1) % len(workers)
+    first = (dispatch.attempt - 1) % len(workers)
     workers = workers[first:] + workers[:first]
     used = {(shard, seat.machine) for copy in copies for shard, seat in copy.seats.items()}
-    if (failed := request.dispatch.failed_shard) is not None:
-        used |= {(failed, machine) for machine in request.dispatch.avoid}
+    if (failed := dispatch.failed_shard) is not None:
+        used |= {(failed, machine) for machine in dispatch.avoid}
     if not used:
         return workers
     return min(
         (workers[step:] + workers[:step] for step in range(len(workers))),
         key=lambda order: sum(
-            (shard, worker.machine.name) in used for shard, worker in zip(request.shards, order, strict=True)
+            (shard, worker.machine.name) in used for shard, worker in zip(shards, order, strict=True)
         ),
     )

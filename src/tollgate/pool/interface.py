@@ -3,12 +3,12 @@
 from collections.abc import Sequence, Set
 from typing import Protocol
 
-from tollgate.core.model import Seat, ShardResult, Symptom
+from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
 from tollgate.core.verdicts.hangs import HangLimit
 
 
 class PoolListener(Protocol):
-    def pool_changed(self, live_workers: int, machines: int) -> None:
+    def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
         """The workers in service, busy or not, and the machines that they are on."""
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:

@@ -1,6 +1,7 @@
 """Words the orders that start a shard, and keeps the limit for hangs that each shard is given."""
 
 from collections.abc import Callable
+from functools import cached_property
 
 from msgspec.structs import fields
 
@@ -8,12 +9,13 @@ from tollgate.base.config import Config, Job
 from tollgate.core.effects import Dispatch
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
+from tollgate.pool.labels import as_abilities
 from tollgate.pool.placement import Request
 from tollgate.protocol.abilities import Abilities, needs_of
 from tollgate.protocol.messages import Held, Limit, Start
 
 # Workers are not sent these keys of a job, so they need not know them.
-LEADERS_KEYS = {"rerun_lost_shards", "runs_all_tests", "runs_named_tests"}
+LEADERS_KEYS = {"labels", "rerun_lost_shards", "runs_all_tests", "runs_named_tests"}
 
 
 def _for_workers(job: Job) -> Job:
@@ -27,6 +29,7 @@ class Orders:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
         self._job_digest = config.job_digest
         self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
+        self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
 
     def start(self, request: Request, shard: int) -> Start:
@@ -51,14 +54,20 @@ class Orders:
             log_bytes=self._config.retention.log_bytes_per_shard,
         )
 
-    def needs(self, request: Request) -> Abilities:
-        one_of_each_job = {self._jobs[shard][0].name: shard for shard in request.shards}.values()
-        return Abilities().union(*(needs_of(self.start(request, shard)) for shard in one_of_each_job))
+    def request(self, dispatch: Dispatch, ticket: Ticket) -> Request:
+        request = Request(dispatch, ticket)
+        # A build's orders differ only in their jobs, whose needs are among the common ones.
+        needs = self.common_needs | needs_of(self.start(request, request.shards[0]))
+        for shard in sorted(request.shards, key=lambda shard: -len(self._labels[shard])):
+            request.groups.setdefault(needs | self._labels[shard], []).append(shard)
+        return request
 
+    @cached_property
     def common_needs(self) -> Abilities:
-        """What the configuration makes every build need."""
-        blank = Ticket(tree="", root="", stream="", length=0, base="", checkout=self._config.checkout)
-        return self.needs(Request(Dispatch(0, "", self._config.shards, attempt=1, priority=0), blank))
+        """What the configuration makes every worker need."""
+        ticket = Ticket(tree="", root="", stream="", length=0, base="", checkout=self._config.checkout)
+        blank = Request(Dispatch(0, "", self._config.shards, attempt=1, priority=0), ticket)
+        return Abilities().union(*(needs_of(self.start(blank, shard)) for shard in blank.shards))
 
     def would_start(self, request: Request, held: Held) -> bool:
         """Whether a shard that some leader started is one that this leader would start for the request."""

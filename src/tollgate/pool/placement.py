@@ -14,12 +14,15 @@ from tollgate.protocol.abilities import Abilities
 class Request:
     dispatch: Dispatch
     ticket: Ticket
-    # Of each of its workers.
-    needs: Abilities = field(default_factory=Abilities)
+    # Its shards, by what they need of their workers. The most demanding come first.
+    groups: dict[Abilities, list[int]] = field(default_factory=dict)
 
     @property
     def shards(self) -> Sequence[int]:
         return self.dispatch.only or range(self.dispatch.shards)
+
+    def needs(self, shard: int) -> Abilities:
+        return next(needs for needs, shards in self.groups.items() if shard in shards)
 
 
 class Stage(Enum):

@@ -10,7 +10,7 @@ from msgspec import Struct
 
 from tollgate.base.config import Config
 from tollgate.core.effects import Dispatch
-from tollgate.core.model import Build
+from tollgate.core.model import Build, LabelLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.cells import Cells, News
 from tollgate.pool.interface import PoolListener
@@ -52,7 +52,7 @@ class Pool:
         self._cell_names = tuple(config.cluster.cells)
         self._unheard_cells = set(self._cell_names)
         self._age_seconds, self._lease_seconds = 0.0, config.cluster.worker_lease_seconds
-        self._announced: tuple[int, int] | None = None
+        self._announced: tuple[int, int, LabelLimit | None] | None = None
         self._inbox: deque[tuple[str, News]] = deque()
         self._woken = asyncio.Event()
         self._results_due = asyncio.Event()
@@ -91,7 +91,7 @@ class Pool:
             notices.append(
                 f"builds wait for workers that understand {', '.join(unmet)}: upgrade more of them"
             )
-        sick, machines = self._roster.sick(), self._roster.machines.values()
+        sick, machines = self._roster.sick(), self._roster.machines.values() if self._roster.required else ()
         outdated = [(machine.name, why) for machine in machines if (why := self._roster.outdated(machine))]
         for is_out, what in ((True, "out of service"), (False, "avoided")):
             found = [(machine.name, each.why) for machine, each in sick if each.out_of_service == is_out]
@@ -166,7 +166,7 @@ class Pool:
             self._woken.set()
 
     def _announce(self) -> None:
-        counts = (self._roster.live, self._roster.live_machines)
+        counts = (self._roster.live, self._roster.live_machines, self._roster.label_limit())
         if not self._unheard_cells and counts != self._announced:
             self._announced = counts
             self._listener.pool_changed(*counts)

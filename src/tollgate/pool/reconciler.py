@@ -17,6 +17,7 @@ from tollgate.pool.orders import Orders
 from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
 from tollgate.pool.roster import Roster
 from tollgate.pool.stock import Worker
+from tollgate.protocol.abilities import Abilities
 from tollgate.protocol.connection import silence_seconds
 from tollgate.protocol.messages import Ending, Held, Order, Report, Stop
 
@@ -40,7 +41,7 @@ class WorkerReconciler:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send, self._requeue = listener, send, requeue
         self.orders = Orders(config, epoch, listener.hang_limit)
-        self.roster = Roster(config.shards, self.orders.common_needs())
+        self.roster = Roster(config.shards, self.orders.common_needs, config.jobs)
         self.placements = Placements()
         self.handover = Handover(epoch, self._lease)
         least_workers = max(config.queue.min_workers or 0, config.shards)
@@ -71,13 +72,13 @@ class WorkerReconciler:
         """`workers` has one for each shard in turn."""
         dispatch, machines = request.dispatch, [worker.machine for worker in workers]
         seats = {
-            shard: Seat(worker.name, worker.machine.name)
+            shard: self._seat_of(worker, request.needs(shard))
             for shard, worker in zip(request.shards, workers, strict=True)
         }
         placement = Placement(dispatch.build, Stage.OFFERED, seats, request)
         self.placements.set_tree(placement, dispatch.tree)
-        for machine in machines:
-            machine.rack.mark_used(machine)
+        for worker in workers:
+            worker.bay.rack.mark_used(worker.bay)
         self._health.started(dispatch.build, machines, whole=not dispatch.only)
         self._seat(placement, self._lease * ACCEPT_SHARE)
         self._settle()
@@ -335,9 +336,9 @@ class WorkerReconciler:
 
     def _move(self, placement: Placement, shard: int, why: str, died: bool) -> bool:
         worker = choose_stand_in(placement, shard, self.roster, self.placements.of_tree(placement.tree or ""))
-        if worker is None:
+        if worker is None or placement.request is None:
             return False
-        seat = Seat(worker.name, worker.machine.name)
+        seat = self._seat_of(worker, placement.request.needs(shard))
         if not self._listener.move_shard(placement.build, shard, seat, why, died):
             return False
         self.roster.mark(worker, busy=True)
@@ -346,6 +347,11 @@ class WorkerReconciler:
         return True
 
     # Changing placements.
+
+    def _seat_of(self, worker: Worker, needs: Abilities) -> Seat:
+        machine = worker.machine.name
+        is_sole = worker.bay.rack.labels > 0 and not self.roster.stock().able_to(needs).outside({machine})[0]
+        return Seat(worker.name, machine, is_sole)
 
     def _seat(self, placement: Placement, seconds: float) -> None:
         self.placements.add(placement)

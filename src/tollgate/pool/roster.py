@@ -4,12 +4,15 @@ The counts are kept as things change, so that placing a build never scans the wo
 """
 
 from collections import OrderedDict
-from collections.abc import Container
+from collections.abc import Sequence, Set
 
 from msgspec import Struct
 
+from tollgate.base.config import Job
+from tollgate.core.model import LabelLimit
+from tollgate.pool.labels import as_abilities, label_limit
 from tollgate.pool.machine_status import MachineStatus, Sickness
-from tollgate.pool.stock import Machine, Rack, Stock, Worker
+from tollgate.pool.stock import Bay, Machine, Rack, Stock, Worker
 from tollgate.protocol.abilities import Abilities
 from tollgate.protocol.messages import Report
 
@@ -28,11 +31,17 @@ class MachineSummary(Struct, frozen=True, kw_only=True):
     quarantined: str | None
     # Why it is used only when no other is free.
     slow: str | None = None
+    # Those of any of its workers.
+    labels: tuple[str, ...] = ()
+
+
+def _traits(report: Report) -> tuple[object, ...]:
+    return report.machine, report.abilities, report.labels
 
 
 class Roster:
-    def __init__(self, shards: int, required: Abilities = frozenset()) -> None:
-        # A machine that lacks any of these is not in service.
+    def __init__(self, shards: int, required: Abilities = frozenset(), jobs: Sequence[Job] = ()) -> None:
+        # A worker that lacks any of these is not in service.
         self.required = required
         self.workers: dict[str, Worker] = {}
         # With those that lost their last worker a short while ago.
@@ -47,7 +56,8 @@ class Roster:
         self._sick: dict[Machine, Sickness] = {}
         # When each machine that has no workers is forgotten, soonest first.
         self._vacant_until: OrderedDict[Machine, float] = OrderedDict()
-        self._shards = shards
+        self._shards, self._jobs = shards, jobs
+        self._labels = {label for job in jobs for label in job.labels}
         self._racks: dict[Abilities, Rack] = {}
 
     @property
@@ -81,7 +91,7 @@ class Roster:
             if not same_boot:
                 worker.hearsay[cell] = report
             return None
-        if report.machine != worker.machine.name or report.abilities != worker.report.abilities:
+        if _traits(report) != _traits(worker.report):
             self.forget(worker)
             return self._enrol(cell, report)
         if worker.hearsay:
@@ -92,8 +102,8 @@ class Roster:
     def forget(self, worker: Worker) -> None:
         machine = worker.machine
         del self.workers[worker.name], machine.workers[worker.name]
-        machine.free.pop(worker.name, None)
-        machine.abilities[worker.report.abilities] -= 1
+        worker.bay.free.pop(worker.name, None)
+        worker.bay.workers -= 1
         self.busy.discard(worker.name)
         self._recount(machine)
         if not machine.workers:
@@ -108,28 +118,31 @@ class Roster:
             self._sick.pop(machine, None)
 
     def mark(self, worker: Worker, *, busy: bool) -> None:
-        name, machine = worker.name, worker.machine
+        name, bay = worker.name, worker.bay
         if busy:
             self.busy.add(name)
         else:
             self.busy.discard(name)
         if busy or worker.cell is None:
-            if machine.free.pop(name, None):
-                self._recount_free(machine)
-        elif name not in machine.free:
-            machine.free[name] = worker
-            self._recount_free(machine)
+            bay.free.pop(name, None)
+        else:
+            bay.free[name] = worker
+        if bay.counted_live and len(bay.free) != bay.counted_free:
+            bay.rack.count(bay, in_service=True)
 
-    def stock(self, needs: Abilities, reserved: Container[Rack] = ()) -> Stock:
-        able = [rack for rack in self._racks.values() if needs <= rack.abilities and rack not in reserved]
-        return Stock(able, self.machines)
+    def stock(self, withheld: frozenset[Worker] = frozenset()) -> Stock:
+        return Stock(list(self._racks.values()), self.machines, withheld)
+
+    def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
+        stock = self.stock()
+        live = {rack.abilities: stock.only([rack]).outside(without)[0] for rack in stock.racks}
+        return label_limit(self._jobs, live)
 
     def outdated(self, machine: Machine) -> str | None:
-        """Why it can run no build, if its workers are of too early a release."""
-        lacking = self.required - machine.rack.abilities
-        if not lacking or not machine.workers:
-            return None
-        return f"upgrade its workers, which don't understand {', '.join(sorted(lacking))}"
+        """Why some of its workers can run no build, if they are of too early a release."""
+        racks = (rack for rack, bay in machine.bays.items() if bay.workers)
+        lacking = sorted({need for rack in racks for need in self.required - rack.abilities})
+        return f"upgrade its workers, which don't understand {', '.join(lacking)}" if lacking else None
 
     def set_drained(self, names: set[str]) -> None:
         """Undraining a sick machine is an admin's word that it is repaired."""
@@ -153,13 +166,15 @@ class Roster:
         self._recount(machine)
 
     def can_spare(self, machine: Machine, least_workers: int) -> bool:
-        """Whatever the evidence, three quarters of the machines and `least_workers` stay in service."""
+        """Whatever the evidence, three quarters of the machines, `least_workers` and every label stay."""
+        if (limit := self.label_limit(without={machine.name})) and limit.shortage:
+            return False
         room = sum(sickness.out_of_service for _, sickness in self.sick()) < self.quarter
         return room and self.live - machine.counted_live >= least_workers
 
     def summary(self) -> list[MachineSummary]:
         names = {name for name, machine in self.machines.items() if machine.workers} | self._drained
-        return [self._summarise(self.machines.get(name) or self._new_machine(name)) for name in sorted(names)]
+        return [self._summarise(self.machines.get(name) or Machine(name)) for name in sorted(names)]
 
     def _summarise(self, machine: Machine) -> MachineSummary:
         sickness = machine.status.sickness
@@ -172,41 +187,34 @@ class Roster:
             drained=machine.name in self._drained,
             quarantined=why if machine.out_of_service else self.outdated(machine),
             slow=None if machine.out_of_service else why,
+            labels=tuple(
+                sorted({label for each in machine.workers.values() for label in each.report.labels})
+            ),
         )
-
-    def _new_machine(self, name: str) -> Machine:
-        return Machine(name, self._rack(Abilities()))
 
     def _enrol(self, cell: str, report: Report) -> Worker:
         machine = self.machines.get(report.machine)
         if machine is None:
-            machine = self.machines[report.machine] = self._new_machine(report.machine)
+            machine = self.machines[report.machine] = Machine(report.machine)
         self._vacant_until.pop(machine, None)
-        worker = Worker(report.worker, machine, report, cell)
+        if (rack := self._rack_for(report)) not in machine.bays:
+            machine.bays[rack] = Bay(machine, rack)
+        worker = Worker(report.worker, machine, machine.bays[rack], report, cell)
         self.workers[worker.name] = machine.workers[worker.name] = worker
-        machine.abilities[report.abilities] += 1
+        worker.bay.workers += 1
         self._recount(machine)
         return worker
 
-    def _rack(self, abilities: Abilities) -> Rack:
-        if abilities not in self._racks:
-            self._racks[abilities] = Rack(abilities, self._shards)
+    def _rack_for(self, report: Report) -> Rack:
+        labels = self._labels.intersection(report.labels)
+        if (abilities := report.abilities | as_abilities(labels)) not in self._racks:
+            racks = [*self._racks.values(), Rack(abilities, len(labels), self._shards)]
+            self._racks = {rack.abilities: rack for rack in sorted(racks, key=lambda rack: rack.labels)}
         return self._racks[abilities]
 
     def _recount(self, machine: Machine) -> None:
         was_live = machine.counted_live > 0
-        # While its workers differ, as in the middle of an upgrade, it can do only what they all can.
-        kinds = [abilities for abilities, workers in machine.abilities.items() if workers]
-        if kinds and (rack := self._rack(Abilities.intersection(*kinds))) is not machine.rack:
-            machine.rack.count(machine, 0, 0)
-            machine.rack = rack
         serving = machine.name not in self._drained and not machine.out_of_service
-        if serving and self.required <= machine.rack.abilities:
-            machine.rack.count(machine, len(machine.workers), len(machine.free))
-        else:
-            machine.rack.count(machine, 0, 0)
+        for rack, bay in machine.bays.items():
+            rack.count(bay, in_service=serving and self.required <= rack.abilities)
         self.live_machines += (machine.counted_live > 0) - was_live
-
-    def _recount_free(self, machine: Machine) -> None:
-        if machine.counted_live:
-            machine.rack.count(machine, machine.counted_live, len(machine.free))

@@ -9,8 +9,8 @@ from tollgate.pool.choice import choose_workers, waits_for_another_machine
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
-from tollgate.pool.stock import Rack
-from tollgate.protocol.abilities import Abilities
+from tollgate.pool.stock import Worker
+from tollgate.protocol.abilities import OWN, Abilities
 
 BUILDS_PER_CALL = 200
 
@@ -24,13 +24,11 @@ class Scheduler:
         self.roster = self.reconciler.roster
         self._queued: dict[int, Request] = {}
         # By what their builds need.
-        self._lines: dict[Abilities, Line] = {}
+        self._lines: dict[tuple[Abilities, ...], Line] = {}
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         if dispatch.build not in self.reconciler.placements.by_build:
-            request = Request(dispatch, ticket)
-            request.needs = self.reconciler.orders.needs(request)
-            self._enqueue(request)
+            self._enqueue(self.reconciler.orders.request(dispatch, ticket))
 
     def release(self, build: int) -> None:
         self._queued.pop(build, None)
@@ -38,15 +36,19 @@ class Scheduler:
 
     def unmet_needs(self) -> Abilities:
         """What some queued build needs, beyond what all do, and too few workers have."""
-        fronts = (self._queued.get(line[0][1]) for line in self._lines.values() if line)
-        stuck = (each for each in fronts if each and self.roster.stock(each.needs).live < len(each.shards))
-        return Abilities().union(*(each.needs for each in stuck)) - self.roster.required
+        stock, fronts = (
+            self.roster.stock(),
+            (self._queued.get(line[0][1]) for line in self._lines.values() if line),
+        )
+        groups = (group for request in fronts if request for group in request.groups.items())
+        unmet = (needs for needs, shards in groups if stock.able_to(needs).outside(set())[0] < len(shards))
+        return (Abilities().union(*unmet) & OWN) - self.roster.required
 
     def place(self) -> bool:
         """Serves the queue in order, so that its front never starves. True: call again for more.
 
-        A build that has to wait keeps all later ones off the machines that it could use. Only a copy that
-        waits for another machine is passed over, and only while its twin runs.
+        Only builds with other needs go past one that has to wait, on workers that it can spare. A copy that
+        waits for another machine is passed over too, while its twin runs.
         """
         if not self._queued:
             self._lines.clear()
@@ -57,26 +59,26 @@ class Scheduler:
                 self._queued[build] = request
         lines, served = dict(self._lines), 0
         passed_over: list[Request] = []
-        reserved: set[Rack] = set()
+        withheld = frozenset[Worker]()
         while served < BUILDS_PER_CALL and (waiting := [needs for needs, line in lines.items() if line]):
             line = lines[needs := min(waiting, key=lambda each: lines[each][0])]
             priority, build = line[0]
             queued = self._queued.get(build)
-            if queued is None or (queued.dispatch.priority, queued.needs) != (priority, needs):
+            if queued is None or (queued.dispatch.priority, tuple(queued.groups)) != (priority, needs):
                 heapq.heappop(line)
                 served += 1
                 continue
-            stock = self.roster.stock(needs, reserved)
+            stock = self.roster.stock(withheld)
             copies = reconciler.placements.of_tree(queued.dispatch.tree)
             if waits_for_another_machine(queued, stock, copies):
                 heapq.heappop(line)
                 passed_over.append(queued)
-            elif workers := choose_workers(queued, self.roster, stock, copies):
+            elif (choice := choose_workers(queued, self.roster, stock, copies)).workers:
                 heapq.heappop(line)
-                reconciler.offer(self._queued.pop(build), workers)
+                reconciler.offer(self._queued.pop(build), choice.workers)
                 served += 1
             else:
-                reserved.update(stock.racks)
+                withheld = withheld.union(choice.kept)
                 del lines[needs]
         for request in passed_over:
             self._enqueue(request)
@@ -84,8 +86,8 @@ class Scheduler:
 
     def _enqueue(self, request: Request) -> None:
         self._queued[request.dispatch.build] = request
-        line = self._lines.setdefault(request.needs, [])
+        line = self._lines.setdefault(needs := tuple(request.groups), [])
         heapq.heappush(line, (request.dispatch.priority, request.dispatch.build))
         if len(line) > 2 * len(self._queued) + 1000:
-            alike = (each.dispatch for each in self._queued.values() if each.needs == request.needs)
+            alike = (each.dispatch for each in self._queued.values() if tuple(each.groups) == needs)
             line[:] = sorted((dispatch.priority, dispatch.build) for dispatch in alike)

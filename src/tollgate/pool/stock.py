@@ -1,8 +1,9 @@
 """Machines and their workers, sorted by what they can do and by how many are free."""
 
-from collections import Counter, OrderedDict
-from collections.abc import Iterator, Mapping, Sequence, Set
-from dataclasses import dataclass, field
+from collections import OrderedDict
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass, field, replace
+from itertools import groupby
 
 from tollgate.pool.machine_status import MachineStatus
 from tollgate.protocol.abilities import Abilities
@@ -12,15 +13,14 @@ from tollgate.protocol.messages import Report
 @dataclass(slots=True, eq=False)
 class Machine:
     name: str
-    rack: "Rack"
     workers: dict[str, "Worker"] = field(default_factory=dict)
-    free: dict[str, "Worker"] = field(default_factory=dict)
+    # One, unless its workers differ in their labels or their release.
+    bays: dict["Rack", "Bay"] = field(default_factory=dict)
     status: MachineStatus = field(default_factory=MachineStatus)
-    # How many of its workers have each set of them.
-    abilities: Counter[Abilities] = field(default_factory=Counter)
-    # Its part in its rack's totals. Both are 0 unless it is in service.
-    counted_live: int = 0
-    counted_free: int = 0
+
+    @property
+    def counted_live(self) -> int:
+        return sum(bay.counted_live for bay in self.bays.values())
 
     @property
     def out_of_service(self) -> bool:
@@ -29,9 +29,23 @@ class Machine:
 
 
 @dataclass(slots=True, eq=False)
+class Bay:
+    """The workers of one machine that have the same abilities."""
+
+    machine: Machine
+    rack: "Rack"
+    workers: int = 0
+    free: dict[str, "Worker"] = field(default_factory=dict)
+    # Its part in its rack's totals. Both are 0 unless it is in service.
+    counted_live: int = 0
+    counted_free: int = 0
+
+
+@dataclass(slots=True, eq=False)
 class Worker:
     name: str
     machine: Machine
+    bay: Bay
     report: Report
     # The cell through which `report` came. None: it is between cells, or dead.
     cell: str | None
@@ -44,52 +58,83 @@ class Worker:
 
 
 class Rack:
-    """The machines that have the same abilities."""
+    """The bays of all machines that have the same abilities, of which so many are `labels`."""
 
-    def __init__(self, abilities: Abilities, shards: int) -> None:
-        self.abilities = abilities
+    def __init__(self, abilities: Abilities, labels: int, shards: int) -> None:
+        self.abilities, self.labels = abilities, labels
         self.live = self.free = 0
         self._full = shards
         # By their free workers, up to a build's worth. The longest unused come first.
-        self.shelves: list[OrderedDict[str, Machine]] = [OrderedDict() for _ in range(shards + 1)]
+        self.shelves: list[OrderedDict[Bay, None]] = [OrderedDict() for _ in range(shards + 1)]
 
-    def count(self, machine: Machine, live: int, free: int) -> None:
-        before, full = machine.counted_free, self._full
-        self.live += live - machine.counted_live
+    def count(self, bay: Bay, *, in_service: bool) -> None:
+        before, full = bay.counted_free, self._full
+        live, free = (bay.workers, len(bay.free)) if in_service else (0, 0)
+        self.live += live - bay.counted_live
         self.free += free - before
-        machine.counted_live, machine.counted_free = live, free
+        bay.counted_live, bay.counted_free = live, free
         if before != free and (before < full or free < full):
-            self.shelves[min(before, full)].pop(machine.name, None)
+            self.shelves[min(before, full)].pop(bay, None)
             if free:
-                self.shelves[min(free, full)][machine.name] = machine
+                self.shelves[min(free, full)][bay] = None
 
-    def mark_used(self, machine: Machine) -> None:
+    def mark_used(self, bay: Bay) -> None:
         """Sends it to the back, so that the next build goes elsewhere."""
-        if machine.counted_free >= self._full:
-            self.shelves[-1].move_to_end(machine.name)
+        if bay.counted_free >= self._full:
+            self.shelves[-1].move_to_end(bay)
 
 
+@dataclass(slots=True, frozen=True)
 class Stock:
-    """The racks that one build may use, as they are at this moment."""
+    """The workers that one build may choose from."""
 
-    def __init__(self, racks: Sequence[Rack], machines: Mapping[str, Machine]) -> None:
-        self.racks, self._machines = racks, machines
-        self.live = sum(rack.live for rack in racks)
-        self.free = sum(rack.free for rack in racks)
+    # Those with the fewest labels come first.
+    racks: Sequence[Rack]
+    machines: Mapping[str, Machine]
+    # Free workers that it can't have, and those of them that its own other shards have taken.
+    withheld: frozenset[Worker] = frozenset()
+    taken: frozenset[Worker] = frozenset()
 
-    def machine(self, name: str) -> Machine | None:
-        machine = self._machines.get(name)
-        return machine if machine and machine.rack in self.racks else None
+    def able_to(self, needs: Abilities) -> "Stock":
+        return self.only([rack for rack in self.racks if needs <= rack.abilities])
 
-    def best_fits(self, needed: int) -> Iterator[Machine]:
-        """Machines with free workers: first those that have just enough, last those that have fewest."""
-        for free in (*range(needed, len(self.racks[0].shelves)), *range(needed - 1, 0, -1)):
-            for rack in self.racks:
-                yield from rack.shelves[free].values()
+    def only(self, racks: Sequence[Rack]) -> "Stock":
+        return self if len(racks) == len(self.racks) else replace(self, racks=racks)
+
+    def after(self, workers: Sequence[Worker]) -> "Stock":
+        return replace(self, withheld=self.withheld.union(workers), taken=self.taken.union(workers))
+
+    @property
+    def free(self) -> int:
+        return self.outside(frozenset())[1]
+
+    @property
+    def free_by_kind(self) -> dict[Abilities, int]:
+        return {rack.abilities: self.only([rack]).free for rack in self.racks}
+
+    def bays_of(self, name: str) -> list[Bay]:
+        bays = machine.bays if (machine := self.machines.get(name)) else {}
+        return [bays[rack] for rack in self.racks if rack in bays]
+
+    def free_in(self, bays: Iterable[Bay]) -> Iterator[Worker]:
+        workers = (worker for bay in bays if bay.counted_free for worker in bay.free.values())
+        return (worker for worker in workers if worker not in self.withheld)
+
+    def best_fits(self, needed: int) -> Iterator[Bay]:
+        """Bays with free workers: first those that have just enough, last those that have fewest."""
+        for _, group in groupby(self.racks, lambda rack: rack.labels):
+            alike = list(group)
+            for free in (*range(needed, len(alike[0].shelves)), *range(needed - 1, 0, -1)):
+                for rack in alike:
+                    yield from rack.shelves[free]
 
     def outside(self, names: Set[str]) -> tuple[int, int]:
         """The live workers and the free ones, on all but those machines."""
-        live, free = self.live, self.free
-        for machine in filter(None, map(self.machine, names)):
-            live, free = live - machine.counted_live, free - machine.counted_free
+        live, free = sum(rack.live for rack in self.racks), sum(rack.free for rack in self.racks)
+        for name in names:
+            for bay in self.bays_of(name):
+                live, free = live - bay.counted_live, free - bay.counted_free
+        for worker in self.withheld:
+            if worker.bay.rack in self.racks and worker.machine.name not in names:
+                live, free = live - (worker in self.taken), free - 1
         return live, free

@@ -92,6 +92,7 @@ class Report(Message, frozen=True, kw_only=True):
     leaving: bool = False
     # See `abilities.py`.
     abilities: frozenset[str] = frozenset()
+    labels: tuple[Name, ...] = ()
 
 
 class Gone(Message, frozen=True, kw_only=True):

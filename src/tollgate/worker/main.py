@@ -36,6 +36,7 @@ async def run_workers(
     isolation: Isolation = ISOLATED,
     drain: asyncio.Event | None = None,
     door: Door | None = None,
+    labels: tuple[str, ...] = (),
 ) -> None:
     """Without the `door` of a switchboard, it runs one for its own nodes."""
     if CACHE in names:
@@ -59,7 +60,7 @@ async def run_workers(
         async def run_nodes() -> None:
             async with asyncio.TaskGroup() as nodes:
                 for name in names:
-                    nodes.create_task(Node(name, host, tether).run(drain))
+                    nodes.create_task(Node(name, host, tether, labels).run(drain))
 
         if door:
             await race(run_nodes(), tether.run(door, names[0]))

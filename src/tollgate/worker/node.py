@@ -39,8 +39,8 @@ CAUGHT_SECONDS = 0.5
 
 
 class Node:
-    def __init__(self, name: str, host: Host, tether: Tether) -> None:
-        self._name = name
+    def __init__(self, name: str, host: Host, tether: Tether, labels: tuple[str, ...] = ()) -> None:
+        self._name, self._labels = name, labels
         self._host = host
         self._tether = tether
         self._boot = secrets.token_hex(8)
@@ -95,6 +95,7 @@ class Node:
             held=self._held,
             leaving=self._leaving.is_set(),
             abilities=abilities.OWN,
+            labels=self._labels,
         )
 
     def obey(self, order: Order) -> None:

@@ -114,7 +114,7 @@ class Api:
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = self._election.leader
         readings = leader.condition.readings(self._election.store_trouble) if leader else {}
-        body = self._context.metrics.render(readings)
+        body = self._context.metrics.render(readings, self._context.config.jobs)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _openapi(self, _: web.Request) -> web.Response:

@@ -1,12 +1,16 @@
 """What /metrics serves. Counters are this process's own, and gauges are the leader's alone."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
-from prometheus_client import CollectorRegistry, Counter, Gauge, Histogram, ProcessCollector, generate_latest
+from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
+from prometheus_client.core import GaugeMetricFamily
+from prometheus_client.registry import Collector
 
+from tollgate.base.config import Job
 from tollgate.core import records as r
 from tollgate.core.model import Change, Landing
 from tollgate.core.state import State
+from tollgate.pool.labels import wanted_by_label
 
 GAUGES = {
     "leader": "1 on the coordinator that leads.",
@@ -29,13 +33,12 @@ GAUGES = {
 WAIT_BUCKETS = [60 * minutes for minutes in (1, 2, 5, 10, 20, 30, 45, 60, 75, 90, 120, 180, 360, 720)]
 
 
-class Metrics:
+class Metrics(Collector):
     def __init__(self) -> None:
         self._registry = registry = CollectorRegistry()
         ProcessCollector(registry=registry)
-        self._gauges = {
-            name: Gauge(f"tollgate_{name}", text, registry=registry) for name, text in GAUGES.items()
-        }
+        self._gauges: dict[str, GaugeMetricFamily] = {}
+        registry.register(self)
         self._endings = Counter("tollgate_changes", "Changes that ended.", ["state"], registry=registry)
         self._builds = Counter("tollgate_builds", "Builds that ended.", ["kind", "state"], registry=registry)
         self._approvals = Counter("tollgate_approvals", "Approvals acknowledged.", registry=registry)
@@ -76,7 +79,12 @@ class Metrics:
         if change.state != "withdrawn" and change.ended_at is not None:
             self._waits.observe(change.ended_at - change.approved_at)
 
-    def render(self, readings: Mapping[str, float]) -> bytes:
-        for name, gauge in self._gauges.items():
-            gauge.set(readings.get(name, 0))
+    def collect(self) -> Iterable[GaugeMetricFamily]:
+        return self._gauges.values()
+
+    def render(self, readings: Mapping[str, float], jobs: Sequence[Job] = ()) -> bytes:
+        for name, text in GAUGES.items():
+            self._gauges[name] = GaugeMetricFamily(f"tollgate_{name}", text, readings.get(name, 0))
+        for label, count in wanted_by_label(jobs, readings.get("workers_wanted", 0)).items():
+            self._gauges["workers_wanted"].add_sample("tollgate_workers_wanted", {"label": label}, count)
         return generate_latest(self._registry)

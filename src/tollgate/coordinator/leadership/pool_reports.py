@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.gate import Gate
-from tollgate.core.model import Seat, ShardResult, Symptom
+from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
 from tollgate.core.verdicts.hangs import HangLimit
 
 
@@ -16,8 +16,8 @@ class PoolReports:
     def now(self) -> float:
         return self._engine.now()
 
-    def pool_changed(self, live_workers: int, machines: int) -> None:
-        self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines))
+    def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
+        self._engine.submit(lambda gate, _: gate.pool_changed(live_workers, machines, limit))
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self._engine.submit(Gate.build_started, build, seats)

@@ -11,7 +11,17 @@ from tollgate.base.errors import Conflict, Unavailable
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release
 from tollgate.core.gate import Gate
-from tollgate.core.model import Approval, Candidate, Change, Landed, Landing, Seat, ShardResult, Symptom
+from tollgate.core.model import (
+    Approval,
+    Candidate,
+    Change,
+    LabelLimit,
+    Landed,
+    Landing,
+    Seat,
+    ShardResult,
+    Symptom,
+)
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import same_approval
@@ -95,8 +105,8 @@ class Leader:
             self._workers.obey(self._orders)
             self._orders.clear()
 
-    def pool_changed(self, live_workers: int, machines: int) -> None:
-        self.gate.pool_changed(live_workers, machines)
+    def pool_changed(self, live_workers: int, machines: int, limit: LabelLimit | None = None) -> None:
+        self.gate.pool_changed(live_workers, machines, limit)
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
         return self.gate.build_started(self._clock(), build, seats)

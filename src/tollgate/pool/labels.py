@@ -1,0 +1,47 @@
+"""What the labels of the jobs allow a pool to run. A label counts as one more ability of a worker."""
+
+import math
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from tollgate.base.config import Job
+from tollgate.core.model import LabelLimit
+from tollgate.pool.sharing import Counts, share_out
+from tollgate.protocol.abilities import Abilities
+
+
+def as_abilities(labels: Iterable[str]) -> Abilities:
+    return Abilities(f"label:{label}" for label in labels)
+
+
+def wanted_by_label(jobs: Sequence[Job], workers: float) -> dict[str, int]:
+    """Each label's share of so many workers, in whole builds."""
+    shards = [job for job in jobs for _ in range(job.shards)]
+    of_a_build = Counter(label for job in shards for label in sorted({*job.labels}))
+    return {label: count * math.ceil(workers / len(shards)) for label, count in of_a_build.items()}
+
+
+def label_limit(jobs: Sequence[Job], live: Counts) -> LabelLimit | None:
+    """`live` counts the workers by their abilities. None if no job has a label."""
+    if not any(job.labels for job in jobs):
+        return None
+    shards = Counter(as_abilities(job.labels) for job in jobs for _ in range(job.shards))
+    workers = sum(count for kind, count in live.items() if any(needs <= kind for needs in shards))
+
+    def are_too_many(builds: int) -> bool:
+        return share_out({needs: builds * count for needs, count in shards.items()}, live) is None
+
+    builds = bisect_left(range(1, workers // shards.total() + 1), True, key=are_too_many)
+    return LabelLimit(workers, builds, "" if builds else _shortage(jobs, live))
+
+
+def _shortage(jobs: Sequence[Job], live: Counts) -> str:
+    able = {job: sum(n for kind, n in live.items() if as_abilities(job.labels) <= kind) for job in jobs}
+
+    def wish(job: Job) -> str:
+        labels = f" with the label{'s' * (len(job.labels) > 1)} {' and '.join(job.labels)}"
+        return f"job {job.name} needs {job.shards}{labels if job.labels else ''}"
+
+    short = (f"{wish(job)}, and has {able[job]}" for job in jobs if able[job] < job.shards)
+    return "; ".join(short) or f"{', '.join(map(wish, jobs))}, and no worker can serve two at once"
