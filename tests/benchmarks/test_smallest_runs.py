@@ -167,3 +167,9 @@ def test_signing():
 def test_paced_pushes():
     figures = json.loads(run("paced_pushes", "--seconds=3", "--pace=600", "--workers=8"))
     assert (sum(figures["changes"].values()), figures["breaches"]) == (10, 0)
+
+
+def test_fleet():
+    sizes = ("--machines=2", "--count=5", "--cells=1", "--seconds=0.1")
+    assert json.loads(run("fleet", "idle", *sizes, SETTLE_SECONDS=0))["nodes"] == 10
+    assert json.loads(run("fleet", "churn", *sizes))["adopted"] == 2

@@ -49,7 +49,8 @@ class Traffic(threading.Thread):
 def restarts(gate: Gate, order: str) -> Iterator[list[Node]]:
     cluster = gate.cluster
     roles = ["store", "cell", "coordinator", "worker"]
-    for role in roles if order == "usual" else reversed(roles):
+    # In any order, the cells come before the workers.
+    for role in roles if order == "usual" else ["cell", "worker", "coordinator", "store"]:
         nodes = cluster.nodes(role)
         if role == "coordinator":
             leader = gate.api.status()["leader"]
