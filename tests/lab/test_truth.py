@@ -89,7 +89,7 @@ def test_a_hang_goes_silent_and_hides_what_would_have_failed_after_it():
         Defect(test="after", at=0.3),
     )
     (fate,) = attempts(truth(*defects, shards=1, keep_going=True), 1)
-    assert fate == Fate(False, math.inf, "before", ((210, "before"),), silent_from=420)
+    assert fate == Fate(False, math.inf, "before", ((210, "before"),), silent_from=420, stuck_from=420)
 
 
 def test_a_defect_with_a_chance_spares_the_other_builds():
@@ -140,5 +140,6 @@ def test_a_parallel_job_goes_silent_only_when_every_process_is_stuck_or_done():
         defects = Defect(test="h", at=0.1, kind="hang", tests=hung_tests), Defect(test="t", at=0.9)
         return attempts(truth(*defects, shards=1, keep_going=True, processes=3), 1)[0]
 
-    assert fate(2) == Fate(False, math.inf, "t", ((1890, "t"),), silent_from=2100)
+    assert 210 <= (stuck_from := fate(2).stuck_from) < 2100
+    assert fate(2) == Fate(False, math.inf, "t", ((1890, "t"),), silent_from=2100, stuck_from=stuck_from)
     assert (fate(100).named, fate(100).silent_from < 420) == ((), True)

@@ -35,6 +35,7 @@ async def node(tmp_path, monkeypatch):
                 self.report_failure(test)
             for _ in range(node.lines):
                 log(b".")
+                self.report_long_test(node.test_seconds)
                 await asyncio.sleep(0.02)
             await node.may_end.wait()
             return Verdict(True)
@@ -44,7 +45,7 @@ async def node(tmp_path, monkeypatch):
     sandbox = Sandbox(Isolation(enabled=False), tmp_path, tmp_path / "tokens")
     node = Node("w", shard.Host("m", tmp_path, None, None, None, sandbox), Tether())
     node.ran, node.failing, node.lines, node.may_end = [], [], 0, asyncio.Event()
-    node.checked_out = asyncio.Event()
+    node.checked_out, node.test_seconds = asyncio.Event(), 0
     node.checked_out.set()
     return node
 
@@ -131,6 +132,15 @@ async def test_a_job_that_is_past_only_the_learnt_limit_shows_a_symptom_and_pass
     await until(lambda: node.report().held.symptoms, 10)
     node.may_end.set()
     assert (await until(lambda: node.report().held.ending, 10)).outcome == "passed"
+
+
+async def test_a_test_that_has_not_ended_is_a_symptom_while_the_job_prints_and_is_learnt_from(node):
+    node.lines, node.test_seconds = 75, 1.2
+    node.may_end.set()
+    node.obey(start(1, limit=HangLimit(length=0.1, silence=1)))
+    ending = await until(lambda: node.report().held.ending, 10)
+    assert ending.outcome == "passed" and ending.silence >= 1.2
+    assert [symptom.test for symptom in node.report().held.symptoms] == [None]
 
 
 async def test_a_slow_job_that_still_prints_passes(node):

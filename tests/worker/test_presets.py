@@ -168,3 +168,35 @@ async def test_the_preset_changes_neither_a_listing_nor_a_run_inside_a_test(tmp_
     assert await job == Verdict(True)
     assert output.startswith(b"tests/test_a.py::test_inner\n") and b"1 failed" in output
     assert b"[tollgate]" not in output
+
+
+STUCK = """
+import pathlib, pytest, time
+
+def test_stuck():
+    while not pathlib.Path("go").exists(): time.sleep(0.02)
+
+@pytest.mark.parametrize("number", range(2000))
+def test_others(number): time.sleep(0 if pathlib.Path("go").exists() else 0.05)
+"""
+
+
+async def test_pytest_tells_of_a_test_that_has_not_ended_while_others_go_on(tmp_path):
+    sooner = "echo 'import tollgate_failures as t; t.LONG_SECONDS = 1' > sooner.py"
+    runner = shell_runner(tmp_path, f"{sooner}; {PYTEST} -p sooner -q -n 2", test_output="pytest")
+    (runner.workspace.checkout / ".git").mkdir()
+    (runner.workspace.checkout / "test_a.py").write_text(STUCK)
+    ages, output = [], bytearray()
+    runner.report_long_test = ages.append
+    job = asyncio.create_task(run(runner, output.extend))
+    await until(lambda: (ages and b" s: test_a.py::test_stuck" in output) or job.done())
+    assert not job.done() and ages[0] >= 1, output
+    job.cancel()
+    await asyncio.wait([job])
+
+
+def test_bazels_progress_tells_of_a_test_that_has_not_ended():
+    watch, ages = FailureWatch(Job(command="x", test_output="bazel"), print), []
+    watch.report_long_test = ages.append
+    watch.feed(b"[3 / 4] Testing //:slow; 12s local\n[3 / 4] Compiling a.cc; 99s local\n")
+    assert ages == [12]

@@ -61,6 +61,8 @@ class Runner(ABC):
         self.sandbox = sandbox
         # Call it during `run` with the name of each test as it fails. It is cheap, and only a hint.
         self.report_failure: Callable[[str], None] = lambda test: None
+        # Call it with the seconds for which some test has been running, while others keep the job talking.
+        self.report_long_test: Callable[[float], None] = lambda seconds: None
         # Call it during `run` once the job has ended. No timeout counts the clearing up that follows.
         self.report_end: Callable[[], None] = lambda: None
 

@@ -115,7 +115,7 @@ class Shard:
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
         self._history.note("start", **facts)
         logged = "error"
-        runner.report_failure = self._note_symptom
+        runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
         self.watchdog.begin()
         try:
             outcome, verdict, silence = await self._run_undisturbed(runner)
@@ -153,6 +153,10 @@ class Shard:
     def _note_symptom(self, test: str | None) -> None:
         if not self._ended and self._symptoms.add(self.watchdog.seconds, self._mask.name(test)):
             self._report(symptoms=self._symptoms.seen)
+
+    def _note_long_test(self, seconds: float) -> None:
+        if self.watchdog.is_stuck(seconds):
+            self._note_symptom(None)
 
     async def ship_log(self) -> None:
         """Each cell that the worker attaches to gets the log from its start."""

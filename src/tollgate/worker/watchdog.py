@@ -43,6 +43,12 @@ class Watchdog:
     def printed(self) -> None:
         self._longest_silence, self._last_output = self.longest_silence, self.seconds
 
+    def is_stuck(self, test_seconds: float) -> bool:
+        """Of a test that is still running. It counts as a silence, which it would be if it ran last."""
+        seconds = min(test_seconds, self.seconds)
+        self._longest_silence = max(self._longest_silence, seconds)
+        return seconds >= self._limit.silence
+
     async def until_hung(self, on_silence: Callable[[], None]) -> None:
         """A job that has a timeout of its own is never hung, but its silence is a symptom all the same."""
         await self._until(lambda: min(self._limit.silent_at(self._last_output), self._hung_at()))

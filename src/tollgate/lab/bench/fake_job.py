@@ -158,6 +158,8 @@ class FakeRunner(Runner):
             log(f"\nFAILED {test}\n".encode() if test else b".")
             if test:
                 self.report_failure(test)
+            if at > fate.stuck_from:
+                self.report_long_test((at - fate.stuck_from) / oracle.speed)
         if fate.seconds == math.inf:
             await asyncio.Event().wait()
         if not fate.passed and not fate.named:

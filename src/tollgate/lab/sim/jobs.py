@@ -82,7 +82,10 @@ class WorkloadJobs:
         if delay:
             named = tuple((delay + seconds, test) for seconds, test in fate.named)
             fate = fate._replace(
-                seconds=delay + fate.seconds, named=named, silent_from=delay + fate.silent_from
+                seconds=delay + fate.seconds,
+                named=named,
+                silent_from=delay + fate.silent_from,
+                stuck_from=delay + fate.stuck_from,
             )
         if not fate.passed:
             course = _Course(job, fate, began, Symptoms(job.shard))
@@ -125,7 +128,7 @@ class WorkloadJobs:
             return
         limit, silent_from, now = job.held.limit or UNLEARNT, course.fate.silent_from, self._world.time
         hung_at = course.began + limit.hung_at(job.order.job, silent_from, job.order.patience)
-        silent_at = min(course.began + limit.silent_at(silent_from), hung_at)
+        silent_at = min(course.began + limit.silent_at(min(silent_from, course.fate.stuck_from)), hung_at)
         if now < silent_at:
             self._at(silent_at, partial(self._watch_for_hang, job))
             return

@@ -36,6 +36,8 @@ class Fate(NamedTuple):
     silent_from: float = math.inf
     # The tests that it was asked for, and saw pass.
     confirmed: tuple[str, ...] = ()
+    # When its first hung test began, if the job names tests.
+    stuck_from: float = math.inf
 
 
 class OwnedDefect(NamedTuple):
@@ -249,13 +251,14 @@ class Truth:
         header, hung = self.header, 0
         startup = seconds * header.startup
         testing = (seconds - startup) * min(trouble.length for trouble in troubles)
-        end, silent_from = startup + testing, math.inf
+        end, silent_from, stuck_from = startup + testing, math.inf, math.inf
         failed_at: dict[str, float] = {}
         for share, test, kind, _ in troubles:
             at = startup + testing * share
             if kind == "hang":
                 # The shard's other processes go on, until they too are stuck or have no tests left.
                 hung += 1
+                stuck_from = min(stuck_from, at if header.test_names else math.inf)
                 end, silent_from = math.inf, at if hung == header.processes else startup + testing
                 if hung == header.processes:
                     break
@@ -266,7 +269,7 @@ class Truth:
                 end, silent_from = at, math.inf
                 break
         named = tuple((at, test) for test, at in failed_at.items()) if header.keep_going else ()
-        return Fate(False, end, next(iter(failed_at), None), named, silent_from)
+        return Fate(False, end, next(iter(failed_at), None), named, silent_from, stuck_from=stuck_from)
 
     def _flake_rate(self, at: float) -> float:
         return self._rates[bisect_right(self._rates, max(at, 0), key=lambda event: event.at) - 1].rate

@@ -24,6 +24,8 @@ CURSOR_MOVE = re.compile(r"\x1b\[[0-9;?]*[A-Za-z]")
 TOLERATED = re.compile(r"\s# TODO\b", re.IGNORECASE)
 # With this line, any job can confirm a test that it was asked for.
 PASSED_LINE = "[tollgate] PASSED "
+# And with this one, it can tell of a test that has not ended.
+RUNNING_LINE = re.compile(r"\[tollgate\] RUNNING for (\d+) s")
 
 
 class LimitedPattern:
@@ -60,6 +62,7 @@ class FailureWatch:
         self._failure_pattern = LimitedPattern(job.failure_pattern) if job.failure_pattern else None
         self._test_pattern = LimitedPattern(job.test_pattern) if job.test_pattern else None
         self._report = report
+        self.report_long_test: Callable[[float], None] = lambda seconds: None
         self._partial = b""
         # By test that it was asked for: whether that has passed. One failure outweighs any passes.
         self._asked: dict[str, bool | None] = dict.fromkeys(focus.tests if focus else ())
@@ -95,6 +98,8 @@ class FailureWatch:
         for test in filter(None, map(self._passed_in, _drawings(start))) if self._asked else ():
             if self._asked.get(test, False) is None:
                 self._asked[test] = True
+        if running := RUNNING_LINE.match(start) or (self.preset and self.preset.running_in_line(start)):
+            self.report_long_test(float(running[1]))
         if self._failure_pattern and not self.failed and (match := self._failure_pattern.search(start)):
             self.failed = True
             self.broken_test = match.groupdict().get("test") or self.broken_test

@@ -23,6 +23,10 @@ class Preset(ABC):
         """A test that has just run and passed, and was neither skipped nor replayed."""
         return None
 
+    def running_in_line(self, line: str) -> re.Match[str] | None:
+        """Its first group is for how many seconds some test has been running."""
+        return None
+
     def adapt(self, environment: dict[str, str], checkout: Path) -> dict[str, str]:
         return environment
 
@@ -93,6 +97,10 @@ class Bazel(Preset):
     )
 
     _PASSED = re.compile(rf"{_LABEL} +PASSED in ")
+    _RUNNING = re.compile(r" Testing @{0,2}[^\s/]*//[^;]*; (\d+)s\b")
+
+    def running_in_line(self, line: str) -> re.Match[str] | None:
+        return self._RUNNING.search(line)
 
     def name_in_line(self, line: str) -> str | None:
         return (match[1] or match[2]) if (match := self._LINE.match(line)) else None

@@ -7,17 +7,21 @@ nothing to `--collect-only`.
 
 import os
 import sys
+import time
 from typing import Any
 
 import pytest
 
 NO_TESTS = 5
+# A test is named once it has run so many seconds, and then so many times longer than the last that was named.
+LONG_SECONDS, LONGER = 10.0, 1.1
 
 
 def pytest_configure(config: Any) -> None:
     # A run that a test has started must print what that test expects.
     if "PYTEST_CURRENT_TEST" not in os.environ and not config.option.collectonly:
         config.pluginmanager.register(FailurePrinter(config))
+        config.pluginmanager.register(LongTests(config))
         only, first = os.environ.get("TOLLGATE_ONLY_TESTS", ""), os.environ.get("TOLLGATE_FIRST_TESTS", "")
         if only or first:
             config.pluginmanager.register(Focus(config, (only or first).split("\n"), then_rest=not only))
@@ -41,6 +45,29 @@ class FailurePrinter:
             _say(self._config, "FAILED", report.nodeid)
 
     pytest_collectreport = pytest_runtest_logreport
+
+
+class LongTests:
+    """Under xdist, the other tests keep the job talking while one hangs."""
+
+    def __init__(self, config: Any) -> None:
+        self._config, self._named_from = config, LONG_SECONDS
+        # A test may replace the module's clock.
+        self._clock = time.monotonic
+        self._began: Any = {}
+
+    def pytest_runtest_logstart(self, nodeid: str) -> None:
+        now = self._clock()
+        test, began = next(iter(self._began.items()), ("", now))
+        if now - began >= self._named_from:
+            self._named_from = LONGER * (now - began)
+            _say(self._config, "RUNNING for " + str(int(now - began)) + " s:", test)
+        self._began[nodeid] = now
+
+    def pytest_runtest_logreport(self, report: Any) -> None:
+        # A test that kills its process has no teardown.
+        if report.when == "teardown" or report.outcome != "passed":
+            self._began.pop(report.nodeid, None)
 
 
 class Focus:

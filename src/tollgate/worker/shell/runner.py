@@ -142,6 +142,7 @@ class ShellRunner(Runner):
         # Started and ended in a task of its own, so that no cancellation can land half way through either.
         stop = asyncio.Event()
         watch = FailureWatch(self.assignment.job, self.report_failure, self.assignment.focus)
+        watch.report_long_test = self.report_long_test
         job = asyncio.create_task(self._launch_job(log, watch, stop))
         try:
             passed = await asyncio.shield(job)
