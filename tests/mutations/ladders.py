@@ -24,7 +24,7 @@ LISTED = {
         ("the second failure began well after its control", "if is_later and is_apart", "if is_later"),
     ],
     ("core/verdicts/ladder_trial.py", RULES): [
-        ("a control began after the opening", "not 0 < each.started_index < ladder.opened_index", "True"),
+        ("a control began after the opening", "suspect, ladder.opened_index)", "suspect)"),
         ("a control runs the ladder's tests", "_runs_its_tests(state, each, ladder) and ", ""),
         ("the deciding build fails alike", " and self._told(each)]", "]"),
         ("the deciding build began with the control", "filter(self._is_in_time, self._alike)", "self._alike"),
@@ -55,7 +55,7 @@ LISTED = {
         ("a clock that went back puts no rung off", "elif went_back or ", "elif "),
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
-        ("a red spell ends a complete ladder", "if not ladder.setback and (", "if ladder.is_open and ("),
+        ("a red spell ends a complete ladder", "= not ladder.setback and (", "= ladder.is_open and ("),
         ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
     ],
     ("core/verdicts/proof.py", SHORT): [

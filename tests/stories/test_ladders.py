@@ -207,6 +207,21 @@ def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(g
     fails_by_a_ladder(gate, runs=6)
 
 
+def test_a_red_spell_that_hangs_nothing_does_not_restart_the_proof_of_an_earlier_hang(gate):
+    gate.pause()
+    gate.is_slow = lambda build: build.change == gate.ids["A"]
+    queue_a_break(gate, effect="hangs")
+    gate.until(lambda: gate.about("B", r.Proved))
+    ladder = gate.ladder("B")
+    gate.is_down = lambda build: True
+    lose_all_builds(gate)
+    gate.until(lambda: gate.world.state.health == "red")
+    gate.is_down = gate.is_slow = lambda build: False
+    gate.resume()
+    fails_by_a_ladder(gate, runs=6)
+    assert gate.verdict("B").second_failure == ladder.cited.second
+
+
 def test_a_verdict_comes_though_the_pool_has_shrunk_below_a_ladders_size(gate):
     queue_a_break(gate)
     gate.until_open("B")

@@ -73,6 +73,14 @@ def test_a_test_that_fails_alone_on_any_tree_proves_nothing(gate):
     assert not gate.world.state.builds[reject(gate).control].only
 
 
+def test_a_large_pool_tries_again_after_two_flakes_in_a_row(begin):  # noqa: F811
+    gate = begin(runs_named_tests=True)
+    ladder = gate.accuses("B")
+    gate.is_down = lambda build: build.id in ladder.builds[2:]
+    assert ending(gate, ladder) == "sentries_failed"
+    assert gate.world.state.builds[reject(gate).control].is_short
+
+
 def test_a_sentry_counts_only_if_it_confirms_the_test(gate):
     gate.world.confirms = lambda job: False
     assert ending(gate, gate.accuses("B")) == "unfit"

@@ -40,14 +40,15 @@ def is_long_shot(state: State, control: Build) -> bool:
     return is_widest and not any(each.state == "passed" and width(each) == Width.EVERYTHING for each in alike)
 
 
-def of(state: State, suspect: Candidate) -> list[Build]:
-    """Its controls, oldest first, but for those that began while main was red."""
+def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build]:
+    """Its controls, oldest first, that began after this record. By default, after main was last red."""
+    since = state.blame_from if since is None else since
     return [
         build
         for build in state.builds_of(state.candidates[suspect.parent or 0])
         if build.subject == suspect.change
         and build.purpose == "control"
-        and (build.state == "waiting" or build.started_index > state.blame_from)
+        and (build.state == "waiting" or build.started_index > since)
     ]
 
 

@@ -99,7 +99,9 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def spent_tests(self) -> tuple[str, ...]:
-        """Once it has ended."""
+        """Once it has ended. The outage that ends a whole one may also have spoilt those before."""
+        if not self.setup.short and self.setback in ("dropped", "sentries_failed"):
+            return ()
         return (*self.spent, *self.causes) if self.setup.short and self.setback != "dropped" else self.spent
 
     def told_by(self, build: Build) -> int:

@@ -173,7 +173,10 @@ class LadderPlanner:
         )
         for id, ladder in list(state.ladders.items()) if was_red else ():
             # Even a complete one: its controls no longer count after a red spell.
-            if not ladder.setback and (state.health == "red" or ladder.opened_index < state.blame_from):
+            is_stale = not ladder.setback and (
+                state.health == "red" or ladder.opened_index < state.blame_from
+            )
+            if is_stale and not ladder_trial.outlasts_red_main(state, state.candidates[id]):
                 self.close(id, "dropped")
         all_are_due = went_back or self._dropped != state.indexes.ladders_dropped
         self._dropped = state.indexes.ladders_dropped
@@ -214,7 +217,7 @@ class LadderPlanner:
             for build in () if HUNG in evidence.ladder.causes else evidence.failures:
                 if build.live and build.kind == "scout":
                     ledger.cancel(build, "it has failed the test")
-            if self._pauses.may_build:
+            if self._pauses.may_build and state.health != "red":
                 self._climb(suspect, evidence)
 
     def _climb(self, suspect: Candidate, evidence: Evidence) -> None:

@@ -26,13 +26,21 @@ STRAGGLES = 1.1
 
 def evidence(state: State, suspect: Candidate) -> Evidence:
     ladder = state.ladders[suspect.id]
-    later = (each for each in controls.of(state, suspect) if not 0 < each.started_index < ladder.opened_index)
+    later = controls.of(state, suspect, ladder.opened_index)
     fit = [
         each
         for each in later
         if _runs_its_tests(state, each, ladder) and not controls.is_long_shot(state, each)
     ]
     return Evidence(ladder, state.builds_of(ladder), fit, state.trend.median_run_seconds)
+
+
+def outlasts_red_main(state: State, suspect: Candidate) -> bool:
+    """Whether it has a hung deciding build that the red spell does not excuse."""
+    ladder = state.ladders[suspect.id]
+    hung = (each for each in state.chain_builds(suspect) if each.silent_index and not each.excused)
+    is_under_way = HUNG in ladder.causes and any(each.started_index > ladder.opened_index for each in hung)
+    return is_under_way and bool(evidence(state, suspect).hopeful_controls)
 
 
 def _runs_its_tests(state: State, control: Build, ladder: Ladder) -> bool:

@@ -17,8 +17,8 @@ from tollgate.core.verdicts.ladder_model import Ladder, Setback, Setup
 from tollgate.core.verdicts.leads import Lead, first_failures, holding
 from tollgate.core.verdicts.short_trial import ShortTrial
 
-# A tree gets short ladders on at most so many tests.
-MOST_TESTS = 3
+# After so many short ladders in a row have come to nothing, whole runs follow.
+MOST_TRIES = 3
 # Short runs that were too slow rest for so many whole runs, and so many times longer with each repeat.
 REST_FACTOR, LONGEST_REST = 8, 64
 
@@ -37,7 +37,7 @@ class ShortPlanner:
         rests = 0 <= self._ledger.now - self._slow_at < self._rest * state.trend.median_run_seconds
         if not self._focusing or rests or state.health == "red":
             return None
-        for lead in holding(state, suspect, self._likeliest_first(suspect, leads)):
+        for lead in holding(state, suspect, self._likeliest_first(suspect, leads, thorough=thorough)):
             shard = lead.build.sign_of(lead.cause)[1]
             if shard in self._focusing and (firsts := first_failures([lead])):
                 is_unsteady = suspect.id in state.ladders or lead.cause in state.flaky_tests
@@ -48,14 +48,17 @@ class ShortPlanner:
                 )
         return None
 
-    def _likeliest_first(self, suspect: Candidate, leads: Sequence[Lead]) -> list[Lead]:
+    def _likeliest_first(self, suspect: Candidate, leads: Sequence[Lead], *, thorough: bool) -> list[Lead]:
         state, before = self._state, self._state.ladders.get(suspect.id)
         spent = before.spent_tests if before else ()
         own = [each for each in state.builds_of(suspect) if each.kind != "main" and not each.focus]
         # A tree that has passed is at worst unsteady, which only whole runs can weigh.
         has_passed = any(each.state == "passed" and (each.is_of_ladder or not each.only) for each in own)
-        if has_passed or len(spent) >= MOST_TESTS:
+        if has_passed or len(spent) >= MOST_TRIES:
             return []
+        if thorough and before and before.setup.short and before.setback == "sentries_failed":
+            # If one has passed, two flakes in a row may be all there is to it.
+            spent = () if any(each.state == "passed" for each in state.builds_of(before)) else spent
         failed = [Lead(each, test) for each in own if not each.excused for test in each.named_at]
         votes = Counter(each.cause for each in failed)
         votes.update({each.cause for each in leads})
