@@ -1,12 +1,13 @@
 """A job runs the tests that it is asked for, and confirms only those that ran. Pytest and Go are real."""
 
+import json
 import shutil
 
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_presets import PYTEST
-from tests.worker.test_result_caches import compiled, home  # noqa: F401
+from tests.worker.test_result_caches import TURBO, compiled, home  # noqa: F401
 from tollgate.core.model import Focus
 from tollgate.worker.runner import Verdict
 
@@ -108,3 +109,22 @@ async def test_go_runs_only_those_tests(tmp_path, home, compiled, options):  # n
     assert await verdict("TestGood", "TestSkipped", "TestNew") == Verdict(True, None, ("TestGood",))
     assert await verdict("TestBad", "TestGood", kind="scout") == Verdict(False, "TestBad", ("TestGood",))
     assert await verdict("m/a") == Verdict(True, None, ("m/a",))
+
+
+@pytest.mark.parametrize("kind", ["scout", "main"])
+async def test_turborepo_keeps_no_short_pass_for_a_whole_run_to_replay(tmp_path, home, compiled, kind):  # noqa: F811
+    shutil.which("turbo") or pytest.skip("turbo is not on PATH")
+    shutil.copytree(compiled, home / ".cache/go-build")
+    files = {name: json.dumps(content) for name, content in TURBO.items()}
+    files |= {"a/go.mod": "module a\ngo 1.19\n", "a/a_test.go": GO}
+    quiet = "DO_NOT_TRACK=1 TURBO_NO_UPDATE_NOTIFIER=1 npm_config_update_notifier=false"
+    command = f"rm -rf a/.turbo; {quiet} turbo run test --env-mode=loose"
+    verdict, output = await ask(tmp_path, command, "TestGood", files=files, kind=kind, test_output="go")
+    assert verdict.passed, output
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
+    assert not verdict.passed and "TestBad" in output
+
+
+async def test_a_short_run_tells_a_job_to_turn_its_own_caches_off(tmp_path):
+    command = 'test "$TOLLGATE_KIND" = main && test -e .git/tollgate-run-all-tests'
+    assert (await ask(tmp_path, command, "any", kind="scout"))[0].passed

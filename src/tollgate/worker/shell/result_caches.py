@@ -4,6 +4,8 @@ Such a build tests a tree that has often passed before. A replay would hide an o
 then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
 tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
 Only a job that moves those files itself gets a variable. See journal/same-job.md.
+
+A short run gets the same, and must also keep no result: a whole run could replay its pass, and land a break.
 """
 
 import re
@@ -18,7 +20,7 @@ from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
 # These tools read no such file, and their variables mean nothing else.
-_FORCE = "export TURBO_FORCE=true NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
+_FORCE = "export NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
 _BAZEL_LINE = "test --nocache_test_results"
 _GRADLE_SCRIPT = f"""// Written by Tollgate. It acts only in the gate's builds of main, and may be deleted.
 for (def folder = gradle.startParameter.currentDir; folder; folder = folder.parentFile) {{
@@ -39,12 +41,12 @@ _MOVES_GRADLE = re.compile(r"GRADLE_USER_HOME *\W?[:=]|gradle.user.home")
 _READS_GO_FLAGS = re.compile(r"\benv +GOFLAGS\b(?!=)")
 
 
-def switches(files: ToolFiles, command: str) -> str:
+def switches(files: ToolFiles, command: str, *, is_short: bool) -> str:
     """For the job's own shell, before its command."""
     said = lines_with(_WORDS, command, files.launch.checkout)
     edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
-    variables = [_FORCE]
+    variables = [_FORCE, "export TURBO_CACHE=local:,remote:" if is_short else "export TURBO_FORCE=true"]
     if _MOVES_GO.search(said):
         # Go ignores a word that it does not know, but makes it part of each result's key.
         variables += _extend("GODEBUG", ",", f"tollgate={time.time_ns()}", said)

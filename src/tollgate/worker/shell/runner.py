@@ -77,6 +77,15 @@ class ShellRunner(Runner):
     def _running_flag(self) -> Path:
         return self.workspace.folder / "job-running"
 
+    @property
+    def _is_short(self) -> bool:
+        return self.assignment.focus is not None and not self.assignment.focus.then_rest
+
+    @property
+    def _kind(self) -> str:
+        """Jobs turn their caches of results off for `main`, as a short run needs too."""
+        return "main" if self._is_short else self.assignment.supply.ticket.kind
+
     async def prepare(self) -> str:
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self.workspace.folder)
@@ -178,8 +187,11 @@ class ShellRunner(Runner):
             environment = watch.preset.adapt(environment, launch.checkout)
         files = ToolFiles(launch, environment, self.sandbox.user)
         first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
-        if self.assignment.supply.ticket.kind == "main":
-            first = await asyncio.to_thread(switches, files, self.assignment.job.command) + first
+        if self._kind == "main":
+            first = (
+                await asyncio.to_thread(switches, files, self.assignment.job.command, is_short=self._is_short)
+                + first
+            )
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
@@ -255,7 +267,7 @@ class ShellRunner(Runner):
             "TOLLGATE_TREE": given.tree,
             "TOLLGATE_BASE": given.supply.ticket.base,
             "TOLLGATE_TRUE_BASE": given.supply.ticket.bases[-1],
-            "TOLLGATE_KIND": given.supply.ticket.kind,
+            "TOLLGATE_KIND": self._kind,
             "TOLLGATE_JOB": given.job.name,
             "TOLLGATE_SHARD": str(given.shard),
             "TOLLGATE_SHARDS": str(given.job.shards),
