@@ -6,6 +6,7 @@
 
 import asyncio
 import contextlib
+import gc
 import multiprocessing
 import subprocess
 import sys
@@ -24,7 +25,7 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.cli.output import print_json
-from tollgate.coordinator.main import _collect_seldom
+from tollgate.coordinator.main import NEVER
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Build, Seat
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
@@ -36,7 +37,7 @@ from tollgate.protocol.connection import Connection
 from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Order, Report, Start, Welcome
 from tollgate.runtime.net import client_session, serve
 from tollgate.runtime.process import log_to_stderr
-from tollgate.runtime.tasks import all_of, race
+from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Tokens
 
 SHARDS = 4
@@ -101,7 +102,7 @@ class Listener:
         self.waits: list[float] = []
         self.lost = 0
 
-    def pool_changed(self, live_workers: int, machines: int) -> None:
+    def pool_changed(self, *_: object) -> None:
         pass
 
     def build_started(self, build: int, seats: Sequence[Seat]) -> bool:
@@ -152,6 +153,8 @@ async def until(condition: Callable[[], object]) -> float:
 @click.group(help=__doc__)
 def main() -> None:
     log_to_stderr(level=40)
+    # As in a coordinator.
+    gc.set_threshold(*gc.get_threshold()[:2], NEVER)
 
 
 @main.command()
@@ -265,7 +268,7 @@ def churn(machines: int, count: int, cells: int, rate: int, seconds: float) -> N
     with site_of(OWN, cells) as site:
         (hosting := multiprocessing.get_context("fork").Process(target=host, args=[site.config])).start()
         try:
-            uvloop.run(race(measure(site.config), _collect_seldom()))
+            uvloop.run(measure(site.config))
         finally:
             hosting.kill()
 

@@ -269,6 +269,22 @@ def test_a_pass_of_one_shard_is_no_witness(begin):
     assert witnesses(gate, EARLY, LATE) == ()
 
 
+def test_a_pass_whose_shards_began_apart_is_no_witness(begin):
+    gate = begin(runs_all_tests=True, rerun_lost_shards=True)
+
+    def start_and_lose_a_shard(names, kind="chain"):
+        build = TimedStory.starts(gate, names, kind)
+        if names != "B":
+            gate.settle()
+            gate.workers.restart(gate.workers.nodes[build.seat(0).worker])
+            gate.settle()
+        return build
+
+    gate.starts = start_and_lose_a_shard
+    assert witnesses(gate, EARLY, LATE) == ()
+    assert len(gate.records(r.ShardMoved)) == 2
+
+
 def test_the_second_failure_begins_well_after_a_control_that_began_late(begin):
     gate = begin(runs_all_tests=True)
     gate.approve("C", "D")

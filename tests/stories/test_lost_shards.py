@@ -2,10 +2,12 @@
 
 import pytest
 
+from tests.stories.story import Story
 from tollgate.core.model import Seat, Symptom
 from tollgate.core.records import ShardMoved
 from tollgate.core.trend import worker_seconds
 from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
+from tollgate.lab.sim.attempts import Breach
 
 SPARE = Seat("spare", "elsewhere")
 
@@ -77,6 +79,16 @@ def test_the_core_refuses_a_move(gate, case):
     seat = run.seat(0) if case == "the same worker" else SPARE
     assert not core.move_shard(gate.world.now, run.build, 0, seat, "", False)
     gate.play()
+
+
+@pytest.mark.parametrize(("allowed", "breach"), [(False, "split its tests anew"), (True, "twice")])
+def test_the_referee_catches_a_move_that_the_core_should_have_refused(allowed, breach):
+    gate = Story(rerun_lost_shards=allowed)
+    gate.approve("A")
+    for worker in ("second", "third"):
+        gate.world.gate.write(ShardMoved(0, gate.run("A").build, 0, Seat(worker, worker), "", False))
+    with pytest.raises(Breach, match=breach):
+        gate.settle()
 
 
 def test_a_control_is_never_pieced_together(gate):
