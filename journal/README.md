@@ -21,6 +21,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines
+- [lost-shards](lost-shards.md): Running a lost shard again alone, and how little it gains
 
 ## The policy
 
@@ -79,6 +80,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## Workers
 
 - [placement](placement.md): Who places builds
+- [negotiation](negotiation.md): Workers of several releases in one pool
+- [machine-link](machine-link.md): One link for each machine, and what a large pool costs
+- [labels](labels.md): Jobs that need a kind of machine
 - [machine-health](machine-health.md): Telling a bad machine from a bad day
 - [pack-streams](pack-streams.md): Getting trees to hundreds of machines
 - [checkouts](checkouts.md): Reusing a checkout safely

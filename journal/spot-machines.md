@@ -45,7 +45,7 @@ I worked the first four out on paper, and did not build them.
 The three misses are one seed, which paused and named the tip of the chain, since the deadly change had had no build of its own.
 
 On `peak`, with seeds 2 to 4 and no notice, every change ended and none was wrongly failed. The p99 wait was 198 to 245 minutes when single workers were preempted, and 146 to 164 when whole machines were. The floor is 68.
-That wait is the remaining cost: one lost shard still loses its whole build.
+That wait is the remaining cost: one lost shard still lost its whole build. A job can now let it [run again alone](lost-shards.md).
 
 Real processes ran 200 times as fast, with 12 machines, 4 shards and 12 or 16 changes. Machines got notice, or SIGTERM with the job first, or SIGKILL. In seven runs with 137 preemptions, two of them at 30% an hour, every change ended rightly.
 One run had a cell and three workers of 0.4.0. In another a change killed a machine 2 s into each build, and was named after 36 kills, since several builds held it at once.
