@@ -39,6 +39,11 @@ In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain re
 - **A refused push is halved** until the refused branches are known, since a host may object to one tree, as for a leaked secret.
 - **The hook is a command, not a URL.** Buildbot takes three calls to cancel a commit's build, and no CI takes a request of our design.
 
+## What was run
+
+`python -m benchmarks.existing_ci` took 100 pull requests through Gitea 1.25 and Buildbot 4.3, with 12 builds at once, 8 broken changes and 3% flakes. The leader was killed twice, and Buildbot once. All 92 good changes merged, the 8 failed, and no branch was left. Of 395 builds, 200 were cancelled and 11 lost.
+Buildbot counted 151 failures where the gate counted 96. The others are builds that the gate had already ended, probably because Buildbot fails a checkout whose branch is gone.
+
 ## What it leaves open
 
 The order of two endings is the order in which the gate heard of them. After lost webhooks, that can be wrong by one round of polling.

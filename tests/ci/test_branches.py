@@ -6,6 +6,7 @@ import time
 import pytest
 
 from tests.ci.rig import FOLDER, FakeCi
+from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import Trap, lost_reply, open_site, until
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing.branch_state import BranchState
@@ -94,6 +95,19 @@ async def test_a_leader_may_freeze_at_any_step_and_wake_later(site, ci, when, st
         await site.verdict(2)
         await old.wake()
     assert await ci.finish(1, 2) == ["merged", "tests"]
+
+
+async def test_a_restored_gate_builds_again_what_has_lost_its_branch(site, ci):
+    first = await ci.begin()
+    backup = await take_backup(site)
+    await ci.report(first, "error")
+    await ci.ended(first)
+    await site.approve(site.host.change("b"))
+    await ci.next(first)
+    await catch_up_from(site, backup)
+    await resume(site, confirm="1-2")
+    assert await ci.finish(1, 2) == ["merged", "merged"]
+    assert (await site.change(1)).build != first.build
 
 
 async def test_an_old_leader_deletes_no_branch_of_the_new_one(site, ci):

@@ -57,3 +57,17 @@ def test_a_ci_that_runs_the_manuals_script_lands_one_change_and_fails_another(ga
     assert api.ask("POST", "/v1/checks", report, token)[0] == 404
     assert api.ask("POST", "/v1/checks", report | {"state": "skipped"}, token)[0] == 400
     assert api.ask("GET", "/v1/changes", None, token)[0] == 403
+
+
+def test_a_gate_moves_from_workers_to_a_ci_and_back_with_a_build_running(gate, project, tmp_path):
+    gate.hold()
+    change = gate.up("--workers", 2).approve(project.branch("a"))
+    gate.chain_builds(1)
+    (config := tmp_path / "ci.toml").write_text('[ci]\nchecks = ["test"]')
+    gate.cli("up", "--config", config, "--repo", project.origin)
+    assert [*gate.pids()] == ["coordinator-1"]
+    until(lambda: project.origin_git("branch", "--list", "tollgate-ci/chain/*"))
+    until(lambda: not any(map(gate.cluster.process, gate.cluster.manifest.draining)))
+    gate.release()
+    assert gate.up(settings="[[jobs]]").endings(change) == ["merged"]
+    gate.check_promises()

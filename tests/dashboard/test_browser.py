@@ -249,6 +249,20 @@ def test_the_builds_of_a_ladder_are_listed_apart_and_called_failed(gate, page):
     assert gate.json("flakes") == []
 
 
+def test_a_build_on_a_teams_own_ci_links_to_its_checks(gate, page, tmp_path):
+    (settings := tmp_path / "ci.toml").write_text('[ci]\nchecks = ["<b>test", "lint"]\nmax_builds = 1')
+    gate.cli("up", "--config", settings, "--repo", gate.project.origin)
+    api = gate.api
+    change = api.approve(gate.project.branch("a"))
+    build = until(lambda: api.change(change)["current_build"])
+    commit = until(lambda: api.get(f"/v1/builds/{build}")["ci"])["commit"]
+    report = {"commit": commit, "name": "<b>test", "state": "running", "url": "https://ci.example/1"}
+    api.ask("POST", "/v1/checks", report, gate.cluster.token("ci"))
+    page.goto(f"{api.urls[0]}/#/builds/{build}?token={viewer_token(gate)}")
+    expect(page.get_by_role("link", name="<b>test")).to_have_attribute("href", report["url"])
+    expect(page.locator("body")).to_contain_text("<b>test (running), lint (expected)")
+
+
 def test_history_comes_in_pages_and_a_flake_is_shown_but_not_held_against_its_change(gate, page, tmp_path):
     flaked = tmp_path / "flaked"
     gate.job = f"test -e unlucky && mkdir {flaked} && echo 'FAILED <b>test_clock' && exit 1; {gate.job}"

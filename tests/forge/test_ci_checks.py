@@ -234,6 +234,15 @@ async def test_an_apps_rerun_is_no_pass_as_a_new_check_run_or_in_place(github_te
     assert await read(checks, commit) == {"anew": "failed", "in place": "failed", "twice": "running"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GitHub keeps no history of one check run")
+async def test_a_failure_that_an_app_overwrote_unseen_is_no_pass(github_team, follow):
+    run = {"name": "test", "head_sha": github_team.project.branch("a")}
+    first = github_team.repo.save_run(run | {"conclusion": "failure"}, None, JENKINS)
+    github_team.repo.save_run(run | {"conclusion": "success"}, first["id"], JENKINS)
+    checks = await follow(github_team, "test", account="jenkins")
+    assert await read(checks, run["head_sha"]) != {"test": "passed"}
+
+
 async def test_github_actions_passes_only_at_the_first_attempt_of_the_gates_own_run(
     github_team, follow, actions
 ):
