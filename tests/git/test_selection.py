@@ -326,3 +326,14 @@ async def test_a_file_that_one_tree_has_lost_is_still_followed_in_another(host, 
 
     trees = (Folders(objects, bytes.fromhex(objects.tree_of(commit))) for commit in (lost, moved))
     assert [(await moves.follow(edit, source, tree)).path for tree in trees] == [b"a/old", b"b/new"]
+
+
+async def test_where_a_landed_change_forked_from_each_earlier_main_is_known_without_git(
+    leader, host, monkeypatch
+):
+    parent = host.change("parent")
+    main = await leader.land(host.change("first"), parent, child := host.change("child", parent))
+    await leader.merged(main.history, host.change("next"), main.history)
+    earlier = run_git(leader.mirror.git_dir, "rev-list", "--first-parent", f"{main.commit}^").split()
+    monkeypatch.delattr(type(leader.mirror), "_run")
+    assert [await leader.merger.fork_of(child, each) for each in earlier] == [parent, host.first, host.first]

@@ -13,7 +13,7 @@ LISTED = {
         ),
         ("a proof's controls show a moved file", "and_moves=not has_failed_so", "and_moves=True"),
         ("a late scout shows what has landed in it", "elif self._mirror.has(each[0]):", "elif False:"),
-        ("a landing shows all that its changes touch", "if mirror.has(each.commit):", "if False:"),
+        ("a landing shows all that its changes touch", "if self._merger.has(each.commit):", "if False:"),
         (
             "a change is compared anew once main has part of it",
             "each.commit, each.times_reached)",

@@ -17,7 +17,7 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.runtime.turns import Turns
 
 TIDIED_EVERY_BUILDS = 200
-# What a piece of work touched is forgotten once it is not queued, and so many views have not needed it.
+# What a piece of work touched is forgotten once the state lacks it, and so many views have not needed it.
 REMEMBERED_FOR_VIEWS = 200
 KEPT_VIEWS, REMEMBERED_EDITS = 64, 200_000
 
@@ -215,8 +215,8 @@ class JobBases:
             self._views = dict([*present[-KEPT_VIEWS:], (view, {})])
             self._views_made += 1
             if self._views_made % REMEMBERED_FOR_VIEWS == 0:
-                known, queued = self._touched, map(self._state.changes.__getitem__, self._state.queue)
-                kept = (_Work(each.id, each.commit, each.times_reached) for each in queued)
+                known, changes = self._touched, self._state.changes.values()
+                kept = (_Work(each.id, each.commit, each.times_reached) for each in changes)
                 self._touched, self._touched_earlier = (
                     {key: known[key] for key in kept if key in known},
                     known,
@@ -273,13 +273,16 @@ class JobBases:
 
     async def _of_landing(self, commit: str, main: Main) -> list[Touched]:
         """A change touches more than its landing shows, if main or a change beside it has the same edit."""
-        mirror, objects = self._mirror, self._mirror.objects
+        objects = self._mirror.objects
         before = objects.parents_of(commit)[0]
         found = [(await selection.touched_between(objects, before, commit))._replace(landed_as=commit)]
         landed = parse_landed(commit, "", objects.message_of(commit))
         for each in landed.changes if landed else ():
-            if mirror.has(each.commit):
-                key = _Work(each.id, each.commit, None)
+            if self._merger.has(each.commit):
+                # It touches what it did while it was queued, unless main got part of it in between.
+                change = self._state.changes.get(each.id)
+                is_known = change and (change.commit, change.merged_as) == (each.commit, commit)
+                key = _Work(each.id, each.commit, change.times_reached if change and is_known else None)
                 found += await self._remembered(key, self._beyond, each.commit, before, main) or ()
         return found
 

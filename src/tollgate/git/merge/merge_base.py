@@ -7,13 +7,14 @@ the others, it is the base.
 
 import asyncio
 import itertools
-from collections.abc import Set
+from collections.abc import Mapping, Sequence, Set
 
 from tollgate.git.mirror.mirror import Mirror
 
 # For a change that forked before so many commits, or has more of its own, git searches.
 RECENT_COMMITS = 100_000
 MOST_OWN_COMMITS = 50
+MOST_STEPS = 10_000
 REMEMBERED = 200_000
 
 
@@ -43,8 +44,21 @@ class MergeBases:
             if rewound or not len(moved) < RECENT_COMMITS or len(self._landed) > REMEMBERED:
                 moved = await between([main], [], limit=RECENT_COMMITS)
                 self._mains, self._landed = {}, {}
-            serial = self._mains[main] = next(self._serials)
-            self._landed |= dict.fromkeys(moved, serial)
+            self._add(main, moved)
+
+    def _add(self, main: str, moved: Mapping[str, Sequence[str]]) -> None:
+        """One push makes many commits, and a base that selects tests asks about the main before each."""
+        line = [main]
+        while len(line) < MOST_STEPS and (parents := moved.get(line[-1])) and parents[0] in moved:
+            line.append(parents[0])
+        if self._tip and self._tip not in moved[line[-1]]:
+            line = [main]
+        for value in reversed(line):
+            serial, pending = self._mains.setdefault(value, next(self._serials)), [value]
+            while pending:
+                if (commit := pending.pop()) in moved and commit not in self._landed:
+                    self._landed[commit] = serial
+                    pending += moved[commit]
 
     def is_recent(self, commit: str, main: str) -> bool:
         """Whether `main` is known to hold it."""
@@ -57,7 +71,8 @@ class MergeBases:
         `shared`: the commits of `commit` that this future holds besides `main`'s. None if that is unknown.
         """
         held = shared or ()
-        if commit in self._landed or commit in held:
+        may_hold = self.is_recent(commit, main) if main in self._mains else commit in self._landed
+        if may_hold or commit in held:
             return None
         own, pending, forks = {commit}, [commit], set()
         while pending:
