@@ -52,6 +52,17 @@ def cut_to_size(whole: Workload, minutes: float, files: int | None, kill_leader_
     return Workload(header, tuple(sorted(events, key=lambda each: each.at)))
 
 
+def in_whole_machines(workload: Workload, machines: int) -> Workload:
+    """The simulator has more machines, and must lose the same share of its workers."""
+    events = (
+        replace(each, share=each.victims(machines) / machines)
+        if isinstance(each, Fault) and each.target == "machine" and each.share
+        else each
+        for each in workload.events
+    )
+    return Workload(workload.header, tuple(events))
+
+
 def simulated_waits(workload: Workload, queue: Queue, undeclared: bool) -> dict[str, float]:
     report = Simulation(workload, sim_config(workload, queue, runs_all_tests=not undeclared)).run()
     return {"sim_p50": report.wait_p50, "sim_p99": report.wait_p99}
@@ -88,6 +99,7 @@ def main(
 ) -> None:
     queue = Queue(policy=policy)
     workload = cut_to_size(load_workload(name, seed), minutes, files, kill_leader_at)
+    workload = in_whole_machines(workload, machines)
     per_machine = -(-workload.header.workers // machines)
     shape = replace(
         default_shape(workload, "etcd"),
