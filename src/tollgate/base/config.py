@@ -13,6 +13,7 @@ import msgspec
 from msgspec import Meta, field
 
 from tollgate.base.errors import TollgateError
+from tollgate.base.plain_commands import only_runs_its_tool
 from tollgate.base.validation import explain, form
 
 MOST = 2**62
@@ -99,13 +100,16 @@ class Job(Section, frozen=True, kw_only=True):
     # off since a job that splits its tests anew on each run could then skip some, and pass. Turn it on if a
     # shard's tests depend only on its number and the checkout. See journal/lost-shards.md.
     rerun_lost_shards: bool = False
-    # Whether it can run only the tests that it is asked for. Unset: it can if it has `test_output`. Turn it
-    # on for any other job that reads TOLLGATE_ONLY_TESTS.
+    # It can run only the tests that it is asked for, and keeps no result of that. Verdicts then come up to a
+    # run sooner. Unless `can_focus` sees that this is so, it is off, since a cache could replay such a pass
+    # and land a broken change. Turn it on for any job of which it is true. See journal/short-runs.md.
     runs_named_tests: bool | None = None
 
     @property
     def can_focus(self) -> bool:
-        return bool(self.test_output) if self.runs_named_tests is None else self.runs_named_tests
+        if self.runs_named_tests is not None:
+            return self.runs_named_tests
+        return bool(self.test_output) and (self.runs_all_tests or only_runs_its_tool(self.command))
 
     def __post_init__(self) -> None:
         for key in ("failure_pattern", "test_pattern"):

@@ -27,7 +27,7 @@ def _for_workers(job: Job) -> Job:
 class Orders:
     def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
-        self._job_digest = config.job_digest
+        self._job_digest, self._focusing = config.job_digest, config.focusing_shards
         self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
         self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
@@ -49,7 +49,7 @@ class Orders:
             job_shard=job_shard,
             ticket=request.ticket,
             patience=dispatch.patience,
-            focus=dispatch.focus,
+            focus=dispatch.focus if shard in self._focusing else None,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
         )
