@@ -189,7 +189,18 @@ class BuildView(Struct, kw_only=True):
     ci: CiRun | None = None
 
 
+class HoldUpView(Struct, kw_only=True):
+    """The first suspect in the queue that is still being decided."""
+
+    change: int
+    # The live builds that decide it.
+    builds: list[int]
+    expected_at: float | None
+    summary: str
+
+
 class Story(Struct, kw_only=True):
+    held_up_by: HoldUpView | None = None
     change: ChangeView
     # Oldest first, with the deciding build even if it is a later change's.
     builds: list[BuildView]
