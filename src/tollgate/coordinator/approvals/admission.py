@@ -195,11 +195,10 @@ class Admission:
         while awaited := [self._fetching[each] for each in batch if each in self._fetching]:
             await asyncio.wait(awaited, return_when=asyncio.FIRST_COMPLETED)
             # A parent whose commit came with its child's must not be overtaken by that child.
-            ready = [
-                each
-                for each, fetch in self._fetching.items()
-                if fetch.done() or self._mirror.has(each.request.commit)
-            ]
+            line = list(self._fetching.items())
+            while line and not line[-1][1].done():
+                line.pop()
+            ready = [each for each, fetch in line if fetch.done() or self._mirror.has(each.request.commit)]
             for applicant in ready:
                 del self._fetching[applicant]
             await self._check_signatures(ready)

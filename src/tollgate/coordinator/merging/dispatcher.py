@@ -14,7 +14,7 @@ from tollgate.coordinator.merging.assembler import RETRY_SECONDS, Assembler
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
-from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.merge.merger import Merger
 from tollgate.pool.executor import Executor, ReadyBuild
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns
@@ -25,9 +25,9 @@ LEAST_GAP_SECONDS = 0.08
 
 
 class Dispatcher:
-    def __init__(self, engine: Engine, mirror: Mirror, assembler: Assembler, executor: Executor) -> None:
+    def __init__(self, engine: Engine, merger: Merger, assembler: Assembler, executor: Executor) -> None:
         self._engine, self._state = engine, engine.state
-        self._mirror, self._assembler, self._executor = mirror, assembler, executor
+        self._merger, self._assembler, self._executor = merger, assembler, executor
         # Both are by build. A build's later dispatch, as for a new priority, replaces its earlier one.
         self._due: dict[int, Dispatch] = {}
         self._ready: dict[int, ReadyBuild] = {}
@@ -66,15 +66,12 @@ class Dispatcher:
         if dispatch.build not in self._state.live_builds:
             return None
         assembler, build = self._assembler, self._state.builds[dispatch.build]
-        if await assembler.tree_of(build.candidate) != dispatch.tree or self._is_gone(build.base):
+        # A scout outlives the main that it is on, even one that was rewritten and is gone.
+        if await assembler.tree_of(build.candidate) != dispatch.tree or not self._merger.has(build.base):
             assembler.give_up(build.candidate)
         elif build.live:
             return ReadyBuild(dispatch, build, await assembler.bases_of(build, dispatch.tree))
         return None
-
-    def _is_gone(self, base: str) -> bool:
-        """A scout outlives the main that it is on, even one that was rewritten."""
-        return base != self._state.main and not self._mirror.has(base)
 
     async def _keep_starting(self) -> None:
         while True:

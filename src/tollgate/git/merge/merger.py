@@ -46,13 +46,16 @@ class Merger:
         self._forks, self._trivial = MergeBases(self._mirror), TrivialMerges(self._objects.read_tree)
         self._attributes = AttributeFiles(self._mirror)
         self._trees: dict[str, bytes] = {}
+        self._present: set[str] = set()
         # Two futures differ in few directories, so most of what a merge gives is on disk already.
         self._written: set[bytes] = set()
 
     def has(self, commit: str) -> bool:
-        """Whether the mirror has this approved commit. Git is not asked again once it has been merged."""
+        """Whether the mirror has it. Git is asked only once between two sweeps."""
         self._forget_if_dropped()
-        return commit in self._trees or self._mirror.has(commit)
+        if commit not in self._present and self._mirror.has(commit):
+            self._present.add(commit)
+        return commit in self._present
 
     async def require(self, commit: str) -> None:
         if not self.has(commit):
@@ -167,6 +170,7 @@ class Merger:
             self._sweeps = self._mirror.maintenance.sweeps
             self._trivial.forget_files()
             self._trees.clear()
+            self._present.clear()
             self._written.clear()
         if merged.generation != self._generation:
             raise GitFailed("the mirror has dropped its merges")
