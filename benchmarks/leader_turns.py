@@ -26,7 +26,6 @@ from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.runtime.tasks import race
 
-APPROVALS_A_SECOND = 100
 WORKERS_PER_MACHINE = 500
 
 
@@ -60,7 +59,9 @@ class Trial:
                 "queued": queued,
                 "terms": records["elected"],
                 "builds": records["started"],
-                "builds_lost": sum(each.get("state") == "lost" for each in driver.events),
+                "builds_lost": Counter(
+                    each["note"][-30:] for each in driver.events if each.get("state") == "lost"
+                ),
                 "candidates": records["extended"],
             }
         )
@@ -88,13 +89,14 @@ def _spread(waits: list[float]) -> list[float]:
 
 @click.command(help=__doc__)
 @click.option("--queued", default=10_000)
+@click.option("--rate", default=100.0, help="Approvals a second. Thousands swamp the leader.")
 @click.option("--workers", default=8000)
 @click.option("--policy", default="scouted")
 @click.option("--speed", default=10.0, help="A build takes 35 minutes, divided by this.")
 @click.option("--seconds", default=60.0, help="Of each phase.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the logs here.")
-def main(queued, workers, policy, speed, seconds, out) -> None:
-    hours, field = queued / APPROVALS_A_SECOND * speed / 3600, RECIPES["field"]
+def main(queued, rate, workers, policy, speed, seconds, out) -> None:
+    hours, field = queued / rate * speed / 3600, RECIPES["field"]
     header = field.header | {"workers": workers, "files": 100}
     workload = cook(replace(field, traffic=((hours, queued / hours),), header=header), "backlog", 1)
     each = min(workers, WORKERS_PER_MACHINE)

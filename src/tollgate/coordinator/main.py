@@ -23,7 +23,7 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.connect import open_store
 
-COLLECT_SECONDS = 2
+COLLECT_SECONDS = 0.5
 # Between full collections, and the same while it leads with more than a short queue.
 FULL_SECONDS, BUSY_FULL_SECONDS, SHORT_QUEUE = 600, 6 * 3600, 1000
 NEVER = 2**30
