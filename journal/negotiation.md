@@ -25,7 +25,8 @@ If only some builds need more, they wait for able workers, and others go past th
 
 ## The check
 
-`python -m tests.upgrade.rolling` upgraded a running gate of 0.4.0 a process at a time, with a change approved every 1.5 s. All 53 verdicts were right, with a new leader over old workers and over a mixed pool, and the roll-back worked.
+`python -m tests.upgrade.rolling` upgraded a running gate of 0.4.0 a process at a time, with a change approved every 1.5 s. All 58 verdicts were right, with a new leader over old workers and over a mixed pool, and the roll-back worked.
+So were all 50 with `--order reverse`. A first run had proved nothing: `PYTHONPATH` was set, so the old program ran the new code.
 
 ## What it costs
 
