@@ -24,7 +24,7 @@ from tests.forge.github.server import GitHubServer
 from tests.forge.github.team import checks_rule, reviews_rule
 from tollgate.api.client import Client
 from tollgate.base.config import GITHUB_PUSHES_PER_MINUTE, Config, GitHub, Job, Repo, Security
-from tollgate.core.landings import MAX_PULL_REQUESTS_PER_PUSH
+from tollgate.core.landings import MAX_ON_GITHUB
 from tollgate.forge.registry import open_forge
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.fake_job import write_script
@@ -143,7 +143,7 @@ def landing_sizes(cluster: LocalCluster) -> dict[str, float]:
 async def asking_seconds(folder: Path) -> dict[int, float]:
     """By the number of pull requests in the landing, the median of five."""
     project = Project(folder)
-    heads = [project.branch(f"topic-{number}") for number in range(MAX_PULL_REQUESTS_PER_PUSH)]
+    heads = [project.branch(f"topic-{number}") for number in range(MAX_ON_GITHUB)]
     server = GitHubServer(project.origin, page_size=100)
     repo = server.repo
     repo.rules = [reviews_rule(1), checks_rule({"context": "lint"})]
@@ -170,7 +170,7 @@ async def asking_seconds(folder: Path) -> dict[int, float]:
             assert not any(each.ruling.blocker for each in await forge.judge(range(1, count + 1)))
             return time.monotonic() - began
 
-        counts = (1, 5, MAX_PULL_REQUESTS_PER_PUSH)
+        counts = (1, 5, 20, MAX_ON_GITHUB)
         found = {count: round(statistics.median([await ask(count) for _ in range(5)]), 2) for count in counts}
     server.close()
     return found

@@ -173,3 +173,8 @@ def test_fleet():
     sizes = ("--machines=2", "--count=5", "--cells=1", "--seconds=0.1")
     assert json.loads(run("fleet", "idle", *sizes, SETTLE_SECONDS=0))["nodes"] == 10
     assert json.loads(run("fleet", "churn", *sizes))["adopted"] == 2
+
+
+def test_github_points():
+    figures = json.loads(run("benchmarks.github_points", "--minutes=0.06", "--pace=600", SYNC_SECONDS=1))
+    assert figures["points each"] > 0 and not figures["limits breached"]

@@ -114,6 +114,8 @@ class Proposal:
 
 
 class World:
+    has_spare_quota = True
+
     def __init__(self):
         self.now, self.clock, self.heads = 10_000, ForgeClock(), {}
         self.standing = Setup("gate", 0, [], frozenset({"main"}))

@@ -14,6 +14,7 @@ from itertools import islice
 
 from msgspec.structs import asdict, replace
 
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.effects import Push, ReadMain
@@ -25,12 +26,14 @@ from tollgate.core.verdicts.explanation import explanation
 # Steps and rejections together.
 MAX_PARTS_PER_PUSH = 500
 # The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
-MAX_PULL_REQUESTS_PER_PUSH = 20
+# GitHub allows few pushes, and tells of these in three queries. Gitea needs several calls for each.
+MAX_PULL_REQUESTS_PER_PUSH, MAX_ON_GITHUB = 20, 54
 
 
 class Landings:
-    def __init__(self, ledger: Ledger, pauses: Pauses) -> None:
+    def __init__(self, config: Config, ledger: Ledger, pauses: Pauses) -> None:
         self._ledger, self._state, self._pauses = ledger, ledger.state, pauses
+        self._max_pull_requests = MAX_ON_GITHUB if config.github else MAX_PULL_REQUESTS_PER_PUSH
         self._main_is_fresh = False
         self.is_reading_main = False
 
@@ -67,7 +70,7 @@ class Landings:
             if is_paused and not all(changes[id].urgent for id in part.changes):
                 return
             if isinstance(part, Step):
-                if pull_requests >= MAX_PULL_REQUESTS_PER_PUSH or pauses.held.keys() & part.changes:
+                if pull_requests >= self._max_pull_requests or pauses.held.keys() & part.changes:
                     return
                 pull_requests += sum(bool(changes[id].pull) for id in part.changes)
             yield part

@@ -40,7 +40,7 @@ class Planner:
         self.controls = ControlPlanner(ledger, pauses, config.shards)
         self.ladders = LadderPlanner(ledger, pauses, config.shards, self.focusing_shards)
         self._pass_began = 0
-        self._landings = Landings(ledger, pauses)
+        self._landings = Landings(config, ledger, pauses)
         # By candidate: when to call `suspect` again, and with which priority and copies.
         self._put_off: dict[int, tuple[float, int, int | None]] = {}
 

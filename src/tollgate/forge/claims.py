@@ -15,12 +15,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.forge.batches import read_each
+from tollgate.forge.batches import gather_callers, read_each
 from tollgate.forge.blind_spells import BlindSpells, Spell, erased_at, unseen_change
 from tollgate.forge.interface import Commits, Forge, History, Listing, Pull, Push
 from tollgate.forge.memory import Memory
 
-AT_ONCE = 20
+AT_ONCE = 18
 # A gate that is new to a repository learns the open pull requests, and so many that changed last.
 FIRST_LEARNT = 300
 # It reads so far back in the log of pushes.
@@ -119,9 +119,11 @@ class Claims:
             if any(each.may_hide(self._commits.made_at(commit), claim.first_seen_at) for each in spells)
         ]
 
-    async def catch_up(self) -> None:
+    async def catch_up(self, *, may_wait: bool = False) -> None:
         """Returns once every head that the forge had at the call is known. Callers share a listing."""
         asked_at = time.monotonic()
+        if may_wait:
+            await gather_callers(self._forge, self._sync_seconds)
         async with self._listing:
             if self._listed_at > asked_at:
                 return

@@ -34,7 +34,7 @@ class Entry:
         try:
             # One that is known to wait costs no listing.
             if not (beneath := await self._stacks.beneath(pull, asked_at)).obstacle:
-                await self._claims.catch_up()
+                await self._claims.catch_up(may_wait=True)
                 beneath = await self._stacks.beneath(pull, asked_at)
             if not beneath.obstacle:
                 if lost := await self._rewinds.obstacle([*beneath.covers, *beneath.merges], asked_at):

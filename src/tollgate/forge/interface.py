@@ -247,7 +247,7 @@ class Forge(Protocol):
         """Must succeed once before `pull`."""
 
     async def recount_gates(self) -> None:
-        """Brings `standing.gated` up to date."""
+        """Makes `standing.gated` at least as recent as the last reading of a pull request."""
 
     def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
         """Raises unless the webhook is signed."""

@@ -1,6 +1,7 @@
 """The adapter by itself, against the stand-in: replies that are partial or late, and GitHub's limits."""
 
 import asyncio
+import contextlib
 import time
 
 import msgspec
@@ -8,6 +9,7 @@ import pytest
 
 from tests.forge.github import model
 from tollgate.base.config import parse_config
+from tollgate.forge.batches import SharedReads
 from tollgate.forge.github import wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.forge import GitHubForge
@@ -127,3 +129,55 @@ async def test_looks_keep_to_githubs_minute_of_query_time(monkeypatch):
     most = max(sum(start <= each < start + 60 for each in began) for start in began)
     assert 40 < most * 0.5 < 60
     assert began[BUSY_BURST_SECONDS] == began[0]
+
+
+async def test_looks_share_a_query_and_each_page_of_their_long_lists(team, forge):
+    pulls, server = [team.open(name) for name in "abc"], team.server
+    for pull, remarks in zip(pulls, (0, 1, 2), strict=True):
+        for number in range(remarks * server._page_size + 1):
+            team.repo.comment(pull.model, "ann", f"Remark {number}")
+    alone = [await forge.pull(each.number) for each in pulls]
+    server.calls.clear()
+    assert await asyncio.gather(*(forge.pull(each.number) for each in pulls)) == alone
+    assert server.calls["GraphQL"] == 3
+
+
+async def test_a_look_that_fails_or_is_cancelled_spoils_no_other(team, forge):
+    unreadable, abandoned, sound = pulls = [team.open(name) for name in "abc"]
+    team.repo.faults[unreadable.number] = {("title",): "INTERNAL"}
+    looks = {each: asyncio.create_task(forge.pull(each.number)) for each in pulls}
+    await asyncio.sleep(0)
+    looks[abandoned].cancel()
+    assert (await looks[sound]).head == sound.commit
+    with pytest.raises(ForgeError, match="INTERNAL"):
+        await looks[unreadable]
+
+
+async def test_a_look_never_joins_a_query_that_has_begun():
+    batches, answer = [], asyncio.Event()
+
+    async def read(numbers):
+        batches.append(numbers)
+        mark = len(batches)
+        await answer.wait()
+        return [mark] * len(numbers)
+
+    reads = SharedReads(read, contextlib.nullcontext, most=2)
+    early = asyncio.gather(*map(reads.read, (1, 2, 3)))
+    while len(batches) < 2:
+        await asyncio.sleep(0)
+    late = asyncio.create_task(reads.read(3))
+    await asyncio.sleep(0)
+    answer.set()
+    assert (await early, await late, batches) == ([1, 1, 2], 3, [[1, 2], [3], [3]])
+
+
+async def test_the_gates_are_counted_again_only_once_a_look_shows_another_label(team, forge):
+    number, costs = team.open("a").number, []
+    for branch in ("main", "main", "release"):
+        team.repo.labels.setdefault(connection_label(branch), team.repo.clock.stamp())
+        await forge.pull(number)
+        team.server.calls.clear()
+        await forge.recount_gates()
+        costs.append(team.server.calls["GraphQL"])
+    assert costs == [1, 0, 1] and forge.standing.gated == {"main", "release"}

@@ -1,6 +1,7 @@
 """Calls to GitHub's REST and GraphQL APIs, as the App's installation on the repository."""
 
 import contextlib
+import string
 from collections.abc import AsyncGenerator, AsyncIterator, Iterator
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -106,12 +107,16 @@ class GitHubApi:
             async for each in self.client.getiter(path, jwt=self.app.proof()):
                 yield msgspec.convert(each, kind)
 
-    async def all_pages(self, text: str, **variables: object) -> Reply:
-        """A list is read to its end if it asks for `pageInfo`. Its cursor is the variable of its own name."""
+    async def all_pages(self, text: str, most_pages: int = MOST_PAGES, /, **variables: object) -> Reply:
+        """A list is read to its end if it asks for `pageInfo`. The cursor of `pull3.checks` is `$checks3`."""
         whole = page = await self.first_page(text, **variables)
-        for _ in range(MOST_PAGES):
-            cursors = {name: each["pageInfo"] for name, each in _lists(page.data)}
-            if not has_more_pages(page.data):
+        for _ in range(most_pages):
+            cursors = {
+                name + field.lstrip(string.ascii_letters): each["pageInfo"]
+                for field, value in page.data.items()
+                for name, each in _lists(value, field)
+            }
+            if not any(info["hasNextPage"] for info in cursors.values()):
                 return whole
             variables |= {name: info["endCursor"] for name, info in cursors.items() if info["endCursor"]}
             page = await self.first_page(text, **variables)
@@ -158,10 +163,6 @@ class GitHubApi:
             if error.code == 401:
                 self.app.forget()
             raise
-
-
-def has_more_pages(value: Any) -> bool:
-    return any(each["pageInfo"]["hasNextPage"] for _, each in _lists(value))
 
 
 def _lists(value: Any, name: str = "") -> Iterator[tuple[str, Any]]:

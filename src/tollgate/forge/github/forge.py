@@ -2,7 +2,8 @@
 
 import contextlib
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence
+from functools import partial
 from typing import Literal
 from urllib.parse import quote
 
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, GitHub
+from tollgate.forge.batches import SharedReads, gather_callers
 from tollgate.forge.ci_reports import CheckSource
 from tollgate.forge.github import checks, rules, settings, wire
 from tollgate.forge.github.api import GitHubApi
@@ -21,6 +23,7 @@ from tollgate.forge.github.events import last_pushes, listed_events, pushes_to, 
 from tollgate.forge.github.limits import Need
 from tollgate.forge.github.news import MOST_REMEMBERED, News, list_pulls
 from tollgate.forge.github.pulls import read_pulls
+from tollgate.forge.github.queries import PULLS_FOR_A_POINT
 from tollgate.forge.github.ruling import permission_of, rule_on
 from tollgate.forge.interface import (
     CONTEXT,
@@ -74,6 +77,10 @@ class GitHubForge:
         self._ci = GitHubSource(api, config.ci) if config.ci and config.ci.account else None
         self.ci_source: CheckSource | None = self._ci
         self._context = CONTEXT
+        read = partial(read_pulls, api, config.repo.branch)
+        self._looks = SharedReads(read, self._turn_for_looks, PULLS_FOR_A_POINT)
+        # The gates' labels at the last reading of a pull request, and when the gates were last counted.
+        self._last_labels = self._counted_labels = None
         # By commit, the gate's check run, or None if it is known to have none.
         self._runs: dict[str, wire.Run | None] = {}
         # The required checks that are tied to an App which the gate can't tell. None until it has looked.
@@ -103,8 +110,10 @@ class GitHubForge:
         return standing
 
     async def recount_gates(self) -> None:
-        gated = (await settings.read_branch(self._api, self._repo.branch, self._settings.label)).gated
-        self._stand(replace(self.standing, gated=gated))
+        if (labels := self._last_labels) is None or labels != self._counted_labels:
+            gated = (await settings.read_branch(self._api, self._repo.branch, self._settings.label)).gated
+            self._stand(replace(self.standing, gated=gated))
+            self._counted_labels = labels
 
     def _stand(self, standing: Setup) -> None:
         if (context := context_of(self._repo.branch, standing.gated)) != self._context:
@@ -133,14 +142,19 @@ class GitHubForge:
         return await self._news.since(since, most)
 
     async def pull(self, number: int) -> Pull:
+        return await self._describe(number, await self._looks.read(number), glance=False)
+
+    @contextlib.asynccontextmanager
+    async def _turn_for_looks(self) -> AsyncIterator[None]:
+        await gather_callers(self, self._settings.sync_seconds)
         async with self._api.limits.turn_for_a_look():
-            (pull,) = await read_pulls(self._api, self._repo.branch, [number])
-        return await self._describe(number, pull, glance=False)
+            yield
 
     async def _describe(self, number: int, pull: wire.PullRequest | None, *, glance: bool) -> Pull:
         if not pull:
             self.heads.pop(number, None)
             return Pull(number=number, state="closed")
+        self._last_labels = pull.gate_labels
         events = await read_events(self._api, pull)
         self._news.note_reading(pull, glance=glance)
         # What the gate itself wrote is newer than any reading.

@@ -62,7 +62,7 @@ class News:
         moved = news.pull_request if news.action in ("opened", "synchronize") else None
         heads = {moved.number: news.before} if moved and news.before else {}
         if moved and not self._api.limits.has_room("graphql", Need.MINOR):
-            # Anyone can push at any rate. The next listing reads all that have moved, twenty in a query.
+            # Anyone can push at any rate. The next listing reads all that have moved, many in a query.
             return Hint(heads=heads)
         return Hint(self._worth_a_look(news), [moved.number] if moved else [], heads=heads)
 

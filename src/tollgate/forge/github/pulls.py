@@ -3,26 +3,31 @@
 from collections.abc import Sequence
 
 from tollgate.forge.github import queries, wire
-from tollgate.forge.github.api import GitHubApi, Reply, has_more_pages
+from tollgate.forge.github.api import MOST_PAGES, GitHubApi, Reply
 from tollgate.forge.interface import ForgeError
 from tollgate.runtime.tasks import all_of
+
+# One with endless lists must not hold up the rest. The batch then fails, and each is read by itself.
+MOST_SHARED_PAGES = 10
 
 
 async def read_pulls(api: GitHubApi, branch: str, numbers: Sequence[int]) -> list[wire.PullRequest | None]:
     """One that was deleted is None."""
-    names, ref = queries.pull_names(len(numbers)), f"refs/heads/{branch}"
-    text, asked = queries.pulls(len(numbers)), dict(zip(names, numbers, strict=True))
-    # The lists of several would share their cursors, so one with long lists is read again by itself.
-    reply = await (api.first_page if len(numbers) > 1 else api.all_pages)(text, branch=ref, **asked)
+    size = queries.PULLS_FOR_A_POINT
+    batches = (_read_batch(api, branch, numbers[at : at + size]) for at in range(0, len(numbers), size))
+    return [pull for batch in await all_of(batches) for pull in batch]
 
-    async def whole(name: str) -> wire.PullRequest | None:
-        if has_more_pages(reply.data[name]):
-            return (await read_pulls(api, branch, [asked[name]]))[0]
-        if pull := _pull(reply, name, asked[name]):
-            pull.protection = classic_rule(reply, branch)
-        return pull
 
-    return await all_of(map(whole, names))
+async def _read_batch(api: GitHubApi, branch: str, numbers: Sequence[int]) -> list[wire.PullRequest | None]:
+    asked = dict(zip(queries.pull_names(len(numbers)), numbers, strict=True))
+    most_pages = MOST_SHARED_PAGES if len(numbers) > 1 else MOST_PAGES
+    reply = await api.all_pages(
+        queries.pulls(len(numbers)), most_pages, branch=f"refs/heads/{branch}", **asked
+    )
+    pulls = [_pull(reply, name, number) for name, number in asked.items()]
+    for pull in filter(None, pulls):
+        pull.protection, pull.gate_labels = classic_rule(reply, branch), reply.data["labels"]
+    return pulls
 
 
 def classic_rule(reply: Reply, branch: str) -> wire.Protection | None:

@@ -1,6 +1,9 @@
-"""The GraphQL that the gate sends. A query costs one point, a full batch two. `wire.py` has the types."""
+"""The GraphQL that the gate sends. `wire.py` has the types."""
 
 LATEST_EVENTS = 10
+LABEL_PREFIX = "tollgate/"
+# A query costs a point for each 100 lists, rounded, and at least one. A pull request has eight.
+PULLS_FOR_A_POINT = 18
 
 _MORE = "pageInfo { hasNextPage endCursor }"
 _WHO = "{ __typename login }"
@@ -20,41 +23,31 @@ fragment Summary on PullRequest {{
   }} }}
 }}"""
 
-_WHOLE = f"""
-fragment Whole on PullRequest {{
+_PARTS = f"""
+fragment Facts on PullRequest {{
   ...Summary title createdAt headRefName isMergeQueueEnabled author {_WHO}
   headRepository {{ nameWithOwner }} mergeCommit {{ oid }}
-  events: timelineItems(first: 100, after: $events, {_EVENTS}) {{ {_MORE} nodes {{
-    __typename ... on Node {{ id }}
-    ... on PullRequestReview {{ submittedAt state commit {{ oid }} {_TEXT} }}
-    ... on IssueComment {{ createdAt fullDatabaseId {_TEXT} }}
-    ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
-    ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
-    ... on ClosedEvent {{ createdAt actor {_WHO} }}
-    ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} beforeCommit {{ oid }} }}
-    ... on BaseRefChangedEvent {{ createdAt previousRefName currentRefName }}
-    ... on AutomaticBaseChangeSucceededEvent {{ createdAt previousRefName: oldBase currentRefName: newBase }}
-    ... on ReviewDismissedEvent {{ previousReviewState review {{ id }} }}
-  }} }}
-  statusCheckRollup {{ commit {{ oid }} checks: contexts(first: 100, after: $checks) {{ {_MORE} nodes {{
-    __typename
-    ... on CheckRun {{
-      databaseId name conclusion title detailsUrl checkSuite {{ databaseId app {{ databaseId }} }}
-    }}
-    ... on StatusContext {{ name: context state creator {_WHO} }}
-  }} }} }}
-  threads: reviewThreads(first: 100, after: $threads) {{ {_MORE} nodes {{ isResolved }} }}
-  commits(first: 100, after: $commits) {{ {_MORE} nodes {{ commit {{ oid }} }} }}
-  tip: commits(last: 1) {{ nodes {{ commit {{
-    oid committedDate
-    sharers: associatedPullRequests(first: 100, after: $sharers) {{ {_MORE} nodes {{
-      number state headRefOid baseRepository {{ nameWithOwner }}
-    }} }}
-  }} }} }}
-  fixes: closingIssuesReferences(first: 100, after: $fixes) {{ {_MORE} nodes {{
-    number state repository {{ nameWithOwner }}
-  }} }}
-}}"""
+}}
+fragment Event on PullRequestTimelineItems {{
+  __typename ... on Node {{ id }}
+  ... on PullRequestReview {{ submittedAt state commit {{ oid }} {_TEXT} }}
+  ... on IssueComment {{ createdAt fullDatabaseId {_TEXT} }}
+  ... on LabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
+  ... on UnlabeledEvent {{ createdAt label {{ name }} actor {_WHO} }}
+  ... on ClosedEvent {{ createdAt actor {_WHO} }}
+  ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} beforeCommit {{ oid }} }}
+  ... on BaseRefChangedEvent {{ createdAt previousRefName currentRefName }}
+  ... on AutomaticBaseChangeSucceededEvent {{ createdAt previousRefName: oldBase currentRefName: newBase }}
+  ... on ReviewDismissedEvent {{ previousReviewState review {{ id }} }}
+}}
+fragment Check on StatusCheckRollupContext {{
+  __typename
+  ... on CheckRun {{
+    databaseId name conclusion title detailsUrl checkSuite {{ databaseId app {{ databaseId }} }}
+  }}
+  ... on StatusContext {{ name: context state creator {_WHO} }}
+}}{_SUMMARY}"""
+_CURSORS = ("events", "checks", "threads", "commits", "sharers", "fixes")
 
 # The rule's lists of Apps and people are read by REST, since here another's private App is null.
 _PROTECTION = """
@@ -104,12 +97,36 @@ def pull_names(count: int) -> list[str]:
     return [f"pull{index}" for index in range(count)]
 
 
+def _pull(n: int) -> str:
+    return f"""
+pull{n}: pullRequest(number: $pull{n}) {{
+  ...Facts
+  events: timelineItems(first: 100, after: $events{n}, {_EVENTS}) {{ {_MORE} nodes {{ ...Event }} }}
+  statusCheckRollup {{
+    commit {{ oid }} checks: contexts(first: 100, after: $checks{n}) {{ {_MORE} nodes {{ ...Check }} }}
+  }}
+  threads: reviewThreads(first: 100, after: $threads{n}) {{ {_MORE} nodes {{ isResolved }} }}
+  commits(first: 100, after: $commits{n}) {{ {_MORE} nodes {{ commit {{ oid }} }} }}
+  tip: commits(last: 1) {{ nodes {{ commit {{
+    oid committedDate
+    sharers: associatedPullRequests(first: 100, after: $sharers{n}) {{ {_MORE} nodes {{
+      number state headRefOid baseRepository {{ nameWithOwner }}
+    }} }}
+  }} }} }}
+  fixes: closingIssuesReferences(first: 100, after: $fixes{n}) {{ {_MORE} nodes {{
+    number state repository {{ nameWithOwner }}
+  }} }}
+}}"""
+
+
 def pulls(count: int) -> str:
     """Each of `pull_names` is the variable for a number, and the field that has that pull request."""
-    numbers = ", ".join(f"${name}: Int!" for name in pull_names(count))
-    fields = " ".join(f"{name}: pullRequest(number: ${name}) {{ ...Whole }}" for name in pull_names(count))
+    numbers = (f"$pull{n}: Int!" for n in range(count))
+    cursors = (f"${name}{n}: String" for n in range(count) for name in _CURSORS)
     return f"""
-query ($owner: String!, $name: String!, $branch: String!, {numbers}, $events: String, $checks: String,
-       $threads: String, $commits: String, $sharers: String, $fixes: String) {{
-  repository(owner: $owner, name: $name) {{ {_PROTECTION} {fields} }}
-}}{_WHOLE}{_SUMMARY}"""
+query ($owner: String!, $name: String!, $branch: String!, {", ".join([*numbers, *cursors])}) {{
+  repository(owner: $owner, name: $name) {{
+    {_PROTECTION} labels(first: 100, query: "{LABEL_PREFIX}") {{ totalCount nodes {{ name }} }}
+    {"".join(map(_pull, range(count)))}
+  }}
+}}{_PARTS}"""

@@ -7,6 +7,7 @@ from tollgate.base.config import GitHub, Repo
 from tollgate.forge.github import queries, rules, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.pulls import classic_rule
+from tollgate.forge.github.queries import LABEL_PREFIX
 from tollgate.forge.interface import WEBHOOKS, ForgeError, Setup, context_of
 
 PERMISSIONS = {
@@ -26,7 +27,6 @@ EVENTS = (
     "pull_request_review_thread",
     "status",
 )
-LABEL_PREFIX = "tollgate/"
 
 
 class BranchSettings(NamedTuple):

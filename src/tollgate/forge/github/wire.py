@@ -370,6 +370,8 @@ class PullRequest(Summary):
     # The gate adds these: the fields of which GitHub withheld a part, and the gated branch's classic rule.
     withheld: set[str] = set()
     protection: "Protection | None" = None
+    # And a value that changes whenever a gate's label comes or goes.
+    gate_labels: Any = None
 
     @property
     def checks(self) -> list[Check]:
