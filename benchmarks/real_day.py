@@ -81,6 +81,7 @@ def simulated_waits(workload: Workload, queue: Queue, undeclared: bool) -> dict[
 @click.option("--lean", is_flag=True, help="Make the files that nobody edits alike, to save room.")
 @click.option("--simulate/--no-simulate", default=True, help="Play the day in the simulator too.")
 @undeclared_option
+@click.option("--short", type=float, help="The job can run named tests, in so many minutes.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
 def main(
     name,
@@ -95,10 +96,13 @@ def main(
     lean,
     simulate,
     undeclared,
+    short,
     out,
 ) -> None:
     queue = Queue(policy=policy)
     workload = cut_to_size(load_workload(name, seed), minutes, files, kill_leader_at)
+    if short:
+        workload = Workload(replace(workload.header, rerun_minutes=short), workload.events)
     workload = in_whole_machines(workload, machines)
     per_machine = -(-workload.header.workers // machines)
     shape = replace(

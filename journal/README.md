@@ -17,6 +17,8 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
 - [ladder](ladder.md): A proof that overlaps its runs, in large pools
+- [short-runs](short-runs.md): A proof by runs of the one failed test, in any pool
+- [stuck-tests](stuck-tests.md): An earlier sign of a hang, and ladders under outages
 - [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds

@@ -8,7 +8,7 @@ import pytest
 
 from tollgate.lab.verdicts.rates import Tally, count, play
 from tollgate.lab.verdicts.runs import Runs
-from tollgate.lab.verdicts.worlds import RULES, WORLDS, World
+from tollgate.lab.verdicts.worlds import RULES, SHORT_RULES, WORLDS, World
 
 IN_TURN, DEFAULT, DECLARED = RULES.values()
 
@@ -43,6 +43,20 @@ def test_a_ladder_is_ten_times_safer_against_chance(world):
     in_turn, ladder = (count(WORLDS[world], each, range(50), "gate") for each in (IN_TURN, DECLARED))
     assert ladder.wrong
     assert 10 * ladder.upper_bound < in_turn.rate
+
+
+@pytest.mark.parametrize("setting", SHORT_RULES.values(), ids=list(SHORT_RULES))
+def test_a_short_ladder_withstands_two_outages_and_does_not_keep_step_with_flapping(setting):
+    """With rounds at even times, the second fails about 2,400 in a million."""
+    for world in ("two outages, 10 min slower", "flapping, 10 min slower"):
+        assert count(WORLDS[world], setting, range(3000), "short").wrong == 0
+
+
+def test_short_runs_make_a_small_pool_no_less_safe_against_a_new_flake():
+    in_turn, short = (
+        count(WORLDS["flaky 50%"], each, range(150), "gate") for each in (IN_TURN, SHORT_RULES["short-small"])
+    )
+    assert 0 < short.rate < in_turn.rate
 
 
 def test_ladders_played_alone_go_wrong_as_often_as_in_the_gate():

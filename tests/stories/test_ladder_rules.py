@@ -102,6 +102,25 @@ def test_it_takes_twelve_failures_and_four_more_for_each_control_that_fails_alik
     assert ladder.cited
 
 
+def meet_an_outage(gate, builds):
+    for run in [each for each in gate.workers.runs if each.build in {build.id for build in builds}]:
+        for shard in run.unfinished:
+            gate.shard_ends(run, shard, "failed")
+
+
+def test_builds_that_an_outage_took_are_replaced_at_the_next_rung(gate):
+    gate.accuses("B")
+    meet_an_outage(gate, first := seen(gate).with_it)
+    gate.goes_on(FAILS_AT + MARGIN)
+    assert len(seen(gate).failures) >= len(first)
+
+
+def test_outages_that_fail_sentries_too_do_not_make_it_mistaken(gate):
+    ladder = gate.accuses("B")
+    gate.each_tick = lambda: gate.age < FAILS_AT + RUN and meet_an_outage(gate, gate.ladder_builds)
+    assert ending(gate, ladder) == "proved"
+
+
 def test_one_pass_ends_it(gate):
     ladder = gate.accuses("B")
     gate.is_lucky = lambda build: build.id == ladder.builds[0]

@@ -4,6 +4,7 @@ import pytest
 from msgspec import json
 from msgspec.structs import replace
 
+from tests.policy import traffic
 from tests.stories.test_ladder_rules import begin, ending, is_ever_proven, is_proven, reject  # noqa: F401
 from tests.stories.timed import FAILS_AT, LARGE, RUN, SHORT_RUN, TimedStory
 from tollgate.audit.findings import Findings
@@ -79,6 +80,13 @@ def test_a_large_pool_tries_again_after_two_flakes_in_a_row(begin):  # noqa: F81
     gate.is_down = lambda build: build.id in ladder.builds[2:]
     assert ending(gate, ladder) == "sentries_failed"
     assert gate.world.state.builds[reject(gate).control].is_short
+
+
+def test_it_waits_a_short_outage_out(gate):
+    ladder, over = gate.accuses("B"), gate.age + 4 * SHORT_RUN
+    gate.is_down = lambda build: gate.age < over
+    gate.name_of = lambda build, test: None if gate.age < over else test
+    assert ending(gate, ladder) == "proved"
 
 
 def test_a_sentry_counts_only_if_it_confirms_the_test(gate):
@@ -163,6 +171,14 @@ def test_short_runs_that_take_as_long_as_whole_ones_are_given_up_for_a_while():
     gate.expect(failed="BC")
     assert (gate.setbacks("B"), gate.about("C", r.LadderOpened)) == (["unfit"], [])
     gate.the_end()
+
+
+def test_a_change_that_breaks_a_flaky_test_holds_a_small_pool_for_six_runs_at_most():
+    changes = traffic.changes(40, 1, {35: traffic.defect(0.99, test="flaky/1")})
+    play = traffic.Play(changes, workers=4, shards=1, flake_rate=0.2, flaky_tests=1, rerun_minutes=3)
+    play.to_the_end()
+    endings = play.sim.endings
+    assert endings["c35"].at - max(endings["c34"].at, changes[34].at) <= 6 * traffic.RUN
 
 
 def first(events, type, **fields):

@@ -21,7 +21,7 @@ Sentries show an outage that began after the controls had got through. journal/l
 """
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 
 from tollgate.core.model import HUNG, Build
@@ -72,7 +72,13 @@ class Evidence:
         others = [
             each for each in self.with_it if (each.state == "failed" or each.silent_index) and not told(each)
         ]
+        others = self.without_outages(others)
         return "mistaken" if len(others) > len(self.failures) and is_a_defect(others, self.run) else None
+
+    def without_outages(self, failed: Iterable[Build]) -> list[Build]:
+        """Leaves out those that name no test, if a build without the suspect has failed so too."""
+        has_met_one = any(map(names_nothing, (*self.controls, *self.sentries)))
+        return [each for each in failed if not (has_met_one and names_nothing(each))]
 
     def _order(self) -> Cited | None:
         for control in self.passed_controls:
@@ -99,6 +105,11 @@ class Evidence:
         is_later = max(early.ended_index, late.started_index, control.started_index) < second.started_index
         is_apart = (second.started_at or 0) >= (control.started_at or 0) + MARGIN * early.seconds
         return (early.build, late.build) if is_later and is_apart else ()
+
+
+def names_nothing(build: Build) -> bool:
+    """Whether it failed as builds do in an outage."""
+    return build.reason == "tests" and not build.named_at
 
 
 def is_a_defect(failed: Sequence[Build], run: float) -> bool:

@@ -13,7 +13,7 @@ from tollgate.core.diffs import bases, debts
 from tollgate.core.model import HUNG, Base, Build, Candidate, shows
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
-from tollgate.core.verdicts.ladder import Evidence, is_a_defect
+from tollgate.core.verdicts.ladder import ALIKE, Evidence, is_a_defect
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.proof import LEAST_FAILURES, Proof
 from tollgate.core.verdicts.trial import MARGIN, Needs
@@ -74,10 +74,12 @@ class LadderTrial:
         """Whether the chain builds keep failing in another way, so that the ladder is beside the point."""
         later = (each for each in self._failed if each.started_index > self._ladder.opened_index)
         alike = {each.id for each in self._alike}
-        return (
-            is_a_defect([each for each in later if each.id not in alike], self._evidence.run)
-            and not self._deciding()
-        )
+        others = self._evidence.without_outages(each for each in later if each.id not in alike)
+        # A flake may end a build before its hang does.
+        named = Counter(test for each in others for test in each.named_at)
+        if self._is_hang and max(named.values(), default=0) < ALIKE:
+            others = [each for each in others if not (each.named_at and each.silent_index)]
+        return is_a_defect(others, self._evidence.run) and not self._deciding()
 
     @property
     def is_outdated(self) -> bool:

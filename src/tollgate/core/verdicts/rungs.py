@@ -7,10 +7,13 @@ sentry. Spread out so, the failures are unlikely to fall all within the bad spel
 import math
 from typing import NamedTuple
 
+from tollgate.core.model import HUNG
 from tollgate.core.verdicts.ladder import FAILURES, MARGIN, Evidence, early_witness
 
 # From one rung to the next, as a share of a run or of the ladder's longest, whichever is longer.
 STEP = 0.1
+# So that the second rung is far enough from the first builds for their timeouts to count, in most runs.
+HANG_STEP_FACTOR = 1.1
 LEAST_STEP_SECONDS = 0.2
 # Until some build has passed, a run is taken to last so many times the ladder's longest.
 BLIND_FACTOR = 4
@@ -31,8 +34,10 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool) -> Starts:
         return Starts()
     longest, fails_after = _longest_run(evidence, now), max(each.seconds for each in ladder.setup.firsts)
     step = max(STEP * max(run or BLIND_FACTOR * longest, longest, fails_after), LEAST_STEP_SECONDS)
+    step *= HANG_STEP_FACTOR if HUNG in ladder.causes else 1
+    at_first = _at_first(fails_after, run) if has_witnesses else LEAST_AT_FIRST
     if not evidence.with_it:
-        return Starts(_at_first(fails_after, run) if has_witnesses else LEAST_AT_FIRST, 0, now + step)
+        return Starts(at_first, 0, now + step)
     last = evidence.with_it[-1]
     if last.state == "waiting":
         # Rungs that wait for workers would all begin together. Its start is news.
@@ -42,7 +47,8 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool) -> Starts:
     if now < due <= now + step:
         return Starts(wake_at=due)
     hopeful = sum(bool(each.live or ladder.told_by(each)) for each in evidence.with_it)
-    lacking = evidence.failures_needed - hopeful if evidence.passed_controls else 0
+    # An outage may have taken the first ones.
+    lacking = (evidence.failures_needed if evidence.passed_controls else at_first) - hopeful
     return Starts(max(1, lacking), 1, now + step)
 
 

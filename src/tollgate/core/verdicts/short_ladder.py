@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from itertools import cycle, islice, pairwise
 
 from tollgate.core.model import Build
-from tollgate.core.verdicts.ladder import ALIKE, FAILURES
+from tollgate.core.verdicts.ladder import ALIKE, FAILURES, names_nothing
 from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, ShortTerms
 
 TURNS = 4
@@ -24,6 +24,8 @@ FEWEST_RUNS = 5
 # For one that has. Chance alone then does it under 20 times in a million, at any rate of flakes.
 UNSTEADY_RUNS = 9
 MACHINES = 3
+# It waits an outage out for so many runs. Only whole controls can find main red.
+LOST_TO_AN_OUTAGE = 14
 
 
 def terms(machines: int, *, thorough: bool, is_unsteady: bool) -> ShortTerms:
@@ -73,9 +75,9 @@ class ShortEvidence:
         own = (*self.with_it, *self.sentries)
         says_nothing = any(each.state == "passed" and not each.confirms(test) for each in own)
         others = sum(each.state == "failed" and not each.told_of(test) for each in own)
-        return (
-            "unfit" if says_nothing or others >= ALIKE + min(len(self.passes), len(self.failures)) else None
-        )
+        in_an_outage = all(any(map(names_nothing, side)) for side in (self.with_it, self.sentries))
+        tolerated = (LOST_TO_AN_OUTAGE if in_an_outage else ALIKE) + min(len(self.passes), len(self.failures))
+        return "unfit" if says_nothing or others >= tolerated else None
 
     def outcome(self) -> Cited | Setback | None:
         """None while it is open."""

@@ -62,7 +62,9 @@ class ShortPlanner:
         failed = [Lead(each, test) for each in own if not each.excused for test in each.named_at]
         votes = Counter(each.cause for each in failed)
         votes.update({each.cause for each in leads})
-        named = (each for each in (*leads, *failed) if each.cause not in (HUNG, "", *spent))
+        hangs = votes[HUNG] + sum(bool(each.silent_index) for each in own)
+        untried = (each for each in (*leads, *failed) if each.cause not in (HUNG, "", *spent))
+        named = (each for each in untried if votes[each.cause] >= hangs)
         return sorted(named, key=lambda each: (-votes[each.cause], each.cause in state.flaky_tests))
 
     def advance(self, suspect: Candidate) -> Setback | float:

@@ -1,0 +1,1 @@
+# Short runs of the failed test prove a verdict

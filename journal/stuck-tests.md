@@ -1,0 +1,1 @@
+# A test that has not ended is a sign of a hang
