@@ -93,3 +93,19 @@ async def test_builds_whose_pack_failed_start_later(chain, monkeypatch):
     monkeypatch.setattr(Packer, "added", failing_once)
     await running(chain.start(0, 3, 7))
     assert not failures
+
+
+async def test_a_build_whose_merge_must_be_made_again_holds_up_no_other(chain, monkeypatch):
+    await running(chain.start(7))
+    merge, go_on = Assembler._merge, asyncio.Event()
+
+    async def held(*arguments):
+        await go_on.wait()
+        return await merge(*arguments)
+
+    monkeypatch.setattr(Assembler, "_merge", held)
+    unsaved, saved = chain.start(3, 7)
+    await running([saved])
+    assert unsaved.state == "waiting"
+    go_on.set()
+    await running([unsaved])

@@ -223,7 +223,7 @@ LISTED = {
         ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
         ("a sweep forgets which trees are written", "self._written.clear()", "pass"),
-        ("a sweep forgets merged files", "self._trivial.forget_files()", "pass"),
+        ("merged files outlast a sweep", "lambda: self._trivial.files", "list"),
     ],
     "git/command.py": [
         ("a loose object must match its id", " and hashlib.sha1(content).digest() == oid", ""),

@@ -2,7 +2,7 @@
 
 import asyncio
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from weakref import WeakValueDictionary
 
 import structlog
@@ -64,6 +64,7 @@ class Assembler:
         self._in_hand: WeakValueDictionary[int, Merged] = WeakValueDictionary()
         self._last_kept, self._turns = FEW_MERGES, Turns()
         self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._afterwards: dict[int, list[Callable[[], None]]] = {}
         self._chain_lane = Lanes(1, self._serve)
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self.on_record = functools.partial(on_record, archive)
@@ -109,9 +110,11 @@ class Assembler:
         }
         self._last_kept = max(len(self._merged), FEW_MERGES)
 
-    def assemble(self, candidate_id: int) -> None:
+    def assemble(self, candidate_id: int, then: Callable[[], None] | None = None) -> None:
         """One that no build waits for is as urgent as its place in the queue."""
         if candidate := self._state.candidates.get(candidate_id):
+            if then:
+                self._afterwards.setdefault(candidate_id, []).append(then)
             builds = [build for build in self._state.builds_of(candidate) if build.live]
             place = candidate.depth - self._state.root.depth - 1
             lane = self._scout_lane if {build.kind for build in builds} == {"scout"} else self._chain_lane
@@ -247,6 +250,8 @@ class Assembler:
             with self._engine.faults.contained("the making of a tree"):
                 if not await self.tree_of(candidate_id, in_background=in_background):
                     self.give_up(candidate_id)
+            for call in self._afterwards.pop(candidate_id, ()):
+                call()
             self.trouble = None
         except Fault:
             asyncio.get_running_loop().call_later(RETRY_SECONDS, self.assemble, candidate_id)

@@ -8,6 +8,8 @@ import asyncio
 import heapq
 import time
 
+from msgspec.structs import replace
+
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.assembler import RETRY_SECONDS, Assembler
@@ -66,6 +68,10 @@ class Dispatcher:
         if dispatch.build not in self._state.live_builds:
             return None
         assembler, build = self._assembler, self._state.builds[dispatch.build]
+        if not (assembler.saved_tree(build.candidate) or self._state.candidates[build.candidate].probe):
+            # A new leader may have thousands of merges to make first.
+            assembler.assemble(build.candidate, then=lambda: self._retry(dispatch))
+            return None
         # A scout outlives the main that it is on, even one that was rewritten and is gone.
         if await assembler.tree_of(build.candidate) != dispatch.tree or not self._merger.has(build.base):
             assembler.give_up(build.candidate)
@@ -102,7 +108,8 @@ class Dispatcher:
             await self._executor.start(live, self._assembler.steps_to(trees))
 
     def _retry(self, dispatch: Dispatch) -> None:
-        self.dispatch(self._due.get(dispatch.build, dispatch))
+        if build := self._state.builds.get(dispatch.build):
+            self.dispatch(self._due.get(build.id) or replace(dispatch, priority=build.priority))
 
     def _retry_later(self, dispatch: Dispatch) -> None:
         asyncio.get_running_loop().call_later(RETRY_SECONDS, self._retry, dispatch)

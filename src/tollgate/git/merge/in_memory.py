@@ -10,6 +10,7 @@ import bisect
 import contextlib
 import hashlib
 import re
+from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -22,6 +23,8 @@ MOST_ENTRIES = 50_000
 MOST_TREE_BYTES = 2**20
 CACHED_ENTRIES = 500_000
 REMEMBERED = 100_000
+# Of the files that git has merged. They stay on disk for as long as they are remembered.
+REMEMBERED_FILE_BYTES = 2**26
 
 # `MODE NAME<NUL>ID`, as it stands in a tree. Git rewrites any other mode when it merges.
 _ENTRY = re.compile(rb"((?:40000|100644|100755|120000|160000) ([^\0]+)\0.{20})", re.S)
@@ -57,12 +60,13 @@ class NeedsGit(Exception):
 
 
 class TrivialMerges:
-    def __init__(self, read_tree: Callable[[bytes], bytes]) -> None:
-        self._read_tree = read_tree
+    def __init__(self, read_tree: Callable[[bytes], bytes], bytes_on_disk: Callable[[bytes], int]) -> None:
+        self._read_tree, self._bytes_on_disk = read_tree, bytes_on_disk
         self._trees: dict[bytes, Entries] = {}
         self._cached_entries = 0
         self._differences: dict[tuple[bytes, bytes], list[tuple[bytes, bytes, bytes]]] = {}
-        self._files: dict[FileMerge, bytes] = {}
+        # Each result's entry and size, the last used last.
+        self._files, self._file_bytes = OrderedDict[FileMerge, tuple[bytes, int]](), 0
 
     def merge(self, base: bytes, ours: bytes, theirs: bytes, drafts: Drafts) -> tuple[bytes, Drafts]:
         """Takes tree ids, and the parts of `ours` that are not on disk. Returns the same of the result."""
@@ -91,7 +95,8 @@ class TrivialMerges:
                 elif not all(each.startswith(_FILE) for each in versions):
                     raise NeedsGit
                 elif (file := ((*path, name), versions, rules)) in self._files:
-                    entries[name] = self._files[file]
+                    entries[name] = self._files[file][0]
+                    self._files.move_to_end(file)
                 else:
                     unknown.append(file)
                 if not new:
@@ -113,17 +118,21 @@ class TrivialMerges:
 
     def learn(self, files: list[FileMerge], tree: bytes) -> None:
         """`tree` is what git made of the merge that raised with these `files`."""
-        if len(self._files) > REMEMBERED:
-            self.forget_files()
         for file in files:
             entry = tree
             with contextlib.suppress(NeedsGit, KeyError):
                 for name in file[0]:
                     entry = self._entries(entry[-20:])[name]
-                self._files[file] = entry
+                if file not in self._files:
+                    self._files[file] = entry, (size := self._bytes_on_disk(entry[-20:]))
+                    self._file_bytes += size
+        while len(self._files) > REMEMBERED or self._file_bytes > REMEMBERED_FILE_BYTES:
+            self._file_bytes -= self._files.popitem(last=False)[1][1]
 
-    def forget_files(self) -> None:
-        self._files.clear()
+    @property
+    def files(self) -> list[str]:
+        """The ids of those that later merges may use."""
+        return [entry[-20:].hex() for entry, _ in self._files.values()]
 
     def keep(self, id: bytes, entries: Entries) -> None:
         """Saves reading this tree from disk."""

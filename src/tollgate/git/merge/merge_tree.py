@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import os
 import re
+import select
 import shutil
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 from typing import NamedTuple
 
@@ -15,10 +17,13 @@ from msgspec import Struct
 from tollgate.git.command import GitFailed, environment, kill, summarize
 from tollgate.git.merge.attributes import WorkTree
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.runtime.pipes import for_transport
 
 MOST_CONFLICTS = 100
+MOST_ANSWER_BYTES = 2**26
 MERGE_SECONDS = 300.0
+# The event loop stands still for an answer this long. A chain's merges are in series, most take 2 ms, and a
+# busy loop would add 100 ms to each.
+STANDSTILL_SECONDS = 0.008
 # Git keeps every object that it has parsed.
 MERGES_PER_PROCESS = 5000
 LANES = 8
@@ -111,33 +116,38 @@ class _MergeTree:
             env=environment({"core.fsync": "none", "core.looseCompression": "0"}),
             start_new_session=True,
         )
-        self._answers = asyncio.StreamReader(limit=2**26)
-        self._pipe: asyncio.ReadTransport | None = None
 
     async def ask(self, onto: str, commit: str) -> list[str]:
         """Returns 1 if the merge is clean, then its tree, then the paths that conflict."""
         assert self._git.stdin and self._git.stdout
-        if not self._pipe:
-            protocol = asyncio.StreamReaderProtocol(self._answers)
-            self._pipe, _ = await asyncio.get_running_loop().connect_read_pipe(
-                lambda: protocol, for_transport(os.dup(self._git.stdout.fileno()), "r")
-            )
         self.merges += 1
         self._git.stdin.write(f"{onto} {commit}\n".encode())
-        try:
-            async with asyncio.timeout(MERGE_SECONDS):
-                answer = await self._answers.readuntil(b"\0\0")
-        except (asyncio.IncompleteReadError, asyncio.LimitOverrunError):
-            self._complaints.seek(0)
-            raise GitFailed(f"can't merge {commit}: {summarize(self._complaints.read()[-1000:])}") from None
+        answer, pipe, poll = bytearray(), self._git.stdout.fileno(), select.poll()
+        poll.register(pipe, select.POLLIN)
+        give_way_at = time.monotonic() + STANDSTILL_SECONDS
+        while not answer.endswith(b"\0\0"):
+            while not poll.poll(1000 * max(0.0, give_way_at - time.monotonic())):
+                await _readable(pipe)
+            if not (part := os.read(pipe, 2**16)) or len(answer) > MOST_ANSWER_BYTES:
+                self._complaints.seek(0)
+                raise GitFailed(f"can't merge {commit}: {summarize(self._complaints.read()[-1000:])}")
+            answer += part
         return answer[:-2].decode(errors="replace").split("\0")
 
     async def stop(self) -> None:
         assert self._git.stdin and self._git.stdout
         kill(self._git)
-        if self._pipe:
-            self._pipe.close()
         self._git.stdin.close()
         self._git.stdout.close()
         self._complaints.close()
         await asyncio.to_thread(self._git.wait)
+
+
+async def _readable(pipe: int) -> None:
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(pipe, is_readable.set)
+    try:
+        async with asyncio.timeout(MERGE_SECONDS):
+            await is_readable.wait()
+    finally:
+        loop.remove_reader(pipe)

@@ -12,6 +12,7 @@ from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Attempt, Conflicted, M
 from tollgate.git.mirror.mirror import Mirror
 
 MOST_HEADS = 32
+REMEMBERED_COMMITS = 200_000
 
 
 @dataclass(eq=False)
@@ -36,6 +37,7 @@ class Merger:
         self._saved: WeakSet[Merged] = WeakSet()
         mirror.maintenance.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
         mirror.maintenance.in_use["attributes"] = lambda: [self._attributes.tree]
+        mirror.maintenance.in_use["merged files"] = lambda: self._trivial.files
         # How many merges git had to make.
         self.by_git = 0
         self.forget()
@@ -43,19 +45,20 @@ class Merger:
     def forget(self) -> None:
         """Drops all that assumes an object to be on disk."""
         self._generation, self._sweeps = self._mirror.generation, self._mirror.maintenance.sweeps
-        self._forks, self._trivial = MergeBases(self._mirror), TrivialMerges(self._objects.read_tree)
+        self._forks = MergeBases(self._mirror)
+        self._trivial = TrivialMerges(self._objects.read_tree, self._bytes_on_disk)
         self._attributes = AttributeFiles(self._mirror)
         self._trees: dict[str, bytes] = {}
-        self._present: set[str] = set()
+        self._fetched: set[str] = set()
         # Two futures differ in few directories, so most of what a merge gives is on disk already.
         self._written: set[bytes] = set()
 
     def has(self, commit: str) -> bool:
-        """Whether the mirror has it. Git is asked only once between two sweeps."""
+        """Whether the mirror has it. No sweep takes what came from the origin."""
         self._forget_if_dropped()
-        if commit not in self._present and self._mirror.has(commit):
-            self._present.add(commit)
-        return commit in self._present
+        if commit not in self._fetched and self._mirror.maintenance.from_origin.kind(commit) == "commit":
+            self._fetched.add(commit)
+        return commit in self._fetched or self._mirror.has(commit)
 
     async def require(self, commit: str) -> None:
         if not self.has(commit):
@@ -168,12 +171,16 @@ class Merger:
         self._forget_if_dropped()
         if self._sweeps != self._mirror.maintenance.sweeps:
             self._sweeps = self._mirror.maintenance.sweeps
-            self._trivial.forget_files()
-            self._trees.clear()
-            self._present.clear()
             self._written.clear()
+        if len(self._trees) + len(self._fetched) > REMEMBERED_COMMITS:
+            self._trees, self._fetched = {}, set()
         if merged.generation != self._generation:
             raise GitFailed("the mirror has dropped its merges")
+
+    def _bytes_on_disk(self, blob: bytes) -> int:
+        """Nothing, if it came from the origin."""
+        path = self._mirror.git_dir / "objects" / blob[:1].hex() / blob[1:].hex()
+        return 512 * path.stat().st_blocks if path.exists() else 0
 
     def _tree_of(self, commit: str) -> bytes:
         if commit not in self._trees:
