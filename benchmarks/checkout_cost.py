@@ -44,7 +44,7 @@ async def measure(folder: Path, files: int, differing: int, workers: int, shared
         edited = draw.sample(range(files), differing)
         commits = [host.commit(base, texts(edited, version)) for version in "abc"]
         supplies = [await first.supply(each) for each in commits]
-        check_out = first.sandbox.layers.check_out if shared else Workspace.check_out
+        check_out = machines[0].sandbox.layers.check_out if shared else Workspace.check_out
         rows = []
         for supply in [supplies[0], *supplies[1:] * (ROUNDS // 2)]:
             began, cpu_before = clocks()

@@ -26,7 +26,7 @@ Bazel, Go and most test runners go by content, and they are what very large repo
 - A job's **upper** folder starts empty. It gets the files that differ, a whiteout for each entry that is gone, and a new `.git`. The difference comes from trees that are checked against their hashes, and each written file is hashed. LFS files and submodules go through the same code as in a whole checkout.
 - The sandbox mounts the overlay on the upper folder itself. So JUnit reports are found where they always were, and clearing up is deleting that folder. Nothing relies on file times to show a job's edits, which is why tmpfs works.
 - **One rule covers all the hard cases.** If attributes or the set of submodules differ, if over 2,000 files and a twentieth of the tree differ, or if anything at all goes wrong, the tree is a *misfit*. It then gets a layer of exactly its tree: an idle one brought up to date, or a new one. Only that whole checkout may blame a tree. At worst each worker has its own layer, as before.
-- Layers belong to a process, and what is known of them is never stored. Sharing between processes would need locks and a record that survives no power loss.
+- A layer's users hold its lock together, and its writer alone. Its record begins with the kernel's boot id, so nothing is trusted after a power loss. The first version kept all this in one process's memory. Its tests and its benchmark passed, but `tollgate worker` gives each worker a process of its own, so it would have shared nothing.
 
 A worker that waits for another's layer counts the time as a wait for content, and writes its own after five minutes. Our first draft held a lock, with which one tree's slow LFS server could have made other trees look unbuildable.
 
@@ -34,4 +34,18 @@ The index is edited twice: `update-index`, and then `checkout-index`. At 500,000
 
 ## Results
 
-They have yet to be measured.
+`python -m benchmarks.checkout_cost`, with 100 files that differ, on a 32-core machine that others kept at a load of 50 to 130. Each row is one run, with all its workers in one process, before the records were stored.
+
+| Files | Workers | Shared | First, CPU s | Next, s | Next, CPU s | Disk, MB | A job's first `git status`, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 400 | 1 | no | 0.05 | 0.04 | 0.04 | 2 | 0.01 |
+| 400 | 1 | yes | 0.06 | 0.05 | 0.05 | 3 | 0.01 |
+| 100,000 | 1 | no | 7.0 | 0.69 | 1.5 | 443 | 0.2 |
+| 100,000 | 8 | no | 160 | 4.5 | 15 | 3,540 | 0.3 |
+| 100,000 | 32 | yes | 9.7 | 7.7 | 17 | 843 | 0.5 |
+| 500,000 | 1 | yes | 40 | 0.69 | 0.66 | 2,271 | 2.2 to 2.8 |
+| 500,000, on tmpfs | 1 | yes | 35 | 0.84 | 0.82 | 2,163 | 2.1 to 2.3 |
+
+Without sharing, [a reused checkout of 500,000 files](file-times.md#cost) takes 2.2 s, and its first `git status` 0.9 s. On tmpfs it is still written anew for each job.
+
+**What it costs.** The overlay's first look at each file is slower. So a job that looks at every file gets back nearly all the time that its checkout saved, and gains only the disk. Thirty-two workers in one process queue for Python's lock. They spend that time parsing trees, and asking git for blobs. Asking for those in batches took that row from 9.2 to 7.7 s, which is within this machine's noise.

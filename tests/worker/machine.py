@@ -33,14 +33,13 @@ class Machine:
         self.cache = network.machine(str(folder / "cache"))
         self.workspace = Workspace(self.cache, folder / node)
         self.workdir = self.workspace.checkout
-        # That of a process whose workers share checkouts. Otherwise each job gets a new one.
+        # Unless it is set, each job gets a new one.
         self.sandbox = None
 
     def neighbour(self, node, isolation=ISOLATED):
-        """Another worker of the same process."""
-        folder = self.workspace.folder.parent
-        self.sandbox = self.sandbox or Sandbox(isolation, folder, folder / "tokens")
-        other = copy.copy(self)
+        """Another worker of the same machine."""
+        folder, other = self.workspace.folder.parent, copy.copy(self)
+        other.sandbox = Sandbox(isolation, folder, folder / "tokens")
         other.workspace = Workspace(self.cache, folder / node)
         other.workdir = other.workspace.checkout
         return other

@@ -13,8 +13,7 @@ import pytest
 from tests.worker.machine import Machine
 from tollgate.base.config import Checkout
 from tollgate.packs.faults import Unbuildable
-from tollgate.worker.checkout import upper
-from tollgate.worker.checkout.layers import remove_old_layers
+from tollgate.worker.checkout import layer, upper
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 
@@ -34,7 +33,7 @@ async def machine(machine, tmp_path):
 
 
 def layers(machine):
-    return sorted(machine.workspace.folder.parent.glob("*/layers/*/checkout"))
+    return sorted(machine.workspace.folder.parent.glob(".layers/*/checkout"))
 
 
 async def hold(machine, commit):
@@ -62,10 +61,22 @@ async def test_each_job_sees_exactly_its_tree_whatever_others_wrote(machine):
 async def test_workers_that_start_together_write_one_layer_and_only_their_own_differences(machine):
     workers = [machine.neighbour(f"w{number}") for number in range(6)]
     supplies = [await machine.supply(machine.host.change(f"w{number}")) for number in range(6)]
-    pairs, check_out = zip(workers, supplies, strict=True), machine.sandbox.layers.check_out
-    used = await asyncio.gather(*(check_out(each.workspace, supply, None) for each, supply in pairs))
+    pairs = zip(workers, supplies, strict=True)
+    used = await asyncio.gather(
+        *(each.sandbox.layers.check_out(each.workspace, supply, None) for each, supply in pairs)
+    )
     assert layers(machine) == list(set(used)) == used[:1]
     assert not any((each.workdir / "README").exists() for each in workers)
+    for each in workers:
+        each.sandbox.layers.release(each.workspace)
+
+
+async def test_a_layer_is_not_trusted_after_a_reboot(machine, monkeypatch, tmp_path):
+    assert await machine.run(IS_EXACT, machine.host.change("before")) == PASSED
+    (layers(machine)[0] / "README").write_text("")
+    (tmp_path / "boot").write_text("another")
+    monkeypatch.setattr(layer, "BOOT_ID", tmp_path / "boot")
+    assert await machine.run(IS_EXACT, machine.host.change("after")) == PASSED
 
 
 @pytest.mark.parametrize("files", [{".gitattributes": "README eol=crlf\n"}, dict.fromkeys("abcdef", "")])
@@ -81,7 +92,8 @@ async def test_an_unlike_tree_gets_another_layer_and_never_one_that_is_in_use(ma
 
     await second.workspace.give_up_all_room()
     assert layers(machine) == [held]
-    remove_old_layers(machine.workspace)
+    machine.sandbox.layers.release(machine.workspace)
+    await second.workspace.give_up_all_room()
     assert layers(machine) == []
 
 

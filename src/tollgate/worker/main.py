@@ -13,7 +13,7 @@ from tollgate.runtime.net import client_session
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.layers import remove_old_layers
+from tollgate.worker.checkout.layers import Layers
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.link.channel import Door
 from tollgate.worker.link.switchboard import Switchboard
@@ -47,10 +47,11 @@ async def run_workers(
     tokens = Tokens(tokens_dir)
     async with client_session(tls_ca) as session:
         cache = ObjectCache(dir / CACHE, session, tokens)
+        # The configuration may no longer ask for them.
+        await Layers(dir.resolve()).drop_idle(cache)
         for name in names:
             # A job may have filled the disk, and this process has files to write before it takes a shard.
-            remove_old_layers(workspace := Workspace(cache, dir / name))
-            await workspace.make_room()
+            await Workspace(cache, dir / name).make_room()
         sandbox = Sandbox(isolation, dir, Path(tokens_dir))
         sandbox.check()
         sandbox.declare()

@@ -82,9 +82,9 @@ class Contents:
         loan, history = await self._borrow(wanted)
         state = folder_for(places.state, str(wanted.path))
         relative = wanted.path.relative_to(places.workdir)
-        make = partial(UpperTree, places.lower[relative]) if places.lower else WorkTree
+        make = partial(UpperTree, places.lower[relative], self._cache) if places.lower else WorkTree
         work = make(wanted.path, state, memory, places.account, places.lock)
-        self.repositories[relative] = Lower(work, loan)
+        self.repositories[relative] = Lower(memory, work.index, loan.folder)
         with contextlib.ExitStack() as stack:
             trees, tree, root = await to_the_end(partial(self._begin, work, loan, via, history, stack))
             bases = [base for base in wanted.bases if base in history.commits]

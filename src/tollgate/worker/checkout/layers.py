@@ -1,120 +1,109 @@
-"""The checkouts that the workers of one process share. Each job sees one through an overlay of its own.
+"""The checkouts that a machine's workers share. Each job sees one through an overlay of its own.
 
 A layer never changes while a job uses it, and no job can write to it. See journal/shared-checkouts.md.
 """
 
 import asyncio
 import contextlib
+import fcntl
 import itertools
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import IO
 
-from tollgate.base.config import Checkout
 from tollgate.packs.ticket import Supply
-from tollgate.worker.checkout.leftovers import clear, remove
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.layer import Layer, try_lock
 from tollgate.worker.checkout.slots import close_to_others
 from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.upper import Lower, Misfit
+from tollgate.worker.checkout.upper import Misfit
 from tollgate.worker.checkout.workspace import Workspace
 
-# In the folder of the worker that first needed each.
-LAYERS = "layers"
 # After this, a worker makes a layer itself. The one that it waits for may be held up by its own tree.
 LONGEST_WAIT_SECONDS = 300.0
 
 
-@dataclass(eq=False)
-class _Layer:
-    workspace: Workspace
-    settings: Checkout | None = None
-    # By their paths in the checkout. There are none until it is complete.
-    repositories: dict[Path, Lower] = field(default_factory=dict)
-
-
 class Layers:
-    def __init__(self) -> None:
-        # The one that was written last comes first.
-        self._layers: list[_Layer] = []
-        self._users: dict[Workspace, _Layer] = {}
-        self._numbers = itertools.count()
-        self._writing: set[asyncio.Future[None]] = set()
-        self._written = 0
+    """For the workers that keep their data in `dir`. Each of their processes has one."""
+
+    def __init__(self, dir: Path) -> None:
+        self._folder = dir / ".layers"
+        self._layers: dict[int, Layer] = {}
+        self._locks: dict[Workspace, IO[str]] = {}
 
     async def check_out(self, workspace: Workspace, supply: Supply, user: str | None) -> Path:
         """Returns the layer that makes the workspace's checkout whole. It is kept until `release`."""
-        workspace.give_up_more_room = self.drop_idle
-        give_up_at = time.monotonic() + LONGEST_WAIT_SECONDS
+        try:
+            return await self._check_out(workspace, supply, user)
+        except BaseException:
+            self.release(workspace)
+            raise
 
-        async def wait_for_a_layer(_cell: str) -> None:
-            if self._writing:
-                await asyncio.wait(self._writing, timeout=give_up_at - time.monotonic())
+    async def _check_out(self, workspace: Workspace, supply: Supply, user: str | None) -> Path:
+        workspace.give_up_more_room = partial(self.drop_idle, workspace.cache)
+        self._folder.mkdir(exist_ok=True)
+        close_to_others(self._folder, user)
+        give_up_at, turn = time.monotonic() + LONGEST_WAIT_SECONDS, self._folder / "writing"
+
+        async def wait_for_the_writer(_cell: str) -> None:
+            while not (free := try_lock(turn, alone=False)) and time.monotonic() < give_up_at:
+                await asyncio.sleep(0.1)
+            if free:
+                free.close()
 
         while True:
-            written = self._written
-            if await self._use_any(workspace, supply, user):
-                break
-            is_patient = time.monotonic() < give_up_at
-            if is_patient and self._writing:
+            records = self._records()
+            if layer := await self._use_any(workspace, supply, user):
+                return layer.checkout
+            if not (writing := try_lock(turn, alone=True)) and time.monotonic() < give_up_at:
                 # As a wait for content, this time does not count against the tree.
-                await supply.through_cell(wait_for_a_layer)
-            elif written == self._written or not is_patient:
-                with self._announced():
-                    layer = await self._write(workspace, supply, user)
-                await workspace.check_out(supply, user, layer.repositories)
-                break
-        return self._users[workspace].workspace.checkout
+                await supply.through_cell(wait_for_the_writer)
+                continue
+            with writing or contextlib.nullcontext():
+                if writing and records != self._records():
+                    continue
+                layer = next(each for each in self._all(workspace.cache) if self._take(each, workspace, True))
+                await self.drop_idle(workspace.cache)
+                repositories = await layer.write(supply, user)
+                fcntl.flock(self._locks[workspace], fcntl.LOCK_SH | fcntl.LOCK_NB)
+            await workspace.check_out(supply, user, repositories)
+            return layer.checkout
 
     def release(self, workspace: Workspace) -> None:
-        self._users.pop(workspace, None)
+        if lock := self._locks.pop(workspace, None):
+            lock.close()
 
-    async def drop_idle(self, kept: int = 0) -> None:
-        while idle := self._idle()[kept:]:
-            self._layers.remove(idle[-1])
-            await to_the_end(idle[-1].workspace.erase)
+    async def drop_idle(self, cache: ObjectCache) -> None:
+        for layer in self._existing(cache):
+            if lock := try_lock(layer.lock, alone=True):
+                with lock:
+                    await to_the_end(layer.erase)
 
-    def _idle(self) -> list[_Layer]:
-        return [layer for layer in self._layers if layer not in self._users.values()]
-
-    async def _use_any(self, workspace: Workspace, supply: Supply, user: str | None) -> bool:
-        for layer in list(self._layers):
-            if layer.repositories and layer.settings == supply.ticket.checkout and layer in self._layers:
-                self._users[workspace] = layer
+    async def _use_any(self, workspace: Workspace, supply: Supply, user: str | None) -> Layer | None:
+        for layer in self._existing(workspace.cache):
+            read = partial(layer.repositories, supply.ticket.checkout, user)
+            if self._take(layer, workspace, False) and (repositories := await to_the_end(read)):
                 with contextlib.suppress(Misfit):
-                    await workspace.check_out(supply, user, layer.repositories)
-                    return True
+                    await workspace.check_out(supply, user, repositories)
+                    return layer
         self.release(workspace)
-        return False
+        return None
 
-    @contextlib.contextmanager
-    def _announced(self) -> Iterator[None]:
-        self._writing.add(done := asyncio.Future[None]())
-        try:
-            yield
-        finally:
-            self._writing.remove(done)
-            self._written += 1
-            done.set_result(None)
+    def _take(self, layer: Layer, workspace: Workspace, alone: bool) -> bool:
+        self.release(workspace)
+        if lock := try_lock(layer.lock, alone=alone):
+            self._locks[workspace] = lock
+        return lock is not None
 
-    async def _write(self, workspace: Workspace, supply: Supply, user: str | None) -> _Layer:
-        """Brings an idle layer to the supply's tree, or makes a new one."""
-        await self.drop_idle(kept=1)
-        if not (layer := next(iter(self._idle()), None)):
-            (folder := workspace.folder / LAYERS).mkdir(parents=True, exist_ok=True)
-            close_to_others(folder, user)
-            layer = _Layer(Workspace(workspace.cache, folder / str(next(self._numbers))))
-        self._layers = [layer, *(each for each in self._layers if each is not layer)]
-        self._users[workspace], layer.repositories = layer, {}
-        await layer.workspace.check_out(supply, user)
-        for each in layer.workspace.repositories.values():
-            remove(each.work.path / ".git")
-        layer.settings, layer.repositories = supply.ticket.checkout, layer.workspace.repositories
-        return layer
+    def _records(self) -> int:
+        """It changes when a layer gets or loses its record."""
+        return self._folder.stat().st_mtime_ns
 
+    def _existing(self, cache: ObjectCache) -> Iterator[Layer]:
+        return itertools.takewhile(lambda layer: layer.lock.exists(), self._all(cache))
 
-def remove_old_layers(workspace: Workspace) -> None:
-    """Those of an earlier process. Nothing is known of them, since a power loss may have emptied any file."""
-    for folder in workspace.folder.glob(f"{LAYERS}/*"):
-        Workspace(workspace.cache, folder).erase()
-    clear(workspace.folder, [workspace.folder / LAYERS])
+    def _all(self, cache: ObjectCache) -> Iterator[Layer]:
+        for number in itertools.count():
+            yield self._layers.setdefault(number, Layer(cache, self._folder / str(number)))

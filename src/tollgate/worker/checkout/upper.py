@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 from tollgate.git.trees import SUBMODULE, Entry
 from tollgate.packs.faults import MachineFault
+from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.checkout.clean import Folder, Plan
 from tollgate.worker.checkout.recursion import Recursive, run_recursive
@@ -32,8 +33,10 @@ class Misfit(MachineFault):
 class Lower(NamedTuple):
     """One repository of a shared checkout."""
 
-    work: WorkTree
-    loan: Loan
+    memory: Memory
+    index_file: Path
+    # The folder of its loan.
+    objects: Path
 
 
 class _Difference:
@@ -80,6 +83,7 @@ class UpperTree(WorkTree):
     def __init__(
         self,
         lower: Lower,
+        cache: ObjectCache,
         path: Path,
         state: Path,
         memory: Memory,
@@ -87,7 +91,7 @@ class UpperTree(WorkTree):
         lock: int,
     ) -> None:
         super().__init__(path, state, memory, account, lock)
-        self.lower = lower
+        self.lower, self._old_loan = lower, Loan(lower.objects, [cache], ())
 
     async def write(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, dict[str, bytes]]:
         whole, part, difference = await to_the_end(partial(self._begin, trees, tree, root))
@@ -104,14 +108,14 @@ class UpperTree(WorkTree):
         for path in difference.hidden:
             # To an overlay, this device means that the lower entry is gone.
             os.mknod(path, stat.S_IFCHR, 0, dir_fd=root)
-        self.memory.lfs_pointers = dict(self.lower.work.memory.lfs_pointers)
+        self.memory.lfs_pointers = dict(self.lower.memory.lfs_pointers)
         return whole, verification.pointers
 
     def _begin(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, Folder, _Difference]:
-        old, index, plan = self.lower.work.memory.root, self.lower.work.index, Plan(trees)
+        old, index, plan = self.lower.memory.root, self.lower.index_file, Plan(trees)
         assert old and old.id, "a shared checkout is complete"
         new = plan.of(old, tree)
-        with contextlib.closing(Trees(self.lower.loan)) as old_trees:
+        with contextlib.closing(Trees(self._old_loan)) as old_trees:
             is_declared_alike = old_trees.entry_at(old.id, ".gitmodules") == trees.entry_at(
                 tree, ".gitmodules"
             )

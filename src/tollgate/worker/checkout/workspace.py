@@ -75,6 +75,10 @@ class Workspace:
         """Hard links must be on the cache's own file system, and a job may read there but not write."""
         return folder_for(self.cache.git_dir / "loans", str(self.checkout))
 
+    def remember(self, memory: Memory, settings: Checkout) -> None:
+        """What another process knew of this checkout."""
+        self._memory, self._settings = memory, settings
+
     async def fetch(self, supply: Supply) -> None:
         """Brings the ticket's tree and base into the machine's cache."""
         self._contents = None

@@ -160,7 +160,7 @@ class Sandbox:
             _delete(trial)
         if why is not None:
             log.warning("workers can't share a checkout on this machine", why=why)
-        return Layers() if why is None else None
+        return Layers(self._dir) if why is None else None
 
     def secrets(self, command: str = "") -> set[str]:
         """Every credential that this worker knows of now, for masking in the output of `command`."""
