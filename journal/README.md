@@ -118,6 +118,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [whose-commit](whose-commit.md): What the bridge remembers
 - [blind-spells](blind-spells.md): Asking again after the gate could not see the forge
 - [operations](operations.md): The command line and `up`
+- [why-you-wait](why-you-wait.md): Naming the suspect ahead, and timing a backlog that has broken changes
 - [readers](readers.md): Serving 2,600 dashboards without slowing approvals
 - [dashboard](dashboard.md): The dashboard
 - [expected-time](expected-time.md): Predicting when a verdict comes

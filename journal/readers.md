@@ -24,4 +24,20 @@ Only the front page may be stale. Any other read must reflect every earlier answ
 
 ## Results
 
-They have yet to be measured.
+`python -m benchmarks.readers`: three coordinators on etcd, 10,000 queued, 2,600 readers, and three approvals a second. Each cell is one run of 45 or 90 approvals, so its p99 is its worst. The machine has 32 cores, and was shared.
+
+| Readers | Acknowledgement p50 / p99, s, at a load of 10 to 25 | At a load of 50 to 70 | The leader's cores | Reads refused |
+| --- | --- | --- | --- | --- |
+| None | 0.34 / 0.44 | 0.78 / 1.12 | 0.12 to 0.14 | |
+| Front pages | 0.37 / 0.48 | 0.56 / 1.29 | 0.24 to 0.27 | 0 of 139,309 |
+| The same, all opened at the leader | | 1.12 / 1.64 | 0.20 | 0 |
+| A change's page each | 0.53 / 0.88 | 0.96 / 1.62 | 0.52 to 0.68 | 0 |
+| `approve --wait` | 0.38 / 0.48 | 0.37 / 0.49 | 0.57 to 0.64 | 0 |
+| Scripts that ask for the six old parts | 0.34 / 0.57 | 0.54 / 1.55 | 0.63 | 0 |
+| Front pages, each with its own filter | 0.44 / 0.52 | 0.91 / 3.26 | 0.48 to 0.56 | 37% |
+
+Two more runs, with browser tests on the same eight cores, gave 1.0 / 1.9 s for changes' pages and 1.4 / 2.2 s for `--wait`.
+
+The row of scripts shows parts 2 and 3 without the others, and the row of `--wait` part 3 alone. No part was switched off to measure it.
+
+**Searches are the limit.** At first 63% of those requests were refused. Keeping each change's searchable text in a dictionary gained nothing, at 62%, since the time went to walking 10,000 objects. One string with a line for each change, which `str.find` scans, brought it to 37%.

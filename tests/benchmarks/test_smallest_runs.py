@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from benchmarks import clearing
 from tests.cluster.harness import ROOT, Project
 from tollgate.lab.workloads.workload import Approve, Header, Workload, save_workload
 
@@ -52,6 +53,15 @@ def test_blind_spells():
 
 def test_checkout_cost():
     assert "git status" in run("benchmarks.checkout_cost", "--files=20", "--differing=2")
+
+
+def test_clearing():
+    assert any(0.5 < each < 2 for each in filter(None, clearing.ratios(20, 2, "classic", 1)))
+
+
+def test_readers():
+    figures = json.loads(run("benchmarks.readers", "--queued=5", "--readers=4", "--seconds=1", "overview"))
+    assert figures["replies"].keys() == {"200", "bytes"}
 
 
 def test_existing_ci():

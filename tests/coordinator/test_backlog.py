@@ -9,6 +9,7 @@ from tests.stories.story import Story
 from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.forecast import Forecast, Range
+from tollgate.coordinator.status.hold_ups import HoldUps
 from tollgate.core.trend import Period
 
 
@@ -84,4 +85,12 @@ def test_a_window_that_is_longer_than_the_queue_is_not_blamed():
     gate.change("B").approved_at -= 100
     gate.wait(50)
     assert gate.world.gate.policy.window > 2
-    assert {each.cause for each in slow_now(gate.world.gate, None, gate.world.now)} == {"tests", "turn"}
+    delays = slow_now(gate.world.gate, HoldUps(gate.world.gate), None, gate.world.now)
+    assert {each.cause for each in delays} == {"tests", "turn"}
+
+
+def test_runs_without_an_ending_do_not_multiply_the_clearing_time():
+    gate, outlook = after_rounds(60, 0, rounds=12)
+    before = outlook().clears_at - gate.world.now
+    gate.wait(1800)
+    assert outlook().clears_at - gate.world.now == pytest.approx(before, rel=0.25)

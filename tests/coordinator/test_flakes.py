@@ -12,6 +12,7 @@ from tollgate.base.config import Job
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.status.delays import slow_now
+from tollgate.coordinator.status.hold_ups import HoldUps
 from tollgate.core.model import Symptom
 from tollgate.lab.sim import replay
 
@@ -154,6 +155,18 @@ async def test_a_busy_queue_lists_each_flaky_test_though_few_of_its_passes_land(
     assert listed >= {test for test, count in failed.items() if count > 3} > set()
 
 
+@pytest.mark.parametrize("workers", [8, 32, 400])
+@pytest.mark.parametrize("seed", range(8))
+async def test_a_test_that_fails_half_the_time_is_listed(tmp_path, monkeypatch, workers, seed):
+    monkeypatch.setattr(replay, "RECORDS_BETWEEN_ARCHIVES", math.inf)
+    play = Play(changes(24, 4), seed=seed, workers=workers, flake_rate=0.5, flaky_tests=1)
+    play.to_the_end()
+    indexer = Indexer(play.sim.config, tmp_path, EmptyStore(), play.state)
+    listed = (await HistoryQueries(indexer).flakes(10)).flakes
+    indexer.catalog.close()
+    assert len(listed) == 1
+
+
 async def test_a_failure_that_a_later_pass_carried_is_only_a_guess(history):
     gate = Story("wide")
     gate.approve(*"AB")
@@ -220,7 +233,10 @@ async def test_scouts_and_hung_builds_are_not_useful_time(history):
     gate.wait(200)
     gate.hangs("A")
     gate.wait(50)
-    delays = {each.cause: each.wait_seconds for each in slow_now(gate.world.gate, None, gate.world.now)}
+    delays = {
+        each.cause: each.wait_seconds
+        for each in slow_now(gate.world.gate, HoldUps(gate.world.gate), None, gate.world.now)
+    }
     assert (next(iter(delays)), delays["hangs"], sum(delays.values())) == ("hangs", 300, 350)
     gate.passes(*gate.workers.runs)
     gate.expect(merged="A")

@@ -370,6 +370,33 @@ def test_it_takes_overviews_from_a_standby_while_the_leader_is_crowded(gate, pag
     expect(page.locator(".elsewhere")).to_have_count(0)
 
 
+def test_a_page_of_a_frozen_gate_does_not_look_live(gate, page):
+    gate.up("--workers", 1, "--coordinators", 1)
+    visit(page, gate)
+    expect(page.locator(".chain")).to_be_visible()
+    gate.cluster.send(coordinators := gate.cluster.nodes("coordinator"), signal.SIGSTOP)
+    try:
+        expect(page.get_by_role("status")).to_contain_text("The gate is slow to answer")
+        expect(page.locator("#page.stale")).to_be_visible()
+    finally:
+        gate.cluster.send(coordinators, signal.SIGCONT)
+    expect(page.locator("#page:not(.stale)")).to_be_visible()
+    expect(page.get_by_role("status")).not_to_contain_text("slow to answer")
+
+
+def test_a_change_behind_a_suspect_links_to_it(gate, page):
+    api = gate.up("--workers", 8)
+    gate.hold()
+    bad = api.approve(gate.project.branch("bad", {"broken": "FAILED"}))
+    behind = api.approve(gate.project.branch("behind"))
+    page.set_viewport_size({"width": 360, "height": 700})
+    page.goto(f"{api.urls[0]}/#/changes/{behind}?token={viewer_token(gate)}")
+    expect(page.locator(".hold-up")).to_contain_text("without it")
+    assert f"Change {bad} is ahead of it" in str(gate.cli("show", behind))
+    page.locator(".hold-up a").first.click()
+    expect(page.locator(".summary h1 .pill")).to_have_text("suspect")
+
+
 def test_the_link_to_a_stand_in_needs_no_sign_in_and_the_banner_goes_with_the_cause(gate, page):
     api = gate.up("--workers", 1, "--coordinators", 2)
     visit(page, gate)

@@ -57,10 +57,12 @@ async def show(gate: Gate, change: int) -> None:
     async with gate.client() as client:
         story = await client.get(f"/v1/changes/{change}/story")
     if gate.as_json:
-        print_json(story["change"] | {"builds": story["builds"], "evidence": story["evidence"]})
+        print_json(story["change"] | {name: story.get(name) for name in ("builds", "evidence", "held_up_by")})
         return
     view, builds = story["change"], story["builds"]
     say(standing(view))
+    if hold_up := story.get("held_up_by"):
+        say(hold_up["summary"])
     click.echo()
     print_table([], [(name, value) for name, value in _facts(view).items() if value])
     if story["causes"]:

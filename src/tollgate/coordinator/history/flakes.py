@@ -18,10 +18,12 @@ from tollgate.core.verdicts.doubt import RED_AFTER_FAILURES
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0
+# Two runs of a tree that began within this share of a run would have met the same outage.
+TOGETHER = 0.01
 # So many builds may pass during an outage for want of a test to run. They are looked for among the next few.
 OTHER_PASSES, NEAR_BUILDS = 5, 200
 
-FLAKED = """
+FLAKED = f"""
 WITH red AS (
     SELECT base FROM builds AS b WHERE change IS NULL AND tree IS NOT NULL AND state = 'failed'
     GROUP BY base
@@ -31,12 +33,17 @@ WITH red AS (
         b.state = 'passed' OR EXISTS (
             SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree AND selection = b.selection
         ) AS same_tree,
+        EXISTS (
+            SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree AND selection = b.selection
+                AND abs(started_at - b.started_at) <= {TOGETHER} * (ended_at - started_at)
+                AND started_at < b.ended_at
+        ) AS passed_beside,
         count(*) OVER (PARTITION BY f.test, b.change) > 1 AS repeated,
         own.state = 'merged' AS merged, own.build AS decider
     FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build LEFT JOIN endings AS own ON own.id = b.change
-    WHERE b.base NOT IN red AND b.subject IS NULL AND NOT b.excused
+    WHERE b.subject IS NULL AND (passed_beside OR b.base NOT IN red AND NOT b.excused)
 ), flaked AS (
-    SELECT *, state = 'failed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
+    SELECT *, state != 'passed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
     WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
         SELECT 1 FROM json_each(ahead_runs) AS run CROSS JOIN endings AS ahead INDEXED BY endings_unmerged
         WHERE ahead.state != 'merged'
@@ -84,7 +91,7 @@ FLAKES = f"""{FLAKED}, fallout AS (
 SELECT test, max(same_tree) AS proven, count(*) AS failures, sum(same_tree) AS same_tree_passed, since_change,
     min(id) AS first_build, max(id) AS last_build, min(ended_at) AS first_at, max(ended_at) AS last_at,
     sum(runs) AS wasted_runs, sum(work) AS worker_seconds, sum(wait) AS wait_seconds
-FROM costed GROUP BY test HAVING NOT min(id IN (SELECT value FROM json_each(:struck)))
+FROM costed GROUP BY test HAVING max(passed_beside OR id NOT IN (SELECT value FROM json_each(:struck)))
 ORDER BY proven DESC, wasted_runs DESC, failures DESC, wait_seconds DESC, test LIMIT :limit
 """
 RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state IN ('passed', 'failed')"

@@ -24,8 +24,6 @@ from tollgate.coordinator.history.search import QueueText, Search
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
-from tollgate.coordinator.status.delays import slow_now
-from tollgate.coordinator.status.describe import pause_reason
 from tollgate.coordinator.storage.archive import Archive, BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
@@ -146,9 +144,7 @@ class Queries:
 
     async def report(self, days: int, limit: int) -> Report:
         async with self._guard.confirmed():
-            now = self._engine.now()
-            delays = slow_now(self._engine.view, pause_reason(self._config, self._engine.view), now)
-            return await self._history.report(now, days, limit, delays)
+            return await self._history.report(self._engine.now(), days, limit, self._views.delays())
 
     async def story(self, id: int) -> Story:
         async with self._guard.confirmed():
@@ -157,7 +153,13 @@ class Queries:
             ids = sorted({*change.builds[-STORY_BUILDS:], *filter(None, [change.build])})
             builds = [self._views.build(row) for row in await self._archive.builds(ids)]
             causes = list(map(self._views.change, await self._archive.changes(view.because_of)))
-            return Story(change=view, builds=builds, causes=causes, evidence=list(view.evidence))
+            return Story(
+                change=view,
+                builds=builds,
+                causes=causes,
+                evidence=list(view.evidence),
+                held_up_by=self._views.hold_up(view),
+            )
 
     async def build(self, id: int) -> BuildView:
         async with self._guard.confirmed():

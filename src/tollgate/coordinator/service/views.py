@@ -4,15 +4,17 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tollgate.api.schemas import BuildView, ChangeView, PauseView, Status, Workers
+from tollgate.api.schemas import BuildView, ChangeView, Delay, HoldUpView, PauseView, Status, Workers
 from tollgate.base.config import Config
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.status.backlog import backlog
+from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import (
     describe_approval,
     describe_build,
     describe_change,
+    describe_hold_up,
     main_failure,
     pause_reason,
 )
@@ -44,6 +46,14 @@ class Views:
         if view.stalled:
             view.expected_from = view.expected_at = view.expected_by = None
         return view
+
+    def hold_up(self, view: ChangeView) -> HoldUpView | None:
+        ahead = (view.position or 0) - 1
+        return describe_hold_up(self._engine.view, self._forecast, ahead, self._engine.now())
+
+    def delays(self) -> list[Delay]:
+        gate = self._engine.view
+        return slow_now(gate, self._forecast.hold_ups, pause_reason(self._config, gate), self._engine.now())
 
     def _still_queued(self, change: Change) -> ChangeView:
         """A restore would undo its ending, so that can't be shown yet."""

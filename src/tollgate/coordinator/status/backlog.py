@@ -5,13 +5,15 @@ from typing import NamedTuple
 
 from tollgate.api.schemas import Backlog, Direction
 from tollgate.base.wording import duration
-from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.status.forecast import FIRST_CHANGES_A_BUILD, Forecast
 from tollgate.coordinator.status.progress import current_build
 from tollgate.core.gate_view import GateView
 
 HOUR = 3600
 # Verdicts come in bunches about a run apart, so the rates are taken over more than one.
 WINDOW_RUNS, LEAST_WINDOW_SECONDS = 2, 30
+# A backlog's pace is taken over at most so many run times, and a first guess counts for so many more.
+PACE_RUNS, GUESSED_RUNS = 30, 2
 # The gate is behind once a new approval would wait this many run times.
 BEHIND_RUNS = 3
 # Approvals at this share of the endings keep a backlog level, unless the counts are large enough to tell.
@@ -65,16 +67,18 @@ def _direction(approved: float, ended: float) -> Direction:
 
 def _outlook(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> tuple[float | None, str]:
     state, queued = gate.state, len(gate.state.queue)
-    last = forecast.expect(queued - 1, current_build(gate, state.changes[state.queue[-1]], queued - 1), now)
+    build = current_build(gate, state.changes[state.queue[-1]], queued - 1)
+    last = forecast.expect(queued - 1, build, now)
     if not (last and (run := state.trend.long_run_seconds)):
         event = "the pause ends" if gate.pauses.current else "a build passes"
         return None, f"There is no estimate until {event}."
     wait = max(last.likely - now, 1)
-    if flow.was_busy:
-        if not flow.ended:
-            return None, "There is no estimate until changes end again."
-        # Endings come in bunches, so their rate alone is often too hopeful as well.
-        wait = max(wait, queued * flow.seconds / flow.ended)
+    if flow.was_busy and not build:
+        # A suspect stops all endings for some runs, so the pace is taken over the first change's whole wait.
+        began = min(state.changes[state.queue[0]].approved_at, now - flow.seconds)
+        past = state.trend.since(began := max(began, now - PACE_RUNS * run))
+        guessed = GUESSED_RUNS * FIRST_CHANGES_A_BUILD * forecast.at_once
+        wait = max(run, queued * (now - began + GUESSED_RUNS * run) / (past.ended + guessed))
     if wait > BEHIND_RUNS * run:
         arrivals = flow.coming / flow.seconds
         gains = flow.coming <= LEVEL_SHARE * flow.ended or _direction(flow.coming, flow.ended) == "shrinking"

@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from tollgate.api.schemas import Delay
+from tollgate.coordinator.status.hold_ups import HoldUps
 from tollgate.coordinator.status.progress import current_build, overdue_at
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
@@ -23,21 +24,27 @@ CAUSES = {
     "turn": "They were not built until more was known of the changes ahead",
     "scouting": "They wait for early results, to learn who will fail",
     "order": "They have passed, and wait for those ahead. Change {head} is first",
+    "suspects": "A suspect was first in the queue, and its verdict had to be proved{suspect}",
     "rebuilds": "Builds were started again because what was ahead of them changed",
     "failures": "Builds failed, and had to be checked or to wait for their turn",
     "hangs": "Builds hung",
     "losses": "Builds were lost with their workers",
 }
+# What held the whole queue up, if it was noted during a wait of one of these kinds, is that wait's cause.
+NOTED_DURING = {
+    "order": ("suspects",),
+    **dict.fromkeys(["turn", "scouting"], ("suspects", "workers", "window")),
+}
 
 
-def slow_now(gate: GateView, paused: str | None, now: float) -> list[Delay]:
+def slow_now(gate: GateView, hold_ups: HoldUps, paused: str | None, now: float) -> list[Delay]:
     """A pause comes first, since nothing else matters until it ends."""
     state = gate.state
     sample = range(0, len(state.queue), len(state.queue) // MOST_CHANGES + 1)
     seconds, changes = defaultdict[str, float](float), Counter[str]()
     for ahead in sample:
         spent = defaultdict[str, float](float)
-        for cause, length in _spans(gate, state.changes[state.queue[ahead]], ahead, now):
+        for cause, length in _spans(gate, hold_ups, state.changes[state.queue[ahead]], ahead, now):
             spent[cause] += length
         for cause in filter(spent.__getitem__, spent):
             seconds[cause] += spent[cause] * sample.step
@@ -46,6 +53,7 @@ def slow_now(gate: GateView, paused: str | None, now: float) -> list[Delay]:
         changes["paused"] = len(state.queue)
     facts = {"paused": paused, "workers": gate.pauses.workers, "window": gate.policy.window}
     facts["head"] = state.queue[0] if state.queue else None
+    facts["suspect"] = f". Change {first.suspect.id} is next" if (first := hold_ups.first) else ""
     total = sum(seconds.values()) or 1.0
     return [
         Delay(
@@ -60,7 +68,9 @@ def slow_now(gate: GateView, paused: str | None, now: float) -> list[Delay]:
     ]
 
 
-def _spans(gate: GateView, change: Change, ahead: int, now: float) -> Iterator[tuple[str, float]]:
+def _spans(
+    gate: GateView, hold_ups: HoldUps, change: Change, ahead: int, now: float
+) -> Iterator[tuple[str, float]]:
     """Cuts a change's wait so far into stretches, from now backwards, each with its cause."""
     state, current = gate.state, current_build(gate, change, ahead)
     marks: list[tuple[float | None, str]] = []
@@ -76,10 +86,13 @@ def _spans(gate: GateView, change: Change, ahead: int, now: float) -> Iterator[t
     if current:
         marks.append((current.planned_at, "workers"))
     marks += [(each.started_at, _why_repeated(each)) for each in reversed(earlier) if not each.live]
-    marks.append((change.approved_at, _why_unbuilt(gate, change, ahead)))
+    marks.append((change.approved_at, _why_unbuilt(gate, change)))
     for start, cause in marks:
         if start is not None and (start := max(start, change.approved_at)) < now:
-            yield cause, now - start
+            noted = hold_ups.between(start, now) if cause in NOTED_DURING else {}
+            parts = {each: noted.get(each, 0) for each in NOTED_DURING.get(cause, ())}
+            yield from parts.items()
+            yield cause, now - start - sum(parts.values())
             now = start
 
 
@@ -89,12 +102,7 @@ def _why_repeated(build: Build) -> str:
     return {"lost": "losses", "failed": "failures"}.get(build.state, "rebuilds")
 
 
-def _why_unbuilt(gate: GateView, change: Change, ahead: int) -> str:
-    """The record does not say why a build was not planned, so this goes by how things stand."""
-    if any(each.kind == "scout" and each.started_at is not None for each in gate.state.builds_of(change)):
-        return "scouting"
-    if gate.planner.room <= 0:
-        return "workers"
-    if ahead >= gate.policy.window or (change.builds and len(gate.state.queue) > gate.policy.window):
-        return "window"
-    return "turn" if change.builds else "scouting"
+def _why_unbuilt(gate: GateView, change: Change) -> str:
+    """For the time in which nothing held the whole queue up."""
+    was_scouted = any(each.kind == "scout" and each.started_at for each in gate.state.builds_of(change))
+    return "turn" if change.builds and not was_scouted else "scouting"

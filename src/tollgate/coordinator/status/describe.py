@@ -1,13 +1,13 @@
 """Puts the state into the API's words: where a change stands, and what it waits for."""
 
-import structlog
 from msgspec.structs import replace
 
-from tollgate.api.schemas import BuildView, ChangeView, MainFailure, ShardView
+from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
 from tollgate.base.config import Config
-from tollgate.base.wording import failure_cause
+from tollgate.base.wording import duration, failure_cause
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.status.hold_ups import suspicion
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.core.gate_view import GateView
@@ -15,8 +15,6 @@ from tollgate.core.model import EVERYTHING, Build, Change
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
-
-log = structlog.get_logger()
 
 OFF_MAIN = "main has since lost that commit"
 
@@ -65,7 +63,7 @@ def describe_change(
     ahead = gate.state.position(change)
     build = current_build(gate, change, ahead)
     view.position, view.current_build = ahead + 1, build.id if build else None
-    view.evidence = _suspicion(gate, change)
+    view.evidence = suspicion(gate, change)
     view.suspect = bool(view.evidence)
     if not (change.urgent and gate.pauses.may_decide(urgent=True)):
         view.paused = pause_reason(config, gate)
@@ -78,16 +76,27 @@ def describe_change(
     return view
 
 
-def _suspicion(gate: GateView, change: Change) -> tuple[str, ...]:
-    # While main is red, a failure says nothing about a change.
-    if gate.state.health == "red":
-        return ()
-    try:
-        return tuple(gate.policy.suspicion(change))
-    except Exception:
-        # A policy may raise. That must not cost the caller the facts, or the rest of a page of changes.
-        log.exception("the policy raised while it explained a change", change=change.id)
-        return ()
+def describe_hold_up(gate: GateView, forecast: Forecast, ahead: int, now: float) -> HoldUpView | None:
+    """For a change with so many ahead of it."""
+    if not (first := forecast.hold_ups.first) or first.ahead >= ahead:
+        return None
+    own, controls = ([each.id for each in first.builds if bool(each.subject) == kind] for kind in (0, 1))
+    runs = [f"{_builds(ids)} {what}" for ids, what in ((own, "with it"), (controls, "without it")) if ids]
+    summary = f"Change {first.suspect.id} is ahead of it, and is a suspect. To decide it, the tests run in "
+    summary += ", and in ".join(runs) + "."
+    expected = forecast.expect(first.ahead, current_build(gate, first.suspect, first.ahead), now)
+    if expected:
+        summary += f" That should end in about {duration(max(1, expected.likely - now))}."
+    return HoldUpView(
+        change=first.suspect.id,
+        builds=own + controls,
+        expected_at=expected.likely if expected else None,
+        summary=summary,
+    )
+
+
+def _builds(ids: list[int]) -> str:
+    return f"build {ids[0]}" + (f" and {len(ids) - 1} more" if ids[1:] else "")
 
 
 def because_of(change: Change) -> tuple[int, ...]:

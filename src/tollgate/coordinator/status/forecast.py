@@ -11,6 +11,7 @@ from bisect import bisect
 from collections import Counter, deque
 from typing import Literal, NamedTuple
 
+from tollgate.coordinator.status.hold_ups import HoldUps
 from tollgate.coordinator.status.progress import current_build
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import Build, Change
@@ -38,6 +39,7 @@ LEAST_MARGINS, MOST_MARGIN = Range(-1.0, -1.0, 0.1), 4.0
 # How far a margin moves in a run time during which every range misses.
 LEARNING_RATES = Range(0.1, 0.3, 0.5)
 SAMPLE_EVERY_RUNS, LEAST_SAMPLE_SECONDS, MOST_WEIGHT = 0.1, 0.2, 0.3
+NOTE_EVERY_RUNS = 0.001
 SAMPLE_SIZE, MOST_SAMPLES = 32, 20_000
 # The pace of a backlog is taken over this many run times. At first, each build is taken to end 1.5 changes.
 PACE_RUNS, FIRST_CHANGES_A_BUILD = 12, 1.5
@@ -78,6 +80,7 @@ class Forecast:
 
     def __init__(self, gate: GateView) -> None:
         self._gate, self._state = gate, gate.state
+        self.hold_ups, self._noted_at = HoldUps(gate), -math.inf
         self._margins, self._long_run_seconds = _first_margins(), 0.0
         self._samples: deque[Sample] = deque(maxlen=MOST_SAMPLES)
         self._marks = deque([Mark(-math.inf, 0.0, 0)])
@@ -87,11 +90,18 @@ class Forecast:
         """As times. There is none during a pause, or before any build has passed."""
         if not self._state.trend.long_run_seconds or self._gate.pauses.current:
             return None
-        return self._range(ahead, build, now)[1]
+        own = self._range(ahead, build, now)[1]
+        if (first := self.hold_ups.first) and first.ahead < ahead:
+            its = self._range(first.ahead, current_build(self._gate, first.suspect, first.ahead), now)[1]
+            return Range(*map(max, own, its))
+        return own
 
     def observe(self, now: float) -> None:
         """Call it after each step. It returns at once unless a sample is due."""
         trend = self._state.trend
+        if abs(now - self._noted_at) >= max(NOTE_EVERY_RUNS * trend.long_run_seconds, LEAST_SAMPLE_SECONDS):
+            self._noted_at = now
+            self.hold_ups.note(now)
         if self._gate.pauses.current:
             # A pause can't be foreseen, and says nothing about the waits that follow it.
             self._samples.clear()
@@ -123,6 +133,10 @@ class Forecast:
     def _range(self, ahead: int, build: Build | None, now: float) -> tuple[Kind, Range]:
         trend, line = self._state.trend, ahead * self._pace
         stage, plain = self._if_nothing_fails(ahead, build, now)
+        if (first := self.hold_ups.first) and first.ahead == ahead:
+            # Its own build may have ended, while its controls run on.
+            last = max(first.builds, key=lambda each: each.started_at or math.inf)
+            plain = Range(*map(max, plain, self._if_nothing_fails(0, last, now)[1]))
         waited = now - self._state.changes[self._state.queue[ahead]].approved_at
         kind = Kind(stage, is_new=waited < trend.long_run_seconds / 2)
         rebuild = trend.long_run_seconds + LINE_RISK * line

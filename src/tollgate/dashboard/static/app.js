@@ -16,6 +16,8 @@ const POLL_MS = 1000;
 const BUSY_SHARE = 0.1;
 const LONGEST_POLL_MS = 10_000;
 const PAGES = { "/": overviewPage, "/history": historyPage, "/flakes": flakesPage, "/report": reportPage };
+// After so long without an answer, the page no longer looks live.
+const SILENT_MS = 4000;
 const TYPING_MS = 200;
 const HEALTH = { green: "green", red: "red", unknown: "grey" };
 
@@ -73,6 +75,7 @@ async function refresh() {
   filter.hidden = links.hidden = signOut.hidden = root.hidden = gate.hidden = !token.get();
   if (!token.get()) return;
   let status, draw, trouble;
+  const slow = setTimeout(() => mine === latest && showSilence(), SILENT_MS);
   try {
     const { read = getStatus, load } = page;
     const summary = await read();
@@ -81,6 +84,7 @@ async function refresh() {
   } catch (error) {
     trouble = understood(error);
   }
+  clearTimeout(slow);
   if (mine !== latest) return;
   if (trouble?.status === 401 || trouble?.status === 403) {
     outdatedLink = token.forget();
@@ -100,6 +104,11 @@ function understood(error) {
   if (error instanceof ApiError) return error;
   reportError(error);
   return new ApiError(0, "This page can't show the gate's answer. Reloading it may help");
+}
+
+function showSilence() {
+  root.classList.add("stale");
+  if (!banners.querySelector(".silent")) banners.prepend(banner("amber.silent", "The gate is slow to answer.", "What you see may be out of date."));
 }
 
 function showSignIn(why) {

@@ -14,14 +14,14 @@ export function changePage(id) {
   const panel = buildPanel((build, shard) => changeUrl(id, { build, shard: String(shard) }));
 
   async function load(status, parameters) {
-    const { change, builds, causes } = await get(`changes/${id}/story`);
+    const { change, builds, causes, held_up_by: holdUp } = await get(`changes/${id}/story`);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
     const rungs = builds.filter((build) => isRung(build) && build.id !== change.build);
     const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !rungs.includes(build))];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, causes, status), history(change, own, shown));
+      patch(top, summary(change, causes, holdUp, status), history(change, own, shown));
       patch(bottom, ladder(change, rungs, shown), search(change, probes, shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
@@ -54,7 +54,7 @@ function nextStep({ id, state, reason, note, because_of: others, passes_alone: p
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
 }
 
-function summary(change, causes, status) {
+function summary(change, causes, holdUp, status) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
   const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : verdictOf(change);
   return h(
@@ -63,6 +63,7 @@ function summary(change, causes, status) {
     h("p.dim", {}, h("a", { href: "#/" }, "Queue"), ` / Change ${change.id}`),
     h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.urgent && h("span.pill.red", {}, "urgent")),
     h("p.where", {}, linked(where, adminsWords(status)), "."),
+    holdUp && h("p.banner.amber.hold-up", {}, linked(holdUp.summary)),
     reasons(change, causes),
     nextStep(change) && h("p.dim", {}, nextStep(change)),
     facts({

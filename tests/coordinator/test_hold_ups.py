@@ -1,0 +1,72 @@
+"""What an author behind a suspect is told."""
+
+import pytest
+
+from tests.stories.story import Story
+from tollgate.coordinator.status.delays import slow_now
+from tollgate.coordinator.status.describe import describe_change, describe_hold_up
+from tollgate.coordinator.status.forecast import Forecast
+from tollgate.core.stalls import seconds_without_progress
+
+
+def behind_a_suspect():
+    """B has passed without A, whose verdict needs another run."""
+    story = Story("classic", workers=40)
+    story.approve("Z")
+    story.play()
+    story.approve("A", "B")
+    story.fails("ZA", test="test_a")
+    story.wait(590)
+    story.passes("ZB")
+    story.passes("-A")
+    return story, story.world.gate, Forecast(story.world.gate)
+
+
+def test_it_is_told_of_the_suspect_and_of_the_builds_that_decide_it():
+    story, gate, forecast = behind_a_suspect()
+    told = describe_hold_up(gate, forecast, 1, story.world.now)
+    assert (told.change, set(told.builds)) == (story.ids["A"], {run.build for run in story.workers.runs})
+    assert f"build {told.builds[0]}" in told.summary and told.expected_at > story.world.now
+    assert describe_hold_up(gate, forecast, 0, story.world.now) is None
+
+
+def test_it_is_not_expected_before_the_suspect():
+    story, gate, forecast = behind_a_suspect()
+    world = story.world
+    suspect, behind = (
+        describe_change(world.config, gate, forecast, story.change(n), world.now) for n in "AB"
+    )
+    assert behind.expected_at >= suspect.expected_at and behind.expected_by >= suspect.expected_by
+
+
+def test_the_report_keeps_the_cause_that_each_stretch_of_a_wait_had():
+    story, gate, forecast = behind_a_suspect()
+    forecast.observe(story.world.now)
+    story.wait(300)
+    delays = {each.cause: each for each in slow_now(gate, forecast.hold_ups, None, story.world.now)}
+    assert delays["suspects"].wait_seconds == pytest.approx(300)
+    assert f"Change {story.ids['A']}" in delays["suspects"].summary
+
+
+def test_a_wait_for_workers_is_still_one_when_the_pool_has_grown():
+    story = Story("classic", workers=2)
+    gate, forecast = story.world.gate, Forecast(story.world.gate)
+    story.approve(*"ABCDEFGH")
+    forecast.observe(story.world.now)
+    story.wait(100)
+    story.has_workers(400)
+    forecast.observe(story.world.now)
+    worst = slow_now(gate, forecast.hold_ups, None, story.world.now)[0]
+    assert (worst.cause, worst.wait_seconds) == ("workers", pytest.approx(700))
+
+
+def test_a_pause_that_has_ended_is_no_stall():
+    story = Story("classic")
+    story.approve("A")
+    story.wait(10)
+    story.pause()
+    story.wait(10_000)
+    story.resume()
+    story.wait(5)
+    assert seconds_without_progress(story.world.state, story.world.now) == pytest.approx(15)
+    assert story.world.gate.stall(story.world.now) is None
