@@ -248,9 +248,10 @@ LISTED = (
         "worker/checkout/layers.py",
         SHARED,
         "a layer in use stays",
-        "layer not in self._users.values()",
-        "True",
+        "workspace, True)",
+        "workspace, False)",
     ),
+    ("worker/checkout/layer.py", SHARED, "a reboot ends its record", "not content.startswith(boot)", "False"),
 )
 
 MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

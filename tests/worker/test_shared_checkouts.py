@@ -74,7 +74,7 @@ async def test_workers_that_start_together_write_one_layer_and_only_their_own_di
 async def test_a_layer_is_not_trusted_after_a_reboot(machine, monkeypatch, tmp_path):
     assert await machine.run(IS_EXACT, machine.host.change("before")) == PASSED
     (layers(machine)[0] / "README").write_text("")
-    (tmp_path / "boot").write_text("another")
+    (tmp_path / "boot").write_text(layer.BOOT_ID.read_text()[::-1])
     monkeypatch.setattr(layer, "BOOT_ID", tmp_path / "boot")
     assert await machine.run(IS_EXACT, machine.host.change("after")) == PASSED
 
