@@ -30,7 +30,7 @@ So only `success` passes, only `failure` fails, and every other ending loses the
 | Read the commit's history at each webhook | Right, but on GitHub it costs two or three calls for each event of each check. |
 | Let a webhook start or fail a check, and pass it only by a reading | Chosen. The reading waits until every named check is said to have passed. |
 
-A failed build then costs no call. A pass costs one on Gitea, two on GitHub and three with GitHub Actions, and one more for each further page. Polling every `sync_seconds` makes up for lost webhooks.
+A failed build then costs no call. A pass costs one on Gitea, and with its Actions also a listing of the commit's runs and of the jobs of those that have not passed. It costs two on GitHub and three with GitHub Actions, and one more for each further page. Polling every `sync_seconds` makes up for lost webhooks.
 On GitHub an unchanged reply costs no quota, polls keep to two builds a second, and they stop once minor calls have used their share of the hour.
 
 The first ending other than a pass stands for good. That is not enough for a final job that sums up the others: someone can rerun a failed shard, and the final job then passes at what may be its own first try.

@@ -28,14 +28,18 @@ The proof of a failure uses only the order of records, so it carries over unchan
 | The third loss in a row is a failure, with the usual proof | It is sound, but an outage would show as flaky tests, and a change would be told that tests failed when none ran. |
 | Pause and name the change | One deleted workflow file would stop everybody until an admin came. |
 
-In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain retries, four more losses must each be followed by a pass of another tree, each begun after the one before has ended. No fewer than four outages explain that. If the CI loses a share p of all runs at random, a good change fails with a chance below p to the sixth power, which is 0.006% at one in five. The cost is time: a change that hangs takes six timeouts, so the manual asks for a time limit in the tests themselves.
+In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain retries, four more losses must each be followed by a pass of another tree, each begun after the one before has ended. No fewer than four outages explain that. The first version stopped there, on the guess that no CI loses more than one run in five. An independent, model-run tester gave it one bad agent in ten, which erred at once and so was always free. That agent took 1,830 of 2,121 builds, and 5 of 28 good changes failed.
+So the gate now learns the share of lost builds among those of trees that went on to pass, and demands so many losses that chance would give them once in 100,000, as the proof does for a flaky test.
+
+The cost is time: a change that hangs takes six timeouts, so the manual asks for a time limit in the tests themselves.
 
 ## Smaller choices
 
 - **No pass on a CI is a witness.** A gate with `[ci]` counts as running every test, so that no base is made. In the first version that also let [ladders](ladder.md) cite other passes as witnesses. Reading the rule again showed the mistake: only controls must turn caches off, so another pass may have replayed the very test that an outage fails.
 - **The record comes before the push.** A report can then never precede its build, and a new leader knows every commit that counts. It adopts a build whose branch is there, loses the others without blame, and deletes the rest of its gate's branches. It lists them first, and then proves by a write that it still leads. In the other order, a leader that had been paused would delete its successor's branches.
 - **`start_seconds` is unset by default.** Any default would lose every build of a CI that reports only at its end. The cost is that a lost webhook takes a whole timeout, so the manual's example sets it.
-- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. Doing that at all times was rejected: a repeated `curl`, or a CI with one link while queued and another while running, would lose every build. A CI that sends only endings, and gives up on a failed request, can still pass by a rerun. The pass is then a true one of that tree, as the gate's own retry would have been.
+- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. Doing that at all times was rejected: a repeated `curl`, or an ending that links to a report, would lose every build. A CI that sends only endings, and gives up on a failed request, can still pass by a rerun. The pass is then a true one of that tree, as the gate's own retry would have been.
+- **A CI that loses every build gets a rest** of up to 15 s between pushes. The core slows the retries of each tree, but tries many trees: an independent, model-run tester saw 177 builds pushed in 17 s at a CI that answered `error` at once.
 - **A refused push is halved** until the refused branches are known, since a host may object to one tree, as for a leaked secret.
 - **The hook is a command, not a URL.** Buildbot takes three calls to cancel a commit's build, and no CI takes a request of our design.
 

@@ -12,6 +12,8 @@ async def site(tmp_path, monkeypatch):
     monkeypatch.setattr(queue_pins, "FIRST_SWEEP_SECONDS", 2)
     monkeypatch.setattr(ledger, "MAX_RETRY_SECONDS", 0.05)
     monkeypatch.setattr(follower, "TICK_SECONDS", 0.02)
+    monkeypatch.setattr(follower, "LONGEST_REST_SECONDS", 0.05)
+    monkeypatch.setattr(executor, "LAG_SECONDS", 0)
     monkeypatch.setattr(cancels, "RETRY_SECONDS", 0.05)
     monkeypatch.setattr(executor, "RETRY_SECONDS", 0.05)
     monkeypatch.setattr(executor, "FIRST_SWEEP_SECONDS", 0.2)

@@ -9,6 +9,7 @@ from tests.ci.rig import FOLDER, FakeCi
 from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import Trap, lost_reply, open_site, until
 from tollgate.base.errors import Unavailable
+from tollgate.ci.branches import Branch, Branches
 from tollgate.coordinator.landing.branch_state import BranchState
 
 
@@ -140,6 +141,23 @@ async def test_a_tree_that_the_host_refuses_fails_alone(site, ci):
         await site.approve(site.host.change(name))
     assert await ci.finish(1, 2, 3) == ["merged", "unbuildable", "merged"]
     assert "a secret was found" in (await site.change(2)).evidence[0]
+
+
+async def test_a_refused_branch_keeps_no_other_out_of_its_push(site, ci):
+    site.host.hook("pre-receive", "! grep -q tollgate-ci/b")
+    leader = (await site.elect()).leader
+    await site.ask(lambda service: service.changes())
+    new = [Branch(f"tollgate-ci/{name}", site.host.first) for name in "abc"]
+    assert [*await Branches(site.config.ci, leader._mirror, leader.origin).push(new)] == ["tollgate-ci/b"]
+    assert site.host.refs(FOLDER) == [f"{FOLDER}a", f"{FOLDER}c"]
+
+
+async def test_a_build_whose_branch_is_deleted_before_it_begins_is_pushed_again(site, ci):
+    pushed = await ci.begin()
+    site.host.delete_refs(FOLDER)
+    assert await ci.finish(1) == ["merged"]
+    assert "someone deleted" in (await ci.build(pushed)).note
+    assert not site.current.leader.condition.notices()
 
 
 async def test_branches_that_the_host_keeps_are_named_and_deleted_once_it_allows(site, ci):

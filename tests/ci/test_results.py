@@ -1,17 +1,22 @@
 """What the reports of a CI are worth."""
 
 import asyncio
+import itertools
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from tests.ci.rig import Pushed, honest
 from tests.coordinator.rig import loop_runs_dry, until
 from tollgate.base.errors import NotFound, TollgateError
+from tollgate.ci import follower
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import ShardResult
 from tollgate.core.verdicts import ci_losses
+from tollgate.forge.ci_checks import ForgeChecks
+from tollgate.forge.ci_reports import CheckResult
 
 
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
@@ -106,6 +111,29 @@ async def test_a_rerun_does_not_hide_a_failure_that_no_leader_heard_of(site, ci,
     assert (await ci.ended(pushed)).state == ending
 
 
+async def test_two_jobs_that_report_under_one_name_pass_nothing(ci):
+    pushed = await ci.begin()
+    for state, url in (("running", "https://ci/1"), ("running", None), ("running", "https://ci/2")):
+        await ci.report(pushed, state, url=url)
+    await ci.report(pushed, "passed", url="https://ci/1")
+    lost = await ci.ended(pushed)
+    assert lost.state == "lost" and "give each job its own" in lost.note
+
+
+async def test_a_ci_that_loses_every_build_gets_a_rest(site, ci, monkeypatch):
+    monkeypatch.setattr(follower, "LONGEST_REST_SECONDS", 15)
+    await ci.report(first := await ci.begin(max_builds=1), "error")
+    second, leader = await ci.next(first), site.current.leader
+    leader.pool._follower._losses_in_a_row = 9
+    await ci.report(second, "error")
+    await ci.ended(second)
+    await until(lambda: leader.pool._queued)
+    await site.current.checkpoints.lander_has_had_its_turn()
+    assert not ci.branches()
+    leader.engine.now._offset += 15
+    assert await ci.finish(1) == ["merged"]
+
+
 async def test_named_tests_and_links_reach_the_build(site, ci):
     pushed = await ci.begin(checks=("test", "lint"))
     await ci.report(pushed, "passed", "lint", url="javascript:alert(1)", tests=["a passing test"])
@@ -179,6 +207,27 @@ async def test_an_outage_pauses_merging_and_blames_nobody(site, ci, policy):
     assert await ci.finish(1, 2) == ["merged", "merged"]
 
 
+async def test_a_ci_that_loses_most_builds_of_good_trees_fails_none_for_it(site, ci):
+    site.configure("ci", max_builds=1)
+    of_change, of_main = iter(["error"] * 9), itertools.cycle(["error", "error", "passed"])
+    ci.judge = lambda pushed, _: next(of_change if pushed.kind == "chain" else of_main, "passed")
+    await ci.begin()
+    assert await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize(
+    ("posted", "on_forge", "ending"),
+    [("passed", [], "passed"), ("passed", ["failed"], "failed"), ("error", [], "lost")],
+)
+async def test_the_forge_is_read_before_a_posted_report_ends_a_build(site, ci, posted, on_forge, ending):
+    pushed, forge = await ci.begin(), mock.Mock(ForgeChecks)
+    forge.strays.return_value = []
+    forge.read.return_value = [CheckResult(name="test", state=state) for state in on_forge]
+    site.current.leader.pool.read_from(forge)
+    await ci.report(pushed, posted)
+    assert (await ci.ended(pushed)).state == ending
+
+
 async def test_an_edit_of_the_checks_voids_the_builds_that_lacked_one(site, ci):
     pushed = await ci.begin()
     await site.current.kill()
@@ -210,7 +259,8 @@ def test_losses_and_passes_count_only_if_they_take_turns(order, is_confirmed):
 
     state = SimpleNamespace(
         passed=lambda _: None,
-        chain_builds=lambda _: builds("L", reason="unbuildable", excused=False),
+        ci_lost_good=[False],
+        chain_builds=lambda _: builds("L", reason="unbuildable", excused=False, aborted_on="the CI"),
         builds=dict(enumerate(builds("P", state="passed"))),
     )
     assert ci_losses.is_confirmed(state, None) == is_confirmed

@@ -132,3 +132,14 @@ async def test_a_tool_that_keeps_results_needs_its_switch(host, mirror, path, co
     host.set_main(host.commit(host.main, {path: f"{command} {switch}\n"}))
     assert "no tool" in await check_caches(mirror.git, (await mirror.refresh()).commit)
     assert "not checked" in await check_caches(mirror.git, host.first)
+
+
+@pytest.mark.parametrize("command", ["jest --changedSince=main", "git diff origin/main... --name-only | run"])
+async def test_a_selection_by_the_diff_needs_a_case_for_controls(host, mirror, command):
+    host.set_main(host.commit(host.main, {"ci/test": command}))
+    with pytest.raises(TollgateError, match="may select tests by the diff"):
+        await check_caches(mirror.git, (await mirror.refresh()).commit)
+    host.set_main(
+        host.commit(host.main, {"ci/test": f"case $1 in tollgate-ci/main/*) all;; *) {command};; esac"})
+    )
+    assert "no tool" in await check_caches(mirror.git, (await mirror.refresh()).commit)

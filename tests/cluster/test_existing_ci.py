@@ -55,7 +55,9 @@ def test_a_ci_that_runs_the_manuals_script_lands_one_change_and_fails_another(ga
     report = {"commit": good, "name": "test", "state": "passed"}
     assert api.ask("POST", "/v1/checks", report)[0] == 403
     assert api.ask("POST", "/v1/checks", report, token)[0] == 404
-    assert api.ask("POST", "/v1/checks", report | {"state": "skipped"}, token)[0] == 400
+    assert api.ask("POST", "/v1/checks", report | {"tests": ["x" * 100] * 50_000}, token)[0] == 404
+    status, refusal = api.ask("POST", "/v1/checks", report | {"state": "skipped"}, token)
+    assert status == 400 and "one of running, passed, failed, error" in refusal["error"]
     assert api.ask("GET", "/v1/changes", None, token)[0] == 403
 
 

@@ -124,3 +124,13 @@ async def test_a_host_that_refuses_every_landing_gets_no_author_blamed(site, ann
     site.host.hook("pre-receive", "! grep ' refs/heads/main$'")
     with pytest.raises(Unavailable, match="the gate may not push to main"):
         await leader.service.approve(ApprovalRequest(commit=signed_change(site.host, "b", ann), key="b"))
+
+
+async def test_the_pause_over_a_key_that_has_lost_the_hosts_trust_names_the_remedy(site, ann, tmp_path):
+    await site.elect()
+    site.farm.held = True
+    await site.approve(signed_change(site.host, "a", ann))
+    trust(site.host.path, tmp_path / "gate")
+    site.farm.held = False
+    await until(lambda: site.current.leader.engine.view.pauses.find("push_refused"))
+    assert "withdraw its change" in await site.paused()

@@ -153,6 +153,33 @@ async def test_gitea_actions_skipped_and_cancelled_jobs_neither_pass_nor_fail(gi
     await checks.cancel(commit)
 
 
+@pytest.mark.parametrize(("files", "is_owner"), [(1, False), (2, False), (2, True)])
+@pytest.mark.parametrize(("first", "last", "state"), [("a", "failure", "failed"), ("b", "success", "passed")])
+async def test_gitea_actions_jobs_that_share_a_name_must_all_pass(
+    gitea_team, follow, files, is_owner, first, last, state
+):
+    runner, job = Runner(gitea_team), {"name": "test", "runs-on": LABEL, "steps": [{"run": "true"}]}
+    workflows = [*(("CI", ids) for ids in (["ab"] if files == 1 else "ab")), ("Unnamed", "c")]
+    texts = {
+        f".gitea/workflows/{ids}.yml": json.dumps(
+            {"name": name, "on": "push", "jobs": dict.fromkeys(ids, job)}
+        )
+        for name, ids in workflows
+    }
+    if is_owner:
+        gitea_team._token = gitea_team.owner.new_token(gitea_team.repo, "all")
+    checks = await follow(gitea_team, "CI / test (push)", account="gitea-actions")
+    if is_owner:
+        gitea_team.lose_webhooks()
+    commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(3)
+    await until(lambda: is_owner or len(checks._source._announced) == len(texts))
+    del tasks["c"]
+    runner.end(tasks.pop(first), "success")
+    assert await read(checks, commit) == {"CI / test (push)": "running"}
+    runner.end(*tasks.values(), last)
+    assert await read(checks, commit) == {"CI / test (push)": state}
+
+
 async def test_nobody_passes_for_gitea_actions_by_copying_its_link(gitea_team, follow):
     status = {
         "context": "test",

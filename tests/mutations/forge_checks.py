@@ -19,6 +19,7 @@ LISTED = {
         ("a cancelled job has not failed", '"cancel": "cancelled", ', ""),
         ("a skipped job has not passed", ', "skip": "skipped"', ""),
         ("a link names no account", "writer.login if writer else", "writer.login if writer and not job else"),
+        ("every job of a name must pass", "in passed.keys() & waiting]", "in ()]"),
         ("a rerun spoils its workflow", "rerun.add(each.run)", "pass"),
     ],
     "forge/github/ci_source.py": [

@@ -4,13 +4,13 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
 
-from tollgate.base.validation import form
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
 from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, PauseKind, Purpose, Reason
 from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
+REPORTED_STATES = ["running", "passed", "failed", "error"]
 
 Text = Annotated[str, Meta(max_length=1000)]
 Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
@@ -74,11 +74,17 @@ class ResumeRequest(Request, frozen=True):
 
 
 class CheckReport(Request, frozen=True):
-    commit: Annotated[str, form(r"^[0-9a-fA-F]{40}$(?!\n)", "the full id of the commit that was tested")]
+    commit: Annotated[str, Meta(description="The full id of the commit that was tested.")]
     name: Annotated[str, Meta(max_length=255, description="One of `ci.checks`.")]
-    state: Literal["running", "passed", "failed", "error"]
+    state: Annotated[str, Meta(extra_json_schema={"enum": REPORTED_STATES})]
     url: Annotated[str, Meta(description="The run's page. Only an http or https link is kept.")] | None = None
     tests: Annotated[list[str], Meta(description="Tests that have failed. The first 20 count.")] | None = None
+
+    def __post_init__(self) -> None:
+        if len(self.commit) != 40:
+            raise ValueError("`commit` must be a full id of 40 digits, as from `git rev-parse HEAD`")
+        if self.state not in REPORTED_STATES:
+            raise ValueError(f"`state` must be one of {', '.join(REPORTED_STATES)}")
 
 
 class CheckReceipt(Struct, kw_only=True):

@@ -1,11 +1,12 @@
-"""Looks in a CI's definition for tools that would replay a kept result in a control.
+"""Looks in a CI's definition for tools that would replay a kept result, or select no test, in a control.
 
-A replay would hide an outage, and a good change could then fail. No trial can show one, so the text is read.
+Either would hide an outage, and a good change could then fail. No trial can show one, so the text is read.
 """
 
 import re
 
 from tollgate.base.errors import TollgateError
+from tollgate.forge.ci_reports import CI_BRANCHES
 from tollgate.git.command import GitFailed, Run
 
 _FILES = (
@@ -23,6 +24,12 @@ _TOOLS = {
     "Turborepo": (r"\bturbo .*\btest\b", r"TURBO_FORCE|\bturbo .*--force", "TURBO_FORCE=true"),
     "Pants": (r"\bpants .*\btest\b", r"PANTS_TEST_FORCE|\bpants .*-force", "PANTS_TEST_FORCE=true"),
 }
+# A trial's garbled files differ from main, so it misses a CI that selects by its diff from main.
+_SELECTS = re.compile(
+    r"\bnx affected|--affected\b|--changed(-since|Since)?\b|--only-?[Cc]hanged|--filter[= ]\S*\["
+    r"|\blerna .*--since"
+    r"|\bpaths-filter\b|\bchanged-files\b|\bbazel-diff\b|\btarget-determinator\b|\bgit diff .*--name-only"
+)
 
 
 async def check_caches(git: Run, commit: str) -> str:
@@ -35,6 +42,12 @@ async def check_caches(git: Run, commit: str) -> str:
             raise
         return "not checked, as no CI definition is on the branch: see that controls replay no kept results"
     text = found.decode(errors="replace")
+    if (selector := _SELECTS.search(text)) and f"{CI_BRANCHES}main" not in text:
+        raise TollgateError(
+            f"the CI's definition may select tests by the diff ({selector[0]}), and has no case for the"
+            f" branches under {CI_BRANCHES}main/, whose diff is empty."
+            " Have it run every test there, and on the gate's other branches"
+        )
     replaying = [
         f"{tool} (use {switch})"
         for tool, (runs, runs_anew, switch) in _TOOLS.items()
@@ -45,4 +58,4 @@ async def check_caches(git: Run, commit: str) -> str:
             "on the branches under tollgate-ci/main/, the CI must run every test anew. Its definition lets"
             f" these replay kept results: {', '.join(replaying)}"
         )
-    return "the CI's definition shows no tool that would replay kept results"
+    return "the CI's definition shows no tool that would replay kept results or select tests"

@@ -22,7 +22,7 @@ from tollgate.ci.branches import Branch, Branches
 from tollgate.ci.cancels import Cancels, run_command
 from tollgate.ci.follower import CiListener, Followed, Follower
 from tollgate.ci.inbox import Inbox
-from tollgate.core.ci_runs import CI_MACHINE, CiRun
+from tollgate.core.ci_runs import CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.forge.ci_checks import ForgeChecks
@@ -39,6 +39,8 @@ IDLE_SECONDS = 0.2
 RETRY_SECONDS = 1.0
 # A push that got no answer, or the last leader's, may arrive late. So sweeps start often, and grow rarer.
 FIRST_SWEEP_SECONDS, LAST_SWEEP_SECONDS = 2.0, 60.0
+# A listing may come from a replica that lacks the last pushes.
+LAG_SECONDS = 10.0
 DRY_RUN = "a dry run pushes nothing, so the CI gets no builds"
 
 
@@ -74,6 +76,10 @@ class CiExecutor:
     @property
     def busy(self) -> int:
         return len(self._follower.builds)
+
+    @property
+    def _room(self) -> int:
+        return 0 if self._listener.now() < self._follower.rest_until else self.live - self.busy
 
     @property
     def notices(self) -> list[str]:
@@ -135,7 +141,7 @@ class CiExecutor:
             try:
                 if self._listener.now() >= self._sweep_at:
                     await self._sweep()
-                if self._branches.unwanted or (self._queued and self.busy < self.live):
+                if self._branches.unwanted or (self._queued and self._room > 0):
                     await self._push()
                     self._woken.set()
                 self._trouble = None
@@ -153,14 +159,18 @@ class CiExecutor:
         for stray in self._branches.sweep(on_origin, wanted):
             self._cancels.add(stray, has_begun=False)
         for name, followed in wanted.items():
-            if followed.pushed_at < math.inf:
-                continue
-            if on_origin.get(name) == followed.run.commit:
-                self._follower.watch(followed, min(followed.build.started_at or 0, self._listener.now()))
-            else:
-                self._listener.build_lost(followed.build.id, f"its push to {name} did not arrive", None)
+            self._compare(followed, is_there=on_origin.get(name) == followed.run.commit)
         self._sweep_at = self._listener.now() + self._sweep_seconds
         self._sweep_seconds = min(2 * self._sweep_seconds, LAST_SWEEP_SECONDS)
+
+    def _compare(self, followed: Followed, *, is_there: bool) -> None:
+        build, run, now = followed.build, followed.run, self._listener.now()
+        if followed.pushed_at == math.inf and is_there:
+            self._follower.watch(followed, min(build.started_at or 0, now))
+        elif followed.pushed_at == math.inf:
+            self._listener.build_lost(build.id, f"its push to {run.branch} did not arrive", None)
+        elif not (is_there or run.has_begun) and now > followed.pushed_at + LAG_SECONDS:
+            self._listener.build_lost(build.id, f"someone deleted or moved {run.branch}", None)
 
     async def _push(self) -> None:
         # The batch is filled as late as it can be, and still rides in the push of a landing.
@@ -171,7 +181,7 @@ class CiExecutor:
         for followed in batch:
             id, error = followed.build.id, errors.get(followed.run.branch)
             if isinstance(error, PushRefused):
-                self._listener.build_aborted(id, str(error), CI_MACHINE)
+                self._follower.abort(followed, str(error))
             elif not error and id in self._follower.builds:
                 self._follower.watch(followed, self._listener.now())
             elif not error:
@@ -181,7 +191,7 @@ class CiExecutor:
             raise unknown
 
     def _next_batch(self) -> list[Followed]:
-        room, batch = min(self.live - self.busy, self._branches.room), []
+        room, batch = min(self._room, self._branches.room), []
         for id in heapq.nsmallest(room, self._queued, lambda id: (self._queued[id].build.priority, id)):
             ready = self._queued.pop(id)
             try:

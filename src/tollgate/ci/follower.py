@@ -22,6 +22,7 @@ TICK_SECONDS = 0.25
 RETRY_SECONDS = 5.0
 # A CI that reports by itself may be waiting to try again, after a time with no leader.
 ADOPTION_SECONDS = 60.0
+LONGEST_REST_SECONDS = 15.0
 SILENCE_NOTICE_SECONDS = 120.0
 MOST_TEST_CHARACTERS = 200
 MOST_EXCERPT_CHARACTERS = 4000
@@ -65,6 +66,8 @@ class Follower:
         self.forge: ForgeChecks | None = None
         # By id, until its ending is stored.
         self.builds: dict[int, Followed] = {}
+        # A CI that loses every build gets new ones ever more slowly.
+        self._losses_in_a_row, self.rest_until = 0, 0.0
         self._began_at, self._has_heard = listener.now(), False
 
     @property
@@ -91,6 +94,7 @@ class Follower:
         return followed
 
     def posted(self, followed: Followed, check: Check, tests: Sequence[str]) -> None:
+        check = of_one_run(followed.run, check)
         if _may_be_a_rerun(followed, check, tests):
             check = Check(check.name, "error", check.url, "rerun")
         if check.state != "running":
@@ -104,21 +108,23 @@ class Follower:
 
     def _read(self, followed: Followed, results: list[CheckResult]) -> None:
         checks = [
-            Check(each.name, each.state, each.url, each.said * (each.state == "error")) for each in results
+            Check(each.name, each.state, link(each.url), each.said * (each.state == "error"))
+            for each in results
         ]
-        self._note(followed, checks)
+        self._note(followed, checks, is_read=True)
 
-    def _note(self, followed: Followed, checks: Sequence[Check]) -> None:
-        self._has_heard = True
+    def _note(self, followed: Followed, checks: Sequence[Check], *, is_read: bool = False) -> None:
+        self._has_heard |= bool(checks)
         # Passes go last, in case only some of these records are stored.
         for each in sorted(checks, key=lambda each: each.state == "passed"):
-            url = redact(each.url) if _LINK.fullmatch(each.url) else ""
+            url = each.url or next(known.url for known in followed.run.checks if known.name == each.name)
             self._listener.check_reported(followed.build.id, Check(each.name, each.state, url, each.said))
-        self._settle(followed)
+        self._settle(followed, is_read=is_read)
 
-    def _settle(self, followed: Followed) -> None:
+    def _settle(self, followed: Followed, *, is_read: bool = False) -> None:
+        """If the forge counts, only a failure ends a build before the forge `is_read`."""
         build, run = followed.build, followed.run
-        if run.has_passed or run.having("failed"):
+        if (run.has_passed and (is_read or not self.forge)) or run.having("failed"):
             result = ShardResult(
                 shard=0,
                 worker=run.branch,
@@ -129,6 +135,7 @@ class Follower:
                 excerpt="" if run.has_passed else wording.summary(run)[-MOST_EXCERPT_CHARACTERS:],
             )
             self._listener.shard_ended(build.id, result)
+            self._losses_in_a_row, self.rest_until = 0, 0.0
         elif run.having("error") and not self.forge:
             self._lose(followed, [])
 
@@ -149,26 +156,46 @@ class Follower:
         ci, run, now = self._ci, followed.run, self._listener.now()
         limit = ci.timeout_seconds if run.has_begun else ci.start_seconds or ci.timeout_seconds
         is_late = now > max(followed.pushed_at + limit, self._began_at + min(limit, ADOPTION_SECONDS))
-        return followed.build.live and (is_late or bool(run.having("error")))
+        return followed.build.live and (is_late or run.has_passed or bool(run.having("error")))
 
     async def _give_up(self, followed: Followed) -> None:
         """A webhook may be lost. And one check is often skipped or cancelled because another has failed."""
         strays = []
         if self.forge:
             strays = await self.forge.strays(followed.run.commit)
-            await self.forge.read(followed.run.commit)
+            self._read(followed, await self.forge.read(followed.run.commit))
         if self._is_due(followed):
             self._lose(followed, strays)
 
     def _lose(self, followed: Followed, strays: list[str]) -> None:
         why = wording.why_lost(self._ci, followed.run, [*strays, *filter(None, [followed.stray])])
+        self.abort(followed, why)
+
+    def abort(self, followed: Followed, why: str) -> None:
         self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
+        self._losses_in_a_row += 1
+        if (rounds := self._losses_in_a_row // self._ci.max_builds) > 1:
+            self.rest_until = self._listener.now() + min(rounds**2, LONGEST_REST_SECONDS)
+
+
+def link(url: str) -> str:
+    return redact(url) if _LINK.fullmatch(url) else ""
+
+
+def of_one_run(run: CiRun, posted: Check) -> Check:
+    """Of jobs that share a name, the first would pass the build. Waiting would miss one that is queued."""
+    if posted.state == "running" and _has_new_link(run, posted):
+        return Check(posted.name, "error", posted.url, "two runs share this name, so give each job its own")
+    return posted
+
+
+def _has_new_link(run: CiRun, check: Check) -> bool:
+    (known,) = (each for each in run.checks if each.name == check.name)
+    return bool(known.url and check.url) and known.url != check.url
 
 
 def _may_be_a_rerun(followed: Followed, check: Check, tests: Sequence[str]) -> bool:
     """The first run may have failed with no leader to tell. A rerun starts anew, or has a new link."""
-    if check.name not in followed.inherited or check.state == "failed":
+    if check.name not in followed.inherited or check.state in ("failed", "error"):
         return False
-    (known,) = (each for each in followed.run.checks if each.name == check.name)
-    has_moved = bool(known.url and check.url) and known.url != redact(check.url)
-    return has_moved or (check.state == "running" and not tests)
+    return _has_new_link(followed.run, check) or (check.state == "running" and not tests)

@@ -1,13 +1,13 @@
 """Takes the reports that a CI sends by `POST /v1/checks`, and finds the build that each is about."""
 
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from tollgate.api.schemas import CheckReceipt, CheckReport
 from tollgate.base.config import Ci
 from tollgate.base.errors import NotFound, TollgateError
 from tollgate.ci import wording
-from tollgate.ci.follower import CiListener, Follower
-from tollgate.core.ci_runs import Check, CiRun
+from tollgate.ci.follower import CiListener, Follower, link, of_one_run
+from tollgate.core.ci_runs import Check, CheckState, CiRun
 
 REMEMBERED_BUILDS, REMEMBERED_TRIALS = 200_000, 100
 
@@ -36,7 +36,8 @@ class Inbox:
             await self._listener.stored()
 
     def _take(self, report: CheckReport) -> CheckReceipt:
-        commit, check = report.commit.lower(), Check(report.name, report.state, report.url or "")
+        commit, state = report.commit.lower(), cast(CheckState, report.state)
+        check = Check(report.name, state, link(report.url or ""))
         build = self._builds.get(commit)
         followed = self._follower.builds.get(build or 0)
         if Check(check.name) not in self._checks:
@@ -49,7 +50,7 @@ class Inbox:
             self._follower.posted(followed, check, report.tests or ())
             return CheckReceipt(build=build, counted=True)
         if commit in self._trials:
-            self._trials[commit] = self._trials[commit].after(check)
+            self._trials[commit] = self._trials[commit].after(of_one_run(self._trials[commit], check))
         elif not build:
             raise NotFound(
                 f"no recent build has the commit {commit}: report the tip of a tollgate-ci/ branch"

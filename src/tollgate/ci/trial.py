@@ -155,7 +155,10 @@ class CiTrial:
                 " branches under tollgate-ci/main/, the CI must run all tests, not select them by the diff"
             )
         await self._require_verdict(build, "A failed test must fail one of ci.checks")
-        return f"a control fails once the {count:,} test file(s) are garbled"
+        return (
+            f"a control fails once the {count:,} test file(s) are garbled."
+            " That can't rule out a selection by the diff from main"
+        )
 
     async def _require_verdict(self, build: _Build, remedy: str) -> None:
         if self._has_passed(build) or build.first("failed"):

@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from tollgate.audit import checks, evidence
+from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import CHECKS, PROMISES, Findings
 from tollgate.base.config import CONFIG_FILE, load_config
@@ -89,8 +90,8 @@ def _audit(
         logs = [*worker_logs, *([folder / "nodes"] if folder else [])]
         seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
         show(f"checking {len(seen.events)} records")
-        _, findings = checks.audit(seen)
-    if not seen.ran:
+        history, findings = checks.audit(seen)
+    if not (seen.ran or any(map(is_of_ci, history.builds.values()))):
         findings.skip("no worker's log was found: see --worker-logs")
     return findings
 

@@ -24,7 +24,7 @@ from tollgate.core.model import (
     Span,
 )
 from tollgate.core.state import BUILD_ID_GAP, State
-from tollgate.core.verdicts import apply_doubt
+from tollgate.core.verdicts import apply_doubt, ci_losses
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
 from tollgate.core.verdicts.ladder_model import Ladder
@@ -550,6 +550,8 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.aborted_on = record.aborted_on
         build.proven_machines = len(losses.proven_machines(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
+    if build.ci and build.state == "passed":
+        ci_losses.note_pass(state, build)
     state.trend.add_build(build, record.at)
     apply_bases.note_base(state, build)
     is_whole_pass = build.state == "passed" and not (build.only or build.focus)

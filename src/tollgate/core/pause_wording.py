@@ -34,6 +34,7 @@ UNTRACED = (
 )
 # Every queued change repeats the reason, so it tells of no more further pauses than this.
 MOST_TOLD = 3
+RED_ON_A_CI = "main itself does not pass on the CI: repair the CI, or promote a fix or push one"
 RED_FOR_A_CHANGE = (
     ". They are the tests that change {change} selects, with neighbours for any file that it adds,"
     " and every file if it passes by itself but not with the files of a change that was ahead of it."
@@ -43,6 +44,8 @@ RED_FOR_A_CHANGE = (
 
 
 def pause_in_words(pause: Pause) -> str:
+    if pause.kind == "red_main" and pause.detail:
+        return pause.detail
     more = RED_FOR_A_CHANGE if pause.kind == "red_main" and pause.change else ""
     return (SENTENCES[pause.kind] + more).format(detail=pause.detail, change=pause.change)
 

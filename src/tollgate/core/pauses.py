@@ -10,7 +10,7 @@ from enum import IntEnum, auto
 from tollgate.base.config import Config
 from tollgate.core.id_lists import listed
 from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind
-from tollgate.core.pause_wording import UNTRACED, pause_in_words, with_others
+from tollgate.core.pause_wording import RED_ON_A_CI, UNTRACED, pause_in_words, with_others
 from tollgate.core.state import State
 from tollgate.core.verdicts.controls import first_failing
 
@@ -59,6 +59,7 @@ class Pauses:
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self._shards = config.shards
         # Those that whole builds can use at once.
+        self._red_words = RED_ON_A_CI if config.ci else ""
         self.workers = 0
         self.machines = 0
         # When a refused push may be tried again.
@@ -122,7 +123,7 @@ class Pauses:
         holding = self._of_this_term | {each.kind: each for each in reversed(self._state.pauses)}
         if self._state.health == "red":
             change = first_failing(self._state)
-            holding["red_main"] = Pause("red_main", change=change.id if change else None)
+            holding["red_main"] = Pause("red_main", self._red_words, change=change.id if change else None)
         if self.held and (id := next(filter(self.held.__contains__, self._state.queue), None)):
             holding["pull_request"] = Pause("pull_request", self.held[id], change=id)
         return holding

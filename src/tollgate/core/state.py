@@ -125,6 +125,8 @@ class State(Struct, kw_only=True, dict=True):
     good_runs: list[str | None] = field(default_factory=list)
     # For the last tests that failed such a tree: how often each has.
     flaky_tests: dict[str, int] = field(default_factory=dict)
+    # The last builds on a team's own CI of trees that passed there: whether it lost each.
+    ci_lost_good: list[bool] = field(default_factory=list)
 
     # For each machine that aborted a build: the latest start of a shard that passed there.
     proven_at: dict[str, int] = field(default_factory=dict)

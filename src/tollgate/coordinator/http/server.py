@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from tollgate.api.schemas import CheckReport
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
 from tollgate.coordinator.http.forwarding import Forwarder
@@ -25,6 +26,8 @@ from tollgate.runtime.net import json_errors, json_response
 
 MOST_BODY_BYTES = 2**16
 MOST_WEBHOOK_BYTES = 2**20
+# A failure must not be refused for naming every test of a suite.
+MOST_REPORT_BYTES = 2**24
 
 
 class Api:
@@ -47,6 +50,8 @@ class Api:
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
         caller = self._context.tokens.identify(request.headers.get("Authorization"), *route.rights)
+        if route.body is CheckReport:
+            request = request.clone(client_max_size=MOST_REPORT_BYTES)
         try:
             msgspec.convert(request.match_info.get("id", 0), Index, strict=False)
         except msgspec.ValidationError:

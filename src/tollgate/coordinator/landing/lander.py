@@ -23,6 +23,7 @@ from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Change, Landing, Pause
 from tollgate.git.mirror.lost import Lost, ends_of_lost, still_lost
 from tollgate.git.mirror.mirror import Main, Mirror
+from tollgate.git.origin.host_check import with_remedy
 from tollgate.git.origin.origin import Fenced, LandingStep, MainMoved, Origin, PushRefused
 from tollgate.git.origin.replicas import Lagging
 from tollgate.packs.publish.added_content import AddedContent
@@ -267,7 +268,7 @@ class Lander:
         except Fenced:
             raise
         except PushRefused as refusal:
-            submit(Gate.not_landed, str(refusal), refused=not isinstance(refusal, MainMoved))
+            submit(Gate.not_landed, with_remedy(refusal), refused=not isinstance(refusal, MainMoved))
             self._settled(reread=isinstance(refusal, MainMoved))
         except Unavailable:
             # It may yet happen. Moving the fence settles that, just as for a new leader.

@@ -6,7 +6,9 @@ neither, and an outage looks just like a tree that it won't run. So time stands 
     the tree        ──x        ├──x        ├──x        ├──x
     any other tree      ├─ passes  ├─ passes   ├─ passes   ├─ passes
 
-One outage can't strike two of those losses and spare the pass between them. See journal/existing-ci.md.
+One outage can't strike two of those losses and spare the pass between them. A CI may also lose builds at
+random, as on one bad machine. So the more builds of good trees it has lost, the more losses it takes.
+See journal/existing-ci.md.
 """
 
 from tollgate.core.ci_runs import CI_MACHINE
@@ -15,6 +17,23 @@ from tollgate.core.state import State
 
 # The first two losses are only retried. So a verdict takes six, as on a pool's single machine.
 ROUNDS = 4
+# A good tree may have at most this chance of so many losses.
+BY_CHANCE = 1e-5
+# A machine that has just gone bad shows only in the very last runs.
+RECENT_RUNS, KEPT_RUNS = 12, 100
+
+
+def note_pass(state: State, passed: Build) -> None:
+    """The tree's losses since its last pass were the CI's own doing. Only `apply` calls this."""
+    others = [each for each in state.builds_of(state.candidates[passed.candidate]) if each is not passed]
+    since = max((each.ended_index for each in others if each.state == "passed"), default=0)
+    lost = [True for each in others if each.aborted_on and each.ended_index > since]
+    state.ci_lost_good = [*state.ci_lost_good, *lost, False][-KEPT_RUNS:]
+
+
+def _is_beyond_chance(state: State, losses: int) -> bool:
+    spans = (state.ci_lost_good, state.ci_lost_good[-RECENT_RUNS:])
+    return max(sum(runs) / max(1, len(runs)) for runs in spans) ** losses <= BY_CHANCE
 
 
 def _losses(state: State, candidate: Candidate) -> list[Build]:
@@ -27,7 +46,8 @@ def _losses(state: State, candidate: Candidate) -> list[Build]:
 
 def is_confirmed(state: State, candidate: Candidate) -> bool:
     losses = _losses(state, candidate)
-    if len(losses) < ROUNDS:
+    tries = sum(bool(each.aborted_on) and not each.excused for each in state.chain_builds(candidate))
+    if len(losses) < ROUNDS or not _is_beyond_chance(state, tries):
         return False
     passes, index = [each for each in state.builds.values() if each.state == "passed"], 0
     for builds in (losses, passes) * ROUNDS:

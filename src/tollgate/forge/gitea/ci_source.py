@@ -4,6 +4,7 @@ import re
 
 import msgspec
 from msgspec import Struct, field
+from msgspec.structs import replace
 from yarl import URL
 
 from tollgate.base.config import Ci, Gitea
@@ -13,6 +14,7 @@ from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeRefused
 
 ACTIONS = "gitea-actions"
+REMEMBERED_RUNS = 50_000
 # Actions link to a job by a path with no host.
 _RUN = re.compile(r"(/.+/actions/runs/\d+)/jobs/\d+")
 # Actions report a cancelled job as `failure`, and older releases report a skipped one as `success`.
@@ -32,16 +34,34 @@ class _Status(_Report, kw_only=True):
     creator: wire.User | None = None
 
 
-class _Delivery(_Report, kw_only=True):
-    sha: str = ""
-    state: str = ""
-    sender: wire.User | None = None
-
-
 class _Run(Struct):
     id: int
     head_sha: str
     status: str
+    conclusion: str = ""
+    html_url: str = ""
+
+    def wrote(self, result: CheckResult) -> bool:
+        return bool(result.run) and self.html_url.endswith(result.run)
+
+
+class _Job(Struct):
+    name: str
+    run_id: int
+    head_sha: str
+    html_url: str
+    conclusion: str = ""
+
+
+class _Delivery(_Report, kw_only=True):
+    sha: str = ""
+    state: str = ""
+    sender: wire.User | None = None
+    workflow_job: _Job | None = None
+
+
+class _Jobs(Struct):
+    jobs: list[_Job] | None = None
 
 
 class _Runs(Struct):
@@ -54,6 +74,7 @@ class GiteaSource:
 
     def __init__(self, api: GiteaApi, settings: Gitea, ci: Ci) -> None:
         self._api, self._site, self._ci = api, URL(settings.url).origin(), ci
+        self._announced: dict[int, _Run] = {}
 
     async def history(self, commit: str) -> list[CheckResult]:
         statuses = dict[int, _Status]()
@@ -63,10 +84,55 @@ class GiteaSource:
             statuses[status.id] = status
             if status.id == 1 and len(statuses) > 1:
                 break
-        return _without_reruns([self._result(each, each.creator) for _, each in sorted(statuses.items())])
+        history = _without_reruns([self._result(each, each.creator) for _, each in sorted(statuses.items())])
+        passed = {each.name: each for each in history if (each.by, each.state) == (ACTIONS, "passed")}
+        if str(self._ci.account).casefold() != ACTIONS or passed.keys().isdisjoint(self._ci.checks):
+            return history
+        # Jobs may share a name, and Gitea writes no status that repeats that name's last state. So only the
+        # list of jobs shows which have yet to pass.
+        runs = await self._runs_of(commit)
+        waiting = await self._with_unpassed_jobs(runs, history)
+        kept = [
+            each
+            for each in history
+            if not (each.state == "running" and each.name in passed and any(run.wrote(each) for run in runs))
+        ]
+        return kept + [replace(passed[name], state="running") for name in passed.keys() & waiting]
+
+    async def _with_unpassed_jobs(self, runs: list[_Run], history: list[CheckResult]) -> set[str]:
+        """The names under which such jobs report. A run with no status of a job may use any that fits."""
+        names = set[str]()
+        for run in runs:
+            if run.conclusion == "success":
+                continue
+            path = f"{self._api.repo}/actions/runs/{run.id}/jobs"
+            async for job in self._api.paged(path, _Jobs, lambda page: page.jobs or []):
+                if job.conclusion != "success":
+                    fitting = [
+                        each for each in history if each.name.rpartition(" (")[0].endswith(f" / {job.name}")
+                    ]
+                    own = [*filter(run.wrote, fitting)]
+                    names.update(each.name for each in own or fitting)
+        return names
+
+    async def _runs_of(self, commit: str) -> list[_Run]:
+        path = f"{self._api.repo}/actions/runs?head_sha={commit}"
+        runs = self._api.paged(path, _Runs, lambda page: page.workflow_runs or [])
+        try:
+            return [run async for run in runs if run.head_sha == commit]
+        except ForgeRefused as error:
+            # Release 1.25 lists runs only for an owner. The webhook tells of each one too.
+            await self._api.confirm(error, 403)
+            return [run for run in self._announced.values() if run.head_sha == commit]
 
     def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:
         delivery = msgspec.json.decode(body, type=_Delivery)
+        # There is no `workflow_run` event for a workflow that main lacks.
+        if job := delivery.workflow_job:
+            page = job.html_url.rpartition("/jobs/")[0]
+            self._announced[job.run_id] = _Run(job.run_id, job.head_sha, "", html_url=page)
+            if len(self._announced) > REMEMBERED_RUNS:
+                del self._announced[next(iter(self._announced))]
         return (delivery.sha, self._result(delivery, delivery.sender)) if delivery.context else None
 
     async def cancel(self, commit: str) -> None:

@@ -11,6 +11,7 @@ from tollgate.forge.gitea.api import GiteaApi, segment
 from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup, context_of
 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
+CI_EVENTS = ("status", "workflow_job")
 
 
 async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: bool) -> Setup:
@@ -36,7 +37,7 @@ async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: b
         ),
     }
     problems = [f"In the Gitea repository's settings, {need}." for need, met in needs.items() if not met]
-    if has_ci and not any("status" in (hook.events or ()) for hook in hooks):
+    if has_ci and not any({*CI_EVENTS} <= {*(hook.events or ())} for hook in hooks):
         problems.append("Run `tollgate gitea connect` again, so that the webhook tells of the CI's results.")
     if hidden := await rights.hidden_teams(api, rule):
         teams = ", ".join(hidden)
@@ -68,7 +69,7 @@ async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str, *, has
     if counted := every.get(branch) or earlier:
         url += f"&since={min(map(_connected_at, counted))}"
     target = {"url": url, "content_type": "json", "secret": secret}
-    events = ["pull_request", "status"] if has_ci else ["pull_request"]
+    events = ["pull_request", *CI_EVENTS] if has_ci else ["pull_request"]
     hook = {"type": "gitea", "active": True, "events": events, "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
     for each in earlier:

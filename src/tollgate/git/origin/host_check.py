@@ -19,6 +19,16 @@ _ABOUT_SIGNATURES = re.compile(r"(?i)\b(un)?(signed|verified)\b|signature")
 _KEY_CHECK_REF = f"refs/tollgate/check/{secrets.token_hex(8)}"
 
 
+def with_remedy(refusal: PushRefused) -> str:
+    """Of a landing. The gate's key or an author's may have lost the host's trust since the approval."""
+    if not _ABOUT_SIGNATURES.search(str(refusal)):
+        return str(refusal)
+    return (
+        f"{refusal}. Run `tollgate check` to see whether the host takes the gate's own signature. If it does,"
+        " an author's commit is at fault: withdraw its change"
+    )
+
+
 class HostCheck:
     def __init__(self, mirror: Mirror, origin: Origin) -> None:
         self._mirror, self._objects, self._origin = mirror, mirror.objects, origin
