@@ -36,9 +36,9 @@ class InstantPool(rig.FakePool):
 
 
 class Bench:
-    def __init__(self, leader) -> None:
+    def __init__(self, leader, busy_seconds: float) -> None:
         self.leader, self.engine, self.state = leader, leader.engine, leader.engine.state
-        self.streams = set()
+        self.streams, self.busy_seconds = set(), busy_seconds
 
     def extend(self, tip: Candidate, changes: Iterable[Change]) -> list[Candidate]:
         extend = self.engine.submit(lambda gate, _: gate.planner.extend)
@@ -53,7 +53,8 @@ class Bench:
         merges, sent = self.leader._assembler.merges, self.bytes_sent()
         waits = []
         while waiting:
-            await asyncio.sleep(0.01)
+            time.sleep(self.busy_seconds)  # noqa: ASYNC251
+            await asyncio.sleep(0 if self.busy_seconds else 0.01)
             self.bytes_sent()
             assert not (ended := [build for build in waiting if not build.live]), ended[0]
             waiting = [build for build in waiting if build.state == "waiting"]
@@ -90,7 +91,7 @@ def compatible(whole: Workload, count: int) -> Workload:
     return Workload(whole.header, tuple(kept.values()))
 
 
-async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared: bool) -> None:
+async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared: bool, busy: float) -> None:
     workload = compatible(load_workload(name, 1), ahead + BEHIND)
     repository, chance = Repository(folder / "authors.git", workload, is_lean=True), random.Random(1)
     commits = []
@@ -107,7 +108,7 @@ async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared
         site.config = replace(
             site.config, jobs=(replace(site.config.jobs[0], runs_all_tests=not undeclared),)
         )
-        bench = Bench((await site.elect()).leader)
+        bench = Bench((await site.elect()).leader, busy / 1000)
         for first in range(0, len(commits), 250):
             await asyncio.gather(*map(site.approve, commits[first : first + 250]))
         # As in a coordinator, which makes no full collections while it is busy.
@@ -132,13 +133,14 @@ async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared
 @click.option("--ahead", default=2000, show_default=True, type=click.IntRange(2 * LANDED, 10_000))
 @click.option("--undone", default=0.01, show_default=True, help="The share of changes that the next undoes.")
 @click.option("--undeclared", is_flag=True, help="The job does not declare runs_all_tests.")
-def main(workload: str, ahead: int, undone: float, undeclared: bool) -> None:
+@click.option("--busy", default=0.0, help="Milliseconds of other work in each round of the event loop.")
+def main(workload: str, ahead: int, undone: float, undeclared: bool, busy: float) -> None:
     with (
         tempfile.TemporaryDirectory(prefix="tollgate-dispatch-") as folder,
         mock.patch.dict(POLICIES, classic=Idle),
         mock.patch.multiple(rig, FakePool=InstantPool, PATIENCE_SECONDS=900),
     ):
-        uvloop.run(measure(Path(folder), workload, ahead, undone, undeclared))
+        uvloop.run(measure(Path(folder), workload, ahead, undone, undeclared, busy))
 
 
 if __name__ == "__main__":
