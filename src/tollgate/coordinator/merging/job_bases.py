@@ -207,7 +207,7 @@ class JobBases:
         for id, cut in reversed(cuts.items()):
             stretch = await self._stretch(id, cut, main)
             hidden = known[id, cut.after] = await self._hidden.after(hidden, stretch, view.true_base)
-        return list(hidden.work)
+        return list(hidden.work())
 
     def _known_in(self, view: _View) -> dict[_Place, Hidden]:
         if view not in self._views:

@@ -6,6 +6,7 @@ to note a path has the tree's version. So the answer for a tree follows from tha
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from dataclasses import dataclass
 from itertools import islice
 from typing import NamedTuple
 
@@ -23,17 +24,28 @@ class Stretch(NamedTuple):
     leaves: Mapping[bytes, Entry]
 
 
-class Hidden(NamedTuple):
+@dataclass(eq=False)
+class Hidden:
     """For one base, and the tree at the end of `stretch`."""
 
     paths: Set[bytes]
-    # All the work so far, in order. Each has those of the paths that it touches, and few others.
-    work: Sequence[Touched]
     stretch: Stretch
     below: "Hidden | None"
+    known_work: Sequence[Touched] | None = None
+
+    def work(self) -> Sequence[Touched]:
+        """All the work so far, in order. Each has those of the paths that it touches, and few others."""
+        if self.known_work is None:
+            stretches, lower = list[Stretch](), self
+            while lower.below:
+                stretches.append(lower.stretch)
+                lower = lower.below
+            involved = (each for each in reversed(stretches) if not self.paths.isdisjoint(each.leaves))
+            self.known_work = _only(self.paths, (work for each in involved for work in each.work))
+        return self.known_work
 
 
-NOTHING_HIDDEN = Hidden(frozenset(), (), Stretch((), {}), None)
+NOTHING_HIDDEN = Hidden(frozenset(), Stretch((), {}), None, ())
 
 
 class _Files(dict[bytes, Entry]):
@@ -75,16 +87,13 @@ class HiddenPaths:
         for some in _in_parts(leaves):
             paths.update([path for path in some if files[path] == leaves[path]])
             await self._turns.take()
+        hidden = Hidden(below.paths if paths == below.paths else paths, stretch, below)
+        if below.known_work is None:
+            return hidden
         if paths <= below.paths:
             more = _only(paths, stretch.work)
-            shared = below.paths if paths == below.paths else paths
-            return Hidden(shared, [*below.work, *more] if more else below.work, stretch, below)
-        stretches, lower = [stretch], below
-        while lower.below:
-            stretches.append(lower.stretch)
-            lower = lower.below
-        involved = (each for each in reversed(stretches) if not each.leaves.keys().isdisjoint(paths))
-        return Hidden(paths, _only(paths, (work for each in involved for work in each.work)), stretch, below)
+            hidden.known_work = [*below.known_work, *more] if more else below.known_work
+        return hidden
 
     async def _look_up(self, work: Sequence[Touched], files: _Files, leaves: dict[bytes, Entry]) -> None:
         for some in _in_parts(path for each in work for path in each.files):
