@@ -44,13 +44,15 @@ def cell(tally: Tally) -> str:
     "--suspects", default=150_000, help="For each cell. With none failed, 150,000 show 20 a million."
 )
 @click.option("--seconds", default=float("inf"), help="Ends a cell early, after so much processor time.")
+@click.option("--named", is_flag=True, help="The job names its test in every world, as short runs need.")
 @click.option("--first-seed", default=0)
 @click.option("--method", type=click.Choice(get_args(Method)), default="quick", help="See `Method`.")
 @click.option("--jobs", default=7)
-def main(groups, worlds, rules, queue, suspects, seconds, first_seed, method, jobs) -> None:
+def main(groups, worlds, rules, queue, suspects, seconds, named, first_seed, method, jobs) -> None:
     chosen = {
         name: each for group in groups for name, each in GROUPS[group].items() if re.search(worlds, name)
     }
+    chosen = {name: replace(world, named=named or world.named) for name, world in chosen.items()}
     settings = [replace((RULES | SHORT_RULES)[rule], busy=queue == "busy") for rule in rules]
     seeds = range(first_seed, first_seed + suspects)
     print("| World | " + " | ".join(rules) + " |\n|" + " --- |" * (len(rules) + 1))

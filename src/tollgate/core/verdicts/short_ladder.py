@@ -28,8 +28,9 @@ MACHINES = 3
 LOST_TO_AN_OUTAGE = 14
 
 
-def terms(machines: int, *, thorough: bool, is_unsteady: bool) -> ShortTerms:
-    runs = FAILURES if thorough else UNSTEADY_RUNS if is_unsteady else FEWEST_RUNS
+def terms(machines: int, *, thorough: bool, is_unsteady: bool, is_own: bool) -> ShortTerms:
+    """Unless the first failure `is_own`, by this very tree, it may have had another cause."""
+    runs = FAILURES if thorough else UNSTEADY_RUNS if is_unsteady else FEWEST_RUNS + (not is_own)
     return ShortTerms(runs, min(MACHINES, machines))
 
 

@@ -41,7 +41,12 @@ class ShortPlanner:
             shard = lead.build.sign_of(lead.cause)[1]
             if shard in self._focusing and (firsts := first_failures([lead])):
                 is_unsteady = suspect.id in state.ladders or lead.cause in state.flaky_tests
-                terms = short_ladder.terms(self._pauses.machines, thorough=thorough, is_unsteady=is_unsteady)
+                terms = short_ladder.terms(
+                    self._pauses.machines,
+                    thorough=thorough,
+                    is_unsteady=is_unsteady,
+                    is_own=lead.build.candidate == suspect.id,
+                )
                 also = debts.to_blame(state, suspect, base.depth)
                 return Setup(
                     base=base, also=also, only=(shard,), firsts=firsts, priority=priority, short=terms
