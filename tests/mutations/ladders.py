@@ -42,6 +42,8 @@ LISTED = {
     ],
     ("core/verdicts/short_trial.py", SHORT): [
         ("a whole build fails that test", ' == "tests" and each.told_of(self._test)', ' == "tests"'),
+        ("two whole builds fail it", "LEAST_FAILURES - len(told)", "0"),
+        ("one of them after a sentry's pass", "max(told, default=0) < passed_at", "0"),
         ("a sentry passes after that", "each.ended_index > deciding.told_of(self._test)", "True"),
         ("short runs need a green main", " or self._is_main_in_doubt:", ":"),
     ],

@@ -132,6 +132,23 @@ def test_a_whole_build_must_fail_that_very_test(gate):
     assert not is_ever_proven(gate, within=FAILS_AT + 3 * SHORT_RUN)
 
 
+@pytest.mark.parametrize("struck", [1, 3], ids=["one flake", "one outage"])
+def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by(gate, struck):
+    unlucky = [gate.starts("B") for _ in range(struck)]
+    gate.is_lucky = lambda build: build.kind == "chain" and build not in unlucky
+    ladder = gate.accuses("B")
+    assert ending(gate, ladder) == "proved"
+    assert not is_ever_proven(gate, within=2 * RUN)
+    assert gate.world.state.passed(gate.tree("B"))
+
+
+def test_one_whole_failure_is_not_enough_though_it_comes_late(gate):
+    assert ending(gate, gate.accuses("B")) == "proved"
+    unlucky = gate.world.state.chain_builds(gate.tree("B"))[0]
+    gate.is_lucky = lambda build: build.kind == "chain" and build is not unlucky
+    assert not is_ever_proven(gate, within=2 * RUN)
+
+
 def test_a_sentry_must_pass_after_that_failure(gate):
     assert ending(gate, gate.accuses("B")) == "proved"
     gate.is_slow = lambda build: build.is_short

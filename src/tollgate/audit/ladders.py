@@ -206,6 +206,12 @@ class _ShortCheck(_Check):
             "its test did not pass without it and fail with it twice in turn",
         )
         self._require(self._fails(self._deciding), "that build did not fail as its ladder did")
+        own = (each for each in self._history.builds.values() if each.candidate is self._suspect)
+        named = [at for each in own if each.planned["kind"] == "chain" and (at := _told(each, self._causes))]
+        self._require(
+            len(named) >= CHAIN_FAILURES and max(named) > self._ended(turns[0]),
+            "its test did not fail two whole builds, one of them after a pass without it",
+        )
         self._require(
             last in passes
             and self._is_control(last, self._deciding)

@@ -1,4 +1,8 @@
-"""What a verdict needs besides a short ladder: a whole build that fails the test, and a sentry after that."""
+"""What a verdict needs besides a short ladder: whole builds that fail the test, and a sentry after that.
+
+A good change may make a test need the ones before it. So two chain builds must fail it, one of them after a
+sentry has passed, which neither one flake nor one outage explains.
+"""
 
 from collections import Counter
 from collections.abc import Sequence
@@ -9,7 +13,7 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.ladder import is_a_defect
 from tollgate.core.verdicts.ladder_trial import LadderTrial
-from tollgate.core.verdicts.proof import Proof
+from tollgate.core.verdicts.proof import LEAST_FAILURES, Proof
 from tollgate.core.verdicts.short_ladder import FEWEST_RUNS, ShortEvidence
 from tollgate.core.verdicts.trial import Needs
 
@@ -39,12 +43,13 @@ class ShortTrial:
     @property
     def is_mistaken(self) -> bool:
         """Whether the chain builds keep failing in another way, as when a change has two defects."""
-        later = [each for each in self._failed if each.ended_index > self._ladder.opened_index]
+        if self._deciding and not self._lacking():
+            return False
+        others = (each for each in self._failed if not each.told_of(self._test) or each.reason != "tests")
+        later = [each for each in others if each.ended_index > self._ladder.opened_index]
         named = Counter(test for each in later for test in each.named_at)
         is_repeated = max(named.values(), default=0) > 1
-        return not self._deciding and (
-            is_repeated or is_a_defect(later, self._state.trend.median_run_seconds)
-        )
+        return is_repeated or is_a_defect(later, self._state.trend.median_run_seconds)
 
     def may_yet_fail_alike(self, build: Build) -> bool:
         """Of a running chain build in which some shard has failed."""
@@ -60,10 +65,19 @@ class ShortTrial:
         later = (each for each in self.evidence.passes if each.ended_index > deciding.told_of(self._test))
         return next((each for each in later if bases.selects_all_of(self._state, each, deciding)), None)
 
+    def _lacking(self) -> int:
+        """How many more chain builds must name the test."""
+        told = [at for each in self._tries() if (at := each.told_of(self._test))]
+        passed_at = min((each.ended_index for each in self.evidence.passes), default=0)
+        return max(LEAST_FAILURES - len(told), max(told, default=0) < passed_at)
+
+    def _tries(self) -> list[Build]:
+        builds = [each for each in self._state.chain_builds(self._suspect) if not each.excused]
+        return proof.fit_to_blame(self._state, self._suspect, builds)
+
     def _hopeful(self) -> list[Build]:
         """The chain builds that decide, or still may."""
-        live = [each for each in self._state.chain_builds(self._suspect) if each.live and not each.excused]
-        return [*self._deciding, *proof.fit_to_blame(self._state, self._suspect, live)]
+        return [*self._deciding, *(each for each in self._tries() if each.live)]
 
     def next_last_control(self, now: float) -> tuple[float, Build] | None:
         """When to start a sentry that will pass just after the deciding failure, and on whose diff."""
@@ -83,7 +97,7 @@ class ShortTrial:
         cited = self._ladder.cited
         if not cited or self.has_passed or self.evidence.setback() or self._is_main_in_doubt:
             return None
-        for build in self._deciding:
+        for build in () if self._lacking() else self._deciding:
             if last := self._last_control(build):
                 return Proof(cited.first, cited.control, build, last.id, cited.second)
         return None
@@ -94,7 +108,8 @@ class ShortTrial:
         is_told = any(each.told_of(self._test) for each in hopeful)
         # A large pool affords a spare, since a flake or a straggler would cost a run.
         wanted = 1 + (self.evidence.runs_needed > FEWEST_RUNS)
-        builds = 0 if is_told else max(0, wanted - len(hopeful))
+        awaited = sum(not each.told_of(self._test) for each in hopeful)
+        builds = max(0, 0 if is_told else wanted - awaited, self._lacking() - awaited)
         if not self._is_main_in_doubt:
             return Needs(builds)
         serving = sum(each.live for each in controls.of(self._state, self._suspect))

@@ -127,7 +127,8 @@ class LadderReferee:
             is_apart = second.started_at >= control.started_at + margin
             promise(3, passed and is_early and is_late and is_apart, f"one outage may explain {what}")
 
-    def check_verdict(self, record: Json, deciding: Attempt, last: Attempt) -> None:
+    def check_verdict(self, record: Json, deciding: Attempt, last: Attempt, own: list[Attempt]) -> None:
+        """`own` are all the builds of its tree."""
         change, ladder = record["change"], self._ladders.get(deciding.path)
         promise(3, ladder and ladder.cited, f"change {change} has no complete ladder")
         assert ladder and ladder.cited
@@ -137,6 +138,9 @@ class LadderReferee:
         if "short" in ladder.setup:
             failed = deciding.reason == "tests" and ladder.told(deciding)
             promise(3, failed, f"build {deciding.id} did not fail its ladder's test")
+            named = [at for each in own if each.kind == "chain" and (at := ladder.told(each))]
+            is_repeated = len(named) > 1 and max(named) > self._builds[record["control"]].ended
+            promise(3, is_repeated, f"chance may have failed the whole builds of change {change}")
             is_last = last in ladder.sentries and last.confirmed and last.ended > failed
             promise(3, is_last, f"an outage may be going on since build {last.id}")
             return

@@ -528,7 +528,7 @@ class Referee:
         self._check_reason(id, build, ahead)
         if build.reason in ("tests", "timeout") and record["second_failure"]:
             last = self.builds[record["last_control"]]
-            self._ladders.check_verdict(record, build, last)
+            self._ladders.check_verdict(record, build, last, self._builds_like(build))
             self._check_pass_without(id, last, build)
             promise(3, last.path is ahead.path, f"build {last.id} is not main without change {id}")
         elif build.reason in ("tests", "timeout"):
