@@ -83,6 +83,21 @@ async def test_a_coordinator_that_freezes_is_left_for_another(coordinator):
     assert frozen.is_set()
 
 
+async def test_once_every_coordinator_has_been_slow_it_waits_longer_for_them(coordinator, monkeypatch):
+    async def slow_health():
+        await asyncio.sleep(0.3)
+        return json_response({})
+
+    async def slow_answer(_):
+        await asyncio.sleep(1.5)
+        return json_response("ok")
+
+    monkeypatch.setattr("tollgate.api.client.PROBE_SECONDS", 0.2)
+    urls = [await coordinator(slow_answer, health=slow_health) for _ in range(2)]
+    async with Client(urls, "t", patience=10) as client:
+        assert await client.get("/v1/status") == "ok"
+
+
 async def test_out_of_patience_it_gives_the_gates_reason_before_a_refused_connection(coordinator):
     async with Client(
         [await coordinator((503, {"error": "no quorum"})), reserve_url()], "t", patience=0

@@ -83,6 +83,8 @@ class Client:
         self._session = client_session(tls_ca)
         self._current: str | None = None
         self._probes: dict[str, asyncio.Task[bool]] = {}
+        # When a probe of each last ran out of time.
+        self._silent_at: dict[str, float] = {}
 
     async def __aenter__(self) -> Self:
         return self
@@ -175,10 +177,15 @@ class Client:
 
         async def answers() -> bool:
             # With nowhere else to go, a slow coordinator is worth waiting for.
-            limit = PROBE_SECONDS if len(self.urls) > 1 else 10 * PROBE_SECONDS
+            patient = 10 * PROBE_SECONDS
+            silent = {each for each, at in self._silent_at.items() if time.monotonic() - at < 3 * patient}
+            limit = PROBE_SECONDS if set(self.urls) - silent - {url} else patient
             try:
                 async with asyncio.timeout(limit), self._session.get(f"{url}/healthz"):
                     return True
+            except TimeoutError:
+                self._silent_at[url] = time.monotonic()
+                return False
             except NO_ANSWER:
                 return False
 

@@ -129,6 +129,8 @@ class Assembler:
         if candidate.probe:
             builds = self._state.builds_of(candidate)
             return await self.probes.tree_of(builds[0], candidate.probe) if builds else None
+        if self._abandoned(candidate) and not self._known(candidate):
+            return None
         merged, steps = self._path_to(candidate)
         while merged and steps:
             step = steps.pop()
@@ -246,6 +248,8 @@ class Assembler:
         await race(self._chain_lane.run(), self._scout_lane.run(), self.probes.keep_listing())
 
     async def _serve(self, candidate_id: int, *, in_background: bool = False) -> None:
+        # A cut abandons thousands in a row, and none of those waits for anything.
+        await self._turns.take(in_background=in_background)
         try:
             with self._engine.faults.contained("the making of a tree"):
                 if not await self.tree_of(candidate_id, in_background=in_background):
