@@ -61,8 +61,8 @@ def play(team: teams.GitHubTeam, an_hour: float, count: int, checks: int) -> dic
         time.sleep(max(0, began + at - time.time()))
         next(lives[number])
     pulls = [teams.GitHubPullRequest(team, each) for each in team.repo.pulls[-count:]]
-    while not all("Merged as" in each.status()["description"] for each in pulls):
-        time.sleep(1)
+    for pull in pulls:
+        pull.shows("Merged as")
     used = limits.used - before
     return {
         "seconds after the last approval": round(time.time() - began - steps[-1][0]),

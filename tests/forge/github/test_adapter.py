@@ -181,3 +181,17 @@ async def test_the_gates_are_counted_again_only_once_a_look_shows_another_label(
         await forge.recount_gates()
         costs.append(team.server.calls["GraphQL"])
     assert costs == [1, 0, 1] and forge.standing.gated == {"main", "release"}
+
+
+async def test_a_check_that_passes_during_the_first_look_calls_for_another(team, forge):
+    team.require(checks=("lint",))
+    pull = await forge.pull(team.open("a").number)
+    passed = {
+        "repository": {"full_name": model.REPO},
+        "sha": pull.head,
+        "context": "lint",
+        "state": "success",
+    }
+    forge._news.in_webhook(msgspec.convert(passed, wire.Delivery))
+    assert (await forge.ruling(pull, set())).pending
+    assert [(await forge.updated(time.time() + 60)).news for _ in range(2)] == [[pull.number], []]

@@ -208,7 +208,8 @@ class GitHubForge:
         if self._unprovable is not None:
             self._unprovable.update(unmet.unprovable)
         self._news.required = {each.name.casefold() for each in found.checks}
-        self._news.rulings[pull.number] = ruling = await rule_on(self._api, pull, people, found, unmet)
+        ruling = await rule_on(self._api, pull, people, found, unmet)
+        self._news.note_ruling(pull.reading, ruling)
         if self._deliveries.is_awaited(pull, min(LOG_WAIT_SECONDS, self._settings.hold_seconds / 2)):
             return replace(ruling, unsettled="it has just changed, and GitHub has yet to say how")
         return ruling

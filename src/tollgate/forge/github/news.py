@@ -47,7 +47,15 @@ class News:
         self._read: dict[int, tuple[object, ...]] = {}
         # The names of the required checks, and the last ruling on each pull request.
         self.required: set[str] = set()
-        self.rulings: dict[int, Ruling] = {}
+        self._rulings: dict[int, Ruling] = {}
+        # By commit, when a check last ended. If that was during a look, the next listing asks for another.
+        self._checked_at: dict[str, float] = {}
+        self._overtaken: set[int] = set()
+
+    def note_ruling(self, pull: wire.PullRequest, ruling: Ruling) -> None:
+        self._rulings[pull.number] = ruling
+        if ruling.blocker and self._checked_at.get(pull.head_ref_oid, 0) >= pull.read_at:
+            self._overtaken.add(pull.number)
 
     def in_webhook(self, news: wire.Delivery) -> Hint:
         # An App hears of every repository that it is installed on.
@@ -72,14 +80,18 @@ class News:
             asks = self._is_request(review.state.upper(), review.body or "", news.label)
             return [pull.number] if asks or (pull.number in self._read and news.action in _ACTIONS) else []
         check = news.check_run or wire.Subject(name=news.context, head_sha=news.sha, conclusion=news.state)
-        if check.name.casefold() not in self.required:
-            return []
         if (state := (check.conclusion or "").upper()) in UNDECIDED:
+            return []
+        self._checked_at.pop(check.head_sha, None)
+        self._checked_at[check.head_sha] = time.monotonic()
+        if len(self._checked_at) > MOST_REMEMBERED:
+            del self._checked_at[next(iter(self._checked_at))]
+        if check.name.casefold() not in self.required:
             return []
         # A pass matters only to one that is blocked, and a failure only to one that is not yet refused.
         return [
             number
-            for number, ruling in self.rulings.items()
+            for number, ruling in self._rulings.items()
             if self.heads.get(number) == check.head_sha
             and (ruling.blocker if state in PASSED else not ruling.refusal)
         ]
@@ -101,7 +113,8 @@ class News:
                     found.append(pull.number)
             if len(recent) < len(page.shown) or not page.next.has_next_page or (most and len(heads) >= most):
                 since = self._api.clock.earliest(began) - OVERLAP_SECONDS
-                return Listing(found[::-1], heads, since, detours, dates)
+                news, self._overtaken = [*self._overtaken, *reversed(found)], set()
+                return Listing(news, heads, since, detours, dates)
             after = page.next.end_cursor
 
     def note_reading(self, pull: wire.Summary, *, glance: bool) -> None:
@@ -116,7 +129,7 @@ class News:
             self.heads[pull.number] = pull.head_ref_oid
         else:
             self.heads.pop(pull.number, None)
-            self.rulings.pop(pull.number, None)
+            self._rulings.pop(pull.number, None)
 
     def _is_request(self, review: str, comment: str, label: wire.Label | None) -> bool:
         """Whether it asks for a merge, or objects to one."""

@@ -1,5 +1,6 @@
 """Reads pull requests, many in one query. A null is taken for "none" only where GitHub reports no error."""
 
+import time
 from collections.abc import Sequence
 
 from tollgate.forge.github import queries, wire
@@ -20,6 +21,7 @@ async def read_pulls(api: GitHubApi, branch: str, numbers: Sequence[int]) -> lis
 
 async def _read_batch(api: GitHubApi, branch: str, numbers: Sequence[int]) -> list[wire.PullRequest | None]:
     asked = dict(zip(queries.pull_names(len(numbers)), numbers, strict=True))
+    began = time.monotonic()
     most_pages = MOST_SHARED_PAGES if len(numbers) > 1 else MOST_PAGES
     reply = await api.all_pages(
         queries.pulls(len(numbers)), most_pages, branch=f"refs/heads/{branch}", **asked
@@ -27,6 +29,7 @@ async def _read_batch(api: GitHubApi, branch: str, numbers: Sequence[int]) -> li
     pulls = [_pull(reply, name, number) for name, number in asked.items()]
     for pull in filter(None, pulls):
         pull.protection, pull.gate_labels = classic_rule(reply, branch), reply.data["labels"]
+        pull.read_at = began
     return pulls
 
 

@@ -372,6 +372,8 @@ class PullRequest(Summary):
     protection: "Protection | None" = None
     # And a value that changes whenever a gate's label comes or goes.
     gate_labels: Any = None
+    # And when its reading began, by the monotonic clock.
+    read_at: float = 0
 
     @property
     def checks(self) -> list[Check]:
