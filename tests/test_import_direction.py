@@ -44,12 +44,11 @@ PARTS = {
     "coordinator": (
         "faults storage merging restore landing status history approvals service leadership http ."
     ),
-    "policy.scouted": "tuning inference planning .",
     "lab": "workloads sim bench verdicts",
 }
 FORBIDDEN = {
-    # It forms beliefs, and only `planning` acts on them.
-    "policy.scouted.inference": "core.planner",
+    # They form beliefs, and only the other modules act on them.
+    **{f"policy.scouted.{name}": "core.planner" for name in ("evidence", "likelihood", "weighing", "blame")},
     # It must reach no code that decides.
     "audit": "api.schemas",
     # Only the leader talks to the origin and to other servers.

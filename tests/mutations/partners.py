@@ -29,11 +29,3 @@ MUTATIONS = {
     for file, checks in LISTED.items()
     for check in checks
 }
-MUTATIONS[
-    Mutation(
-        "policy/scouted/inference/blame.py",
-        "only a pass clears another partner",
-        'build.state == "passed" and not build.only and ',
-        "",
-    )
-] = ["tests/policy/test_blame.py"]

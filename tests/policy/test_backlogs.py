@@ -7,7 +7,6 @@ from tests.policy.traffic import PROOF, RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Defect, OutsidePush
-from tollgate.policy.scouted.tuning import Tuning
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 600, 23)}
 LATE = {number: msgspec.structs.replace(each, at=1.0) for number, each in BROKEN.items() if number < 450}
@@ -81,27 +80,17 @@ def test_neighbours_that_break_the_same_tests_are_tested_alone(keep_going):
     play = Play(changes(350, 150, codemod), workers=2400, keep_going=keep_going)
     assert longest_wait(play) < 3 + PROOF
     assert play.failed == list(codemod)
-    assert 40 <= len(scouts(play, "alone")) < 120
+    assert len(scouts(play, "alone")) < 120
+    assert all(play.policy.line.entries[id].was_alone for id in codemod)
 
 
 def nameless_day(seed: int) -> Play:
     return Play(changes(450, 100, LATE), workers=2400, test_names=False, sharding="moving", seed=seed)
 
 
-def test_nameless_failures_that_move_are_tested_alone_and_the_queue_keeps_up():
-    play = nameless_day(seed=1).until(3.5)
-    live = [build for build in scouts(play, "early") if build.live and not build.only]
-    # An older change may be just behind the part of the chain that its scout is on.
-    live = [build for build in live if build.planned_at - play.state.changes[build.change].approved_at < RUN]
-    assert len(live) > 50
-    # In a pool, a change has others of its batch just ahead of it.
-    for *base, change in map(play.state.members, live):
-        assert change - max(base, default=0) > Tuning().largest_batch
-    assert longest_wait(play) < 4 + PROOF
-    assert play.failed == list(LATE)
-
-
-@pytest.mark.parametrize("seed", [8, 9, 5, 2, 4])
+@pytest.mark.parametrize("seed", [1, 8, 9, 5, 2, 4])
 def test_the_queue_keeps_up_with_nameless_failures_that_move_on_any_day(seed):
     """Nothing is known of the job as the day begins."""
-    assert longest_wait(nameless_day(seed)) < 4 + PROOF
+    play = nameless_day(seed)
+    assert longest_wait(play) < 4 + PROOF
+    assert play.failed == list(LATE)

@@ -88,6 +88,11 @@ def test_a_new_leader_cancels_nothing_if_there_is_no_news():
     assert not cancelled_chain_builds(play, 2, "does not merge there")
 
 
+def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
+    play = long_queue(FAILOVER).until(3)
+    assert not given_up(play, "land")
+
+
 def test_a_new_leader_that_finds_a_push_under_way_goes_on():
     kill = Fault(at=1.22 * RUN, kind="kill", target="leader", seconds=1)
     play = Play([*changes(300, 100), kill], delays=Delays(failover=1, push=RUN / 20, read=RUN / 50))
@@ -121,14 +126,14 @@ def test_a_promotion_in_a_moving_queue_clears_nobody_who_will_fail():
 def test_what_happens_during_the_recall_is_heard_once():
     play = long_queue(FAILOVER, Withdraw(at=2.04 * RUN, id="c500"), builds_per_step=10).until(2.3)
     play.sim.gate.step(play.sim.now)
-    recorder = play.policy.recorder
-    assert [id for id in recorder.columns.ids if id in play.state.queue] == play.state.queue
-    list(recorder.read(bool, RUN))
-    read = (build for build in play.state.live() if build.kind == "chain" or not build.is_of_ladder)
-    live = {build.id for build in read if build.purpose != "partner"}
-    open_shards = {id for id, each in recorder.observations.items() if any(map(math.isnan, each.reach))}
-    assert open_shards == live
-    failures = [(f.build, f.signature) for each in recorder.observations.values() for f in each.failures]
+    policy, builds = play.policy, play.state.builds
+    assert [entry.change.id for entry in policy.line.queued(0, policy.line.end)] == play.state.queue
+    evidence, long_ago = policy.evidence, 2.25 * RUN
+    running = {id for id, row in evidence.rows.items() if any(map(math.isnan, evidence.reach[row]))}
+    begun = (each for each in play.chain_builds(live=True) if (each.started_at or math.inf) < long_ago)
+    assert running >= {each.id for each in begun if builds[each.id].live}
+    assert not [id for id in running if (evidence.build(id).ended_at or math.inf) < long_ago]
+    failures = [(each.build.id, each.key) for alike in evidence.by_sign.values() for each in alike]
     assert len(failures) == len(set(failures)) > 20
 
 
@@ -137,6 +142,7 @@ def test_what_landed_and_was_archived_is_still_in_main_after_a_push_from_outside
     play = Play([*changes(200, 100), push]).until(1.59)
     play.sim.world.archive_ended(1000)
     landed = [id for id, change in play.sim.world.archive.items() if change.state == "merged"]
-    columns = play.until(1.65).policy.recorder.columns
-    known = columns.bits(landed)
-    assert known and columns.holds(play.state.root) & known == known
+    policy = play.until(1.65).policy
+    entries = filter(None, map(policy.line.entries.get, landed))
+    known = sum(1 << entry.column - policy.evidence.first for entry in entries)
+    assert known and policy.evidence.tree(play.state.root) & known == known

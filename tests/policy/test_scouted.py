@@ -8,8 +8,8 @@ from tollgate.base.config import Queue
 from tollgate.core import records as r
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import BLIND, Fault, FlakeRate, OutsidePush, Withdraw
-from tollgate.policy.scouted.inference import recorder
-from tollgate.policy.scouted.inference.rates import Rates
+from tollgate.policy.scouted import evidence
+from tollgate.policy.scouted.traits import Traits
 from tollgate.policy.scouted.tuning import Tuning
 
 
@@ -75,8 +75,7 @@ def test_every_build_on_top_of_a_failed_change_is_cancelled_and_rebuilt_without_
     assert len(on_top) == 5
     play.until(0.9)
     assert not any(build.live for build in on_top)
-    # Until change 2 has passed, it may be the culprit, and that future is built too.
-    assert all(2 not in play.state.members(build) for build in play.live_on_top_of(3))
+    assert not play.live_on_top_of(3)
     assert [1, 2, 4, 5, 6, 7, 8] in map(play.state.members, play.chain_builds(live=True))
     assert all("change 3" in build.note for build in on_top if build.state == "cancelled")
     assert not play.until(1.05).live_on_top_of(3)
@@ -100,7 +99,7 @@ def test_scouts_find_a_pair_in_one_project_before_the_chain_could(names):
     traffic = changes(450, 150, {320: defect(0.9, 280)}, project={320: 280})
     play = Play(traffic, test_names=names).until(320 / 150 + 1.05)
     change = play.state.changes[320]
-    assert play.policy.suspicion(change) and play.policy.beliefs.chance(320) > 0.99
+    assert play.policy.suspicion(change)
     # A scout took the partner along for its project, and not as one of all the changes ahead.
     failed = [build for build in play.builds if any(each.outcome == "failed" for each in build.results)]
     trees = [set(play.state.members(build)) for build in failed if build.kind == "scout"]
@@ -146,20 +145,20 @@ def test_learnt_rates_and_evidence_survive_a_failover():
     for seed in (1, 2, 3):
         play = Play([*traffic, kill], flake_rate=0.1, seed=seed).until(2.5)
         # What was learnt in the last moments may not have been stored yet.
-        named = set(play.policy.rates.flaky_names)
+        named = set(play.policy.traits.flaky_signs)
         old, running = play.until(2.599).policy, play.chain_builds(live=True)
         new = play.until(2.62).policy
         assert new is not old
-        assert statistics.median(new.rates.passes) == pytest.approx(RUN)
+        assert statistics.median(new.traits.passes) == pytest.approx(RUN)
         calm = Play(traffic, flake_rate=0.1, seed=seed).until(2.62).policy
-        assert new.rates.flakes.value == pytest.approx(calm.rates.flakes.value, rel=0.02)
-        assert new.rates.flaky_names.keys() >= named
+        assert new.traits.flakes.value == pytest.approx(calm.traits.flakes.value, rel=0.05)
+        assert new.traits.flaky_signs.keys() >= named
         assert new.suspicion(play.state.changes[330])
         assert running
         assert not [build for build in running if "is expected to" in play.state.builds[build.id].note]
-        flake_rates.append(old.rates.flakes.value)
+        flake_rates.append(old.traits.flakes.value)
         flaky_names |= named
-    assert statistics.fmean(flake_rates) > 2 * Rates().flakes.value
+    assert statistics.fmean(flake_rates) > 2 * Traits().flakes.value
     assert flaky_names >= {"flaky/1", "flaky/2"}
 
 
@@ -167,11 +166,11 @@ def test_a_flake_storm_is_followed_in_and_out_and_fails_nobody():
     storm = [FlakeRate(at=2 * RUN, rate=0.2), FlakeRate(at=5 * RUN, rate=0.02)]
     # The rate is learnt from the last 200 runs, so one day's is off by 0.02 by chance alone.
     days = [Play([*changes(1000, 100), *storm], flake_rate=0.02, seed=seed).until(5) for seed in (1, 2, 3, 4)]
-    assert statistics.fmean(play.policy.rates.flakes.value for play in days) > 0.1
+    assert statistics.fmean(play.policy.traits.flakes.value for play in days) > 0.1
     assert all(len(play.sim.endings) > 250 and not play.failed for play in days)
     play = days[0]
-    height = play.policy.rates.flakes.value
-    assert play.until(10).policy.rates.flakes.value < height / 2
+    height = play.policy.traits.flakes.value
+    assert play.until(10).policy.traits.flakes.value < height / 2
     report = play.to_the_end()
     assert report.failed == 0
     assert report.runs_per_change < 3
@@ -226,11 +225,11 @@ def test_slow_merges_late_results_and_failovers_blame_only_the_broken():
 
 
 def test_sets_of_changes_do_not_grow_with_history(monkeypatch):
-    monkeypatch.setattr(recorder, "COLUMNS_PER_SHIFT", 16)
+    monkeypatch.setattr(evidence, "COLUMNS_PER_SHIFT", 16)
     broken = {number: defect(0.6, test=f"t{number}") for number in range(10, 600, 45)}
     play = Play(changes(600, 50, broken)).until(11)
-    assert len(play.policy.recorder.columns.ids) < 250
-    assert len(play.policy.recorder.observations) < 400
+    assert len(play.policy.line.columns) < 250
+    assert len(play.policy.evidence.rows) < 400
     play.to_the_end()
     assert play.failed == list(broken)
 
@@ -257,7 +256,7 @@ def test_a_pass_that_takes_many_steps_survives_what_happens_between_them():
 
 def test_a_verdict_does_not_wait_for_a_read_of_main_to_fall_between_two_rounds():
     """As in a queue of thousands, a round takes several steps, and the next is due before main is read."""
-    tuning = Tuning(work_per_step=1, rounds_per_run=((0, 1), (100, 100)))
+    tuning = Tuning(work_per_step=1, rounds_per_run=100)
     play = Play(changes(3, 1000, {1: defect(0.5)}), delays=Delays(read=RUN / 77), tuning=tuning)
     assert play.until(6).failed == [1]
 

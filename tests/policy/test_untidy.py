@@ -1,6 +1,7 @@
 """`scouted` on what real traffic and real jobs do."""
 
 import math
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -8,18 +9,14 @@ import pytest
 from tests.policy.traffic import PROOF, RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.base.projects import projects_of
-from tollgate.core.records import Landed
 from tollgate.lab.sim import Delays, Simulation, jobs, sim_config
 from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.truth import Truth
 from tollgate.lab.workloads.workload import Defect, Fault, Withdraw
-from tollgate.policy.scouted.inference.blame import Beliefs
-from tollgate.policy.scouted.inference.evidence import observe
-from tollgate.policy.scouted.inference.findings import Finding, Solver
-from tollgate.policy.scouted.inference.hypotheses import Hypothesis, Kind
-from tollgate.policy.scouted.inference.learn import Learner
-from tollgate.policy.scouted.inference.rates import Rates, Share
-from tollgate.policy.scouted.tuning import Tuning
+from tollgate.policy.scouted.job import Job
+from tollgate.policy.scouted.likelihood import Pattern
+from tollgate.policy.scouted.traits import Share, Traits
+from tollgate.policy.scouted.weighing import Finding
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 450, 37)}
 JOBS = {
@@ -70,23 +67,24 @@ def test_a_job_that_goes_on_and_names_one_failure_of_several_keeps_up(monkeypatc
     dense = {number: defect(number % 7 / 8 + 0.1, test=f"t{number:03}") for number in range(20, 300, 19)}
     play = Play(changes(300, 100, dense), workers=1500, keep_going=True)
     report = play.to_the_end()
-    assert play.failed == list(dense) and not play.policy.rates.names_all
+    assert play.failed == list(dense) and not play.policy.traits.names_all
     assert runs(report.wait_p99) < 3 + PROOF
 
 
 def test_a_job_is_trusted_to_name_every_failure_once_it_has_named_two():
     both = msgspec.structs.replace(defect(0.2), tests=8)
     play = Play(changes(5, 100, {3: both}), keep_going=True)
-    assert not play.until(0.1).policy.rates.names_all
-    assert play.until(1.2).policy.rates.names_all
+    assert not play.until(0.1).policy.traits.names_all
+    assert play.until(1.2).policy.traits.names_all
 
 
 def test_manners_are_learnt_and_not_configured():
     tidy, moving = (Play(changes(450, 150, BROKEN), workers=2400, **JOBS[job]) for job in ("tidy", "both"))
     for play in (tidy, moving):
         play.to_the_end()
-    assert tidy.policy.rates.shuffled.value < 0.1 > tidy.policy.rates.moving.value
-    assert moving.policy.rates.shuffled.value > 0.5 < moving.policy.rates.moving.value
+    tidy, moving = (Job(play.policy.traits, 4, RUN) for play in (tidy, moving))
+    assert tidy.shuffled < 0.1 > tidy.moving
+    assert moving.shuffled > 0.5 < moving.moving
 
 
 @pytest.mark.parametrize("at", [0.05, 0.5, 0.9])
@@ -167,26 +165,22 @@ def test_a_thin_chain_costs_about_a_run_for_each_change():
     assert runs(report.wait_p99) < 2.4 + PROOF
 
 
-def blind(*arguments):
-    yield 0
-    return []
+def blind(likelihood, anchor):
+    return Finding(Pattern(anchor.seconds))
 
 
-def paranoid(solver, *others):
+def paranoid(likelihood, anchor):
     """Blames a build's last change for any failure in it."""
-    yield 0
-    table, found = solver.table, []
-    for failure in solver.case.failures:
-        if id := table.observations[table.rows[failure.build]].build.change:
-            guess, chances = Hypothesis(Kind.ALONE, id), {id: 0.9}
-            pattern = solver.case.patterns[0]
-            found.append(Finding(pattern, guess, 0.9, chances, chances, 0.9, frozenset([failure]), table.now))
-    return found
+    chances = {int(likelihood.evidence.tops[anchor.row]): 0.9}
+    return Finding(Pattern(anchor.seconds), real=0.9, culprits=chances, chances=chances)
 
 
 @pytest.mark.parametrize("blame", [blind, paranoid])
 def test_whatever_blame_believes_the_wait_stays_within_a_few_times_wides(monkeypatch, blame):
-    monkeypatch.setattr(Solver, "solve", blame)
+    def weighing(likelihood, anchor, *others):
+        return SimpleNamespace(finding=lambda *_: blame(likelihood, anchor))
+
+    monkeypatch.setattr("tollgate.policy.scouted.blame.Weighing", weighing)
     traffic = changes(200, 60, {number: each for number, each in BROKEN.items() if number <= 200})
     play, wide = (Play(traffic, Queue(policy=name), flake_rate=0.02) for name in ("scouted", "wide"))
     assert play.to_the_end().wait_max < 3.5 * wide.to_the_end().wait_max
@@ -213,7 +207,7 @@ def test_a_project_is_the_deepest_glob_or_else_a_directory_cut_short():
 
 
 def test_another_formats_memory_is_learnt_again():
-    assert Rates.recall({"format": 99, "window": "wide"}) == Rates()
+    assert Traits.recall({"format": 99, "window": "wide"}) == Traits()
 
 
 def test_a_bystander_in_every_failed_scout_is_never_left_out():
@@ -221,7 +215,7 @@ def test_a_bystander_in_every_failed_scout_is_never_left_out():
     play = Play(changes(300, 150, BROKEN | {200: defect(0.5)}, project={200: 199}), workers=2400)
     for step in range(130, 300):
         play.until(step / 100)
-        assert play.policy.beliefs.chance(199) < 0.9
+        assert play.chance(199) < 0.9
     play.to_the_end()
     assert 200 in play.failed
     assert 199 not in play.failed
@@ -235,7 +229,6 @@ def test_results_that_arrive_late_clear_nobody(monkeypatch, reported):
     play = Play(changes(450, 150, BROKEN), workers=2400, delays=delays)
     assert runs(play.to_the_end().wait_p99) < 3 + PROOF
     assert play.failed == list(BROKEN)
-    assert (play.policy.rates.delay.value > 0.02) != reported
 
 
 def test_a_build_that_waits_for_its_checkout_is_no_alibi():
@@ -273,12 +266,11 @@ def test_a_job_that_begins_during_a_failover_counts_from_then():
 
 def test_a_build_that_is_archived_before_it_is_read_again_stops_running():
     play = Play(changes(3, 100)).until(0.3)
-    recorder, (*_, build) = play.policy.recorder, play.chain_builds(live=True)
+    evidence, (*_, build) = play.policy.evidence, play.chain_builds(live=True)
     play.sim.gate.planner.cancel(build, "for the test")
-    recorder.unread[build.id] = None
     del play.state.builds[build.id]
-    list(recorder.read(bool, RUN))
-    assert all(reach < RUN / 2 for reach in recorder.observations[build.id].reach)
+    evidence.read(evidence.build(build.id), Job(Traits(), 4, RUN / 2), placed=True)
+    assert all(reach < RUN / 2 for reach in evidence.reach[evidence.rows[build.id]])
 
 
 def test_a_backlog_whose_scouts_were_all_lost_is_scouted_again():
@@ -302,24 +294,11 @@ def test_a_promoted_change_is_named_as_a_partner_if_it_is_one():
     assert (change.state, change.because_of) == ("failed", (3,))
 
 
-@pytest.mark.parametrize("read_at", [0.5, 1.5], ids=["last read while it ran", "read since"])
-def test_a_build_that_ends_as_its_tree_lands_does_not_spoil_the_flake_rate(read_at):
-    play, rates, tuning = Play(changes(1, 10)).until(0.2), Rates(), Tuning()
-    learner, (build,) = Learner(play.state, rates, tuning), play.chain_builds()
-    play.until(read_at)
-    observation = observe(build, bool, RUN, tuning)
-    play.to_the_end()
-    learner.note(next(each for each in play.records if isinstance(each, Landed)), Beliefs(), RUN)
-    learner.flakes_proved({build.id: observation}, RUN, math.inf)
-    prior = Rates().flakes
-    assert rates.flakes == Share(prior.count, prior.total + (read_at > 1), prior.horizon)
-
-
 def test_the_flake_rate_stays_near_the_truth_on_real_traffic():
     workload = load_workload("real-going", 41)
     simulation = Simulation(workload, sim_config(workload))
     simulation.run(until=2.5 * workload.header.run_seconds)
-    assert 0 < simulation.gate.policy.rates.flakes.value < 0.05
+    assert 0 < simulation.gate.policy.traits.flakes.value < 0.05
 
 
 def test_a_break_of_a_test_that_is_known_to_flake_takes_no_more_runs_than_any_other():

@@ -80,6 +80,11 @@ class Play:
     def policy(self):
         return self.sim.gate.policy
 
+    def chance(self, change: int) -> float:
+        """That it fails, as the policy sees it."""
+        entry = self.policy.line.entries.get(change)
+        return entry.chance if entry else 0.0
+
     def until(self, runs: float) -> "Play":
         self.sim.run(until=runs * RUN)
         return self

@@ -13,6 +13,8 @@ PROMPT_TRIES = 2
 LEAST_WAIT_SECONDS = 10.0
 # Each change of a deep stack costs as much as the stack, so a step lays out only about so many merges.
 MERGES_PER_STEP = 5000
+# A step looks at so many of the newest changes, and sweeps as many of the others.
+CHANGES_PER_STEP = 64
 
 
 class FixSearch(Idle):
@@ -22,12 +24,21 @@ class FixSearch(Idle):
         # By change: its candidate on main with only its parents, or the first broken one on the way there.
         self._alone: dict[int, Candidate] = {}
         self._merges = 0
+        # The first build that it has not looked at, and its own tries, of which the last may be live.
+        self._seen = 0
+        self._tries: list[Build] = []
+        # How many changes from the back of the queue its sweep has come, and whether one has ever ended.
+        self._swept, self._has_swept = 0, False
 
     def plan(self, planner: Planner) -> float | None:
         state, self._merges = self._state, 0
-        for build in state.live():
-            if build.state == "waiting" and build.kind != "main" and build.purpose != "fix_search":
+        new = map(state.builds.get, range(self._seen, state.next_build)) if self._seen else state.live()
+        for build in filter(None, new):
+            if build.purpose == "fix_search" and build.kind == "chain":
+                self._tries.append(build)
+            elif build.state == "waiting" and build.kind != "main":
                 planner.cancel(build, "main is red")
+        self._seen = state.next_build
         self._land_first_pass(planner)
         if not (head := state.head):
             return None
@@ -43,9 +54,13 @@ class FixSearch(Idle):
         self._try(planner, self._alone_on_main(planner, head), latest, FIRST + 1, keeps_trying=bool(promoted))
         for count in range(2, len(promoted) + 1):
             self._try(planner, self._on_main(planner, promoted[:count]), latest, FIRST + 1, keeps_trying=True)
-        is_searching = any(build.purpose == "fix_search" and build.kind == "chain" for build in state.live())
+        while self._tries and not self._tries[-1].live:
+            self._tries.pop()
+        is_searching = bool(self._tries) or state.next_build > self._seen
+        end = len(state.queue) - self._swept
+        older = state.queue[max(0, end - 2 * CHANGES_PER_STEP) : max(0, end - CHANGES_PER_STEP)]
         # In the smallest pool, one try waits for its turn between the retests of main.
-        for change in map(state.changes.__getitem__, reversed(state.queue)):
+        for change in map(state.changes.__getitem__, reversed([*older, *state.queue[-CHANGES_PER_STEP:]])):
             if planner.spent or (planner.room <= 0 and is_searching):
                 return None
             if self._merges > MERGES_PER_STEP:
@@ -53,7 +68,9 @@ class FixSearch(Idle):
             tried = self._alone_on_main(planner, change)
             priority = FIRST + 1 if change is head else -change.id
             is_searching |= self._try(planner, tried, latest, priority, keeps_trying=change is head)
-        return None
+        self._swept = self._swept + CHANGES_PER_STEP if end > 2 * CHANGES_PER_STEP else 0
+        self._has_swept |= not self._swept
+        return None if self._has_swept else planner.now
 
     def _land_first_pass(self, planner: Planner) -> None:
         state, front = self._state, list[Candidate]()

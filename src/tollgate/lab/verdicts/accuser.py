@@ -9,9 +9,8 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts.ladder_planner import Lead
-from tollgate.policy.scouted.tuning import Tuning
-
-TUNING = Tuning()
+from tollgate.policy.scouted.chain import SUSPECT_COPIES
+from tollgate.policy.scouted.verdicts import FEWEST_FAILURES
 
 
 class Accuser(Idle):
@@ -43,7 +42,7 @@ class Accuser(Idle):
             return 0
         if self._first.symptoms:
             return 2
-        wanted = max(0, TUNING.failures_between[0] - len(failed))
+        wanted = max(0, FEWEST_FAILURES - len(failed))
         if wanted and not planner.is_proven(exact):
             wanted = max(wanted - 1, not failed)
-        return wanted and max(wanted, min(self._copies, TUNING.suspect_copies))
+        return wanted and max(wanted, min(self._copies, SUSPECT_COPIES))

@@ -1,1 +1,1 @@
-"""The default policy: learn who will fail before building on them. Start with `policy.py`."""
+"""Scouts look for breaks, a hunt finds each cause, and the chain leaves the culprits out."""

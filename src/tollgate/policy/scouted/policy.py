@@ -1,65 +1,81 @@
-"""The scouted chain. Each round observes, infers, plans and allocates. docs/policies.md gives the theory."""
+"""Each round reads the builds, weighs the failures, lays the line and gives out the workers.
 
+docs/policies.md gives the theory.
+"""
+
+import itertools
 import math
-from collections.abc import Generator, Iterator
-from functools import partial
-
-import msgspec
-import numpy as np
+from collections.abc import Iterator, Sequence
 
 from tollgate.base.config import Config
-from tollgate.base.wording import named_changes
 from tollgate.core import records as r
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state_view import StateView
+from tollgate.core.trend import worker_seconds
 from tollgate.policy.landing import end_front
-from tollgate.policy.scouted.inference.blame import Beliefs, Inference
-from tollgate.policy.scouted.inference.clock import Clock
-from tollgate.policy.scouted.inference.coverage import cover
-from tollgate.policy.scouted.inference.learn import Learner
-from tollgate.policy.scouted.inference.odds import Odds
-from tollgate.policy.scouted.inference.plain import plain_beliefs
-from tollgate.policy.scouted.inference.rates import Rates
-from tollgate.policy.scouted.inference.recorder import Recorder
-from tollgate.policy.scouted.inference.table import Moment, Table
-from tollgate.policy.scouted.planning import verdicts
-from tollgate.policy.scouted.planning.allocate import Allocator
-from tollgate.policy.scouted.planning.cancel import cut
-from tollgate.policy.scouted.planning.futures import FuturePlanner, PlannedChange
-from tollgate.policy.scouted.planning.round import Round
-from tollgate.policy.scouted.planning.scouts import Looks, Scouts, is_scout
-from tollgate.policy.scouted.planning.window import Window
+from tollgate.policy.scouted import verdicts
+from tollgate.policy.scouted.blame import Blame
+from tollgate.policy.scouted.cancel import cut, make_way
+from tollgate.policy.scouted.chain import Chain
+from tollgate.policy.scouted.evidence import Evidence
+from tollgate.policy.scouted.job import Job
+from tollgate.policy.scouted.likelihood import Likelihood
+from tollgate.policy.scouted.line import Line
+from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY, Looks
+from tollgate.policy.scouted.probes import ALONE, IN_PLACE, Probes
+from tollgate.policy.scouted.round import Round
+from tollgate.policy.scouted.traits import Traits, count, remember
 from tollgate.policy.scouted.tuning import Tuning
+from tollgate.policy.scouted.weighing import PAIR
+from tollgate.policy.scouted.window import PLACES, SPARE_PLACES, Window
 
-_NEWS = (r.Approved, r.BuildEnded, r.SymptomSeen, r.Landed, r.Rejected)
+# A queue this short is planned at every event.
+SHORT_QUEUE = 32
+# Between rounds, in seconds. Until a build has passed, an outage can make a run seem very long.
+LEAST_PAUSE, LONGEST_PAUSE = 0.05, 120.0
+# After a gap of this share of a run between rounds, results may be on their way for as long again.
+GAP = 0.08
+# The line is laid so many places further than anything is built on it.
+LAID_AHEAD = 256
+MOST_DEPARTED = 256
+FEW_CHANGES, MANY_TESTS = 32, 4
+
+
+def _is_read(build: Build) -> bool:
+    """A ladder's many quick failures would outweigh the passes that have yet to end."""
+    return build.purpose != "partner" and (build.kind == "chain" or not build.is_of_ladder)
 
 
 class Scouted:
     def __init__(
         self, config: Config, state: StateView, memory: Memory, tuning: Tuning | None = None
     ) -> None:
-        self._state = state
+        self._state, self._shards = state, config.shards
         self._tuning = tuning = tuning or Tuning(own_builds=not config.queue.thin_chain)
-        self.rates = Rates.recall(memory)
-        self.recorder = Recorder(state, config.queue, tuning)
-        self._learner = Learner(state, self.rates, tuning)
-        self._clock = Clock(state, self.rates, tuning)
-        self._window = Window(config.queue, tuning, self.rates.window)
-        self._looks = Looks()
-        # As of the last round.
-        self.beliefs = self._blamed = Beliefs()
-        self.odds: Odds | None = None
-        self.futures: list[list[PlannedChange]] = [[]]
-        self._left_out: dict[int, PlannedChange] = {}
-        self._landed_depth = state.root.depth if state.main else 0
-        self._names_scatter = False
-        self._failed: list[Build] = []
-        # What is left of the round under way.
+        self.traits = Traits.recall(memory)
+        self.line = Line(state, self.traits.departed)
+        self.evidence = Evidence(state, self.line, config.shards)
+        self.blame = Blame(self.evidence, self.line, self.traits, tuning)
+        self._looks = Looks(self.line, config.queue)
+        self._probes = Probes(self._looks)
+        self._window = Window(config.queue, self.traits.window)
+        self._unread = dict.fromkeys(state.builds)
+        self._inherited = set(state.builds)
+        self.blame.taught_until = state.next_build - 1
+        self._condemned: dict[int, float] = {}
+        self._strays: list[Build] = []
+        # The last round whose beliefs are complete, and what is left of the one under way.
+        self._round: Round | None = None
         self._work: Iterator[int] | None = None
-        self._planned_at = -math.inf
-        self._news, self._urgent = False, True
+        self._laid_to, self._taught_head = 0, self._column_at(0)
+        # The last build on a main that has been replaced from outside.
+        self._doubted_until = 0 if state.main and state.root.depth else state.next_build - 1
+        self._failed: list[Build] = []
+        self._depth = state.root.depth if state.main else 0
+        self._planned_at = self._heard_until = self._deaf_until = -math.inf
+        self._has_news = True
 
     @property
     def window(self) -> int:
@@ -67,152 +83,236 @@ class Scouted:
 
     @property
     def memory(self) -> Memory:
-        memory: Memory = msgspec.to_builtins(self.rates)
-        return memory | {"window": self._window.moved_to}
+        return self.traits.memory | {"window": self._window.moved_to}
+
+    def suspicion(self, change: Change) -> list[str]:
+        entry = self.line.entries.get(change.id)
+        return (
+            verdicts.suspicion(self.blame, self.line, entry) if entry and entry.queued and entry.out else []
+        )
+
+    def excused(self, builds: Sequence[Build]) -> None:
+        """Their failures are weighed again, with an outage as a likely cause."""
+        rows = (self.evidence.rows[each.id] for each in builds if each.id in self.evidence.rows)
+        self.blame.news += (failure for row in rows for failure in self.evidence.failures.get(row, ()))
 
     def observe(self, record: r.Record) -> None:
-        self._news |= isinstance(record, _NEWS)
-        self._urgent |= self.recorder.note(record)
-        self._learner.note(record, self._blamed, self._clock.run)
-        if isinstance(record, r.BuildEnded) and record.state == "failed":
-            self._failed += filter(None, [self._state.builds.get(record.build)])
-        if isinstance(record, r.Landed):
-            depth = self._state.root.depth
-            self._window.grow(depth - self._landed_depth, len(self._state.queue))
-            self._landed_depth = depth
+        state, traits = self._state, self.traits
+        if isinstance(record, r.Extended | r.Planned):
+            return
+        if isinstance(record, r.Started | r.ShardEnded | r.ShardPrepares):
+            self._unread[record.build] = None
+            return
+        self.line.note(record)
+        match record:
+            case r.Assembled():
+                self._has_news |= self.line.cursor < self.line.end
+                return
+            case r.SymptomSeen() if build := state.builds.get(record.build):
+                self._unread[record.build] = None
+                tests = {each.test for each in build.symptoms if each.shard == record.symptom.shard}
+                traits.names_all |= len(tests - {None}) > 1
+            case r.BuildEnded() if build := state.builds.get(record.build):
+                self._unread[record.build] = None
+                self._learn_from(build)
+                entry = self.line.entries.get(build.change or 0)
+                if entry and entry.suspect and (build.kind, build.state) == ("chain", "passed"):
+                    entry.cleared_until = state.next_build
+                self._failed += [build] * (build.state == "failed")
+            case r.Withdrawn() if change := state.changes.get(record.change):
+                remember(traits.withdrawn_after, round(record.at - change.approved_at, 2))
+                remember(traits.departed, change.id, MOST_DEPARTED)
+                traits.withdrawals.add(1)
+            case r.Rejected() if change := state.changes.get(record.change):
+                remember(traits.departed, change.id, MOST_DEPARTED)
+                traits.breaks.add(change.reason in ("tests", "timeout"))
+            case r.Landed():
+                merged, self._depth = state.root.depth - self._depth, state.root.depth
+                self._window.grow(merged, len(state.queue))
+                traits.breaks.add(0, merged)
+                traits.withdrawals.add(0, merged)
+            case r.Learned() | r.Archived() | r.Prioritized():
+                return
+        self._has_news = True
+
+    def _learn_from(self, build: Build) -> None:
+        traits, candidate = self.traits, self._state.candidates[build.candidate]
+        if (
+            build.named_at
+            and build.kind == "scout"
+            and (build.why == WHY[FIRST] or candidate.depth - build.base_depth <= FEW_CHANGES)
+        ):
+            is_sweeping = len(build.named_at) >= MANY_TESTS
+            if is_sweeping or (build.state == "failed" and not build.only):
+                traits.sweeping.add(is_sweeping)
+        if build.only or build.is_of_ladder or build.state not in ("passed", "lost"):
+            return
+        is_late = self._round is not None and build.seconds > self._round.job.straggling
+        traits.mishaps.add(is_late or build.state == "lost")
+        if build.state == "passed" and build.kind != "main":
+            remember(traits.passes, round(build.seconds, 3))
 
     def plan(self, planner: Planner) -> float | None:
-        state, now, tuning = self._state, planner.now, self._tuning
+        state, now = self._state, planner.now
         self._window.capacity = planner.capacity
         self._end_front(planner)
-        # The margin keeps a wake-up that rounding made a hair early from being lost.
-        due = not 0 <= now - self._planned_at < 0.99 * self._pause
-        if not self._work and (
-            due or self._urgent or (self._news and len(state.queue) <= tuning.short_queue)
-        ):
-            self._work = self._round(planner)
+        if not self._work:
+            # The margin keeps a wake-up that rounding made a hair early from being lost.
+            is_due = not 0 <= now - self._planned_at < 0.99 * self._pause
+            if is_due or (self._has_news and len(state.queue) <= SHORT_QUEUE):
+                self._work = self._plan_round(planner)
+            elif self._round:
+                self.line.lay(planner, self._laid_to)
         work = 0
         for done in self._work or ():
-            if (work := work + done) >= tuning.work_per_step:
+            if (work := work + done) >= self._tuning.work_per_step or planner.spent:
                 return now
-        self._work = None
-        self._end_front(planner)
-        if self._urgent:
-            return now
-        return max(now, self._planned_at + self._pause) if state.live_builds or self._news else None
+        if self._work:
+            self._work = None
+            self._end_front(planner)
+        return max(now, self._planned_at + self._pause) if state.live_builds or self._has_news else None
 
     @property
     def _pause(self) -> float:
-        tuning = self._tuning
-        rounds = float(np.interp(len(self._state.queue), *tuning.rounds_per_run))
-        return min(max(self._clock.run / rounds, tuning.least_pause_seconds), tuning.longest_pause_seconds)
-
-    def _round(self, planner: Planner) -> Iterator[int]:
-        """Yields the work done so far. The state may move on at a yield, so planning comes last."""
-        self._news = self._urgent = False
-        moment = yield from self._observe(planner)
-        table = self.recorder.table(moment, self._left_out)
-        self.odds = odds = Odds(table, self.rates, list(self._blamed.flakes), self._tuning)
-        self._blamed = yield from Inference(table, odds, self._blamed, self._tuning).run()
-        self._learner.causes_weighed(self._blamed, table)
-        self.beliefs = self._blamed if odds.trusts_blame else plain_beliefs(table, self._tuning)
-        yield 2 * len(self._state.queue)
-        if table.width < len(self.recorder.columns.ids):
-            table = self.recorder.table(moment, self._left_out)
-        self._build(planner, table, odds)
-        self._planned_at = planner.now
-        self._urgent |= planner.spent
-
-    def _observe(self, planner: Planner) -> Generator[int, None, Moment]:
-        recorder, rates, clock = self.recorder, self.rates, self._clock
-        if self._names_scatter != (scatter := rates.broad.value >= self._tuning.scattered_at):
-            self._names_scatter = scatter
-            recorder.read_again()
-        for before, now in recorder.read(lambda test: not scatter or test in rates.flaky_names, clock.run):
-            self._learner.build_read(before, now)
-            yield 4
-        recorder.find_outages(planner.now, clock.run)
-        # Once more, without the failures that an outage explains.
-        for _ in recorder.read(lambda test: not scatter or test in rates.flaky_names, clock.run):
-            yield 4
-        moment = clock.read(planner.now)
-        self._learner.flakes_proved(recorder.observations, clock.run, clock.straggling)
-        recorder.forget(moment)
-        return moment
-
-    def _build(self, planner: Planner, table: Table, odds: Odds) -> None:
-        state, tuning, beliefs = self._state, self._tuning, self.beliefs
-        if not state.queue:
-            self.futures, self._left_out = [[]], {}
-            for build in filter(is_scout, state.live()):
-                planner.cancel(build, "it can tell nothing more")
-            return
-        coverage = cover(table, beliefs, odds, state, planner.shards, tuning)
-        conflicting, risks = self.recorder.conflicting, coverage.risks.tolist()
-        bars = np.interp(coverage.waits, *tuning.bar).tolist()
-        self.futures = futures = FuturePlanner(
-            state, tuning, beliefs, conflicting, self.rates.flaky_names, risks, bars
-        ).futures()
-        self._left_out = {link.change.id: link for link in futures[0] if link.out}
-        self._cut(planner, table)
-        _allocate(
-            Round(
-                planner,
-                tuning,
-                table,
-                odds,
-                beliefs,
-                coverage,
-                futures,
-                bars,
-                self.window,
-                self._clock.straggling,
-            ),
-            self._looks,
-        )
-
-    def _cut(self, planner: Planner, table: Table) -> None:
-        now, run = planner.now, table.run
-        running = sum(build.kind == "chain" and build.state == "running" for build in self._state.live())
-        self._window.spend(running, min(max(now - self._planned_at, 0), run), run)
-        if not self._clock.is_deaf(now):
-            cancelled = cut(planner, self.futures, table.columns, self.beliefs, self._tuning.cancel_below)
-            wasted = [each for each in (*cancelled, *self._failed) if each.kind == "chain"]
-            self._window.waste(wasted, now, run)
-            self._failed.clear()
+        run = self._round.job.run if self._round else 0
+        return min(max(run / self._tuning.rounds_per_run, LEAST_PAUSE), LONGEST_PAUSE)
 
     def _end_front(self, planner: Planner) -> None:
-        end_front(planner, partial(self._to_blame, planner), self._clock.straggling)
+        end_front(planner, self._to_blame, self._round.job.straggling if self._round else math.inf)
+        for entry in self.line.pass_ended():
+            self.evidence.ended(entry)
+            self._looks.ended(entry)
 
-    def _to_blame(self, planner: Planner, candidate: Candidate) -> Build | None:
-        tuning, odds = self._tuning, self.odds
-        link = next((link for links in self.futures for link in links if link.candidate is candidate), None)
-        if not (link and odds) or verdicts.failures_wanted(planner, self.beliefs, odds, tuning, link):
+    def _to_blame(self, candidate: Candidate) -> Build | None:
+        entry = self.line.entries[candidate.change or 0]
+        if not self._round or verdicts.failures_wanted(self._round, entry, candidate):
             return None
-        if partners := verdicts.partners(self.beliefs, link.change.id, tuning):
-            planner.explain(
-                link.change, partners, [f"Builds without {named_changes(partners)} did not fail so."]
-            )
-        return verdicts.clearest(planner.failures(candidate), self.beliefs, link.change.id)
+        return verdicts.clearest(self.blame, entry, self._round.planner.failures(candidate))
 
-    def suspicion(self, change: Change) -> list[str]:
-        link = self._left_out.get(change.id)
-        return verdicts.suspicion(self.beliefs, link, self._tuning) if link else []
+    def _plan_round(self, planner: Planner) -> Iterator[int]:
+        """Yields the work done. The state may move on at each yield."""
+        line, tuning, now, since = self.line, self._tuning, planner.now, self._planned_at
+        self._has_news, self._planned_at = False, now
+        job = Job(self.traits, self._shards, self._first_guess(now))
+        yield from self._read(job)
+        is_deaf = self._listen(job, now, since)
+        yield from self.blame.weigh(Likelihood(self.evidence, job, self._heard_until), now)
+        window_end = self._column_at(self.window)
+        horizon = max(window_end, self._column_at(int(PLACES * planner.capacity) + SPARE_PLACES))
+        round = Round(planner, tuning, job, line, self.evidence, self.blame, window_end, horizon)
+        yield from self._expect(round)
+        self._round = round
+        while line.lay(planner, self._laid_to):
+            yield tuning.work_per_step
+        if not is_deaf:
+            wasted = yield from cut(round, self._condemned)
+            wasted, self._failed = wasted + self._failed, []
+            running = sum(each.kind == "chain" and each.state == "running" for each in self._state.live())
+            self._window.spend(running, min(max(now - since, 0), job.run), job.run)
+            self._window.waste([each for each in wasted if each.kind == "chain"], now, job.run)
+        yield from self._give_out_workers(round)
 
+    def _column_at(self, position: int) -> int:
+        queue = self._state.queue
+        return self.line.entries[queue[position]].column if position < len(queue) else self.line.end
 
-def _allocate(round: Round, looks: Looks) -> None:
-    """Stage 4: gives out the workers, to what is worth most first."""
-    tuning, chain = round.tuning, round.chain
-    allocator, scouts = Allocator(round), Scouts(round, looks)
-    scouts.recall()
-    allocator.drop_controls()
-    allocator.make_way()
-    allocator.build_needed(chain, tuning.unscouted_above, -tuning.scouts_reserve)
-    scouts.look_first()
-    allocator.build_needed(chain, tuning.build_at, 0)
-    scouts.look_again()
-    allocator.build_the_rest(chain, tuning.unscouted_above)
-    for links in round.futures:
-        allocator.build_needed(links, tuning.build_at, tuning.reserve, eager=True)
-    for links in () if scouts.starved else round.futures:
-        allocator.build_the_rest(links, tuning.own_at)
+    def _first_guess(self, now: float) -> float:
+        """Until a build has passed, the oldest running one is taken to be half done."""
+        live = () if self.traits.passes else self._state.live()
+        oldest = min((build.started_at for build in live if build.started_at is not None), default=now)
+        return max(2 * (now - oldest), LEAST_PAUSE)
+
+    def _listen(self, job: Job, now: float, since: float) -> bool:
+        """Returns whether results from during a failover or a freeze may still be on their way."""
+        if self.traits.passes and now - since > max(GAP * job.run, 2 * LEAST_PAUSE):
+            if since == -math.inf:
+                builds = self._state.builds.values()
+                ends = (each.ended_at for each in builds if each.state in ("passed", "failed"))
+                since = max((at for at in ends if at and at < now), default=now)
+            self._deaf_until, self._heard_until = now + GAP * job.run, since
+        if not (is_deaf := now < self._deaf_until <= now + GAP * job.run):
+            self._heard_until = now
+        return is_deaf
+
+    def _read(self, job: Job) -> Iterator[int]:
+        state, evidence = self._state, self.evidence
+        ended, self._taught_head = range(self._taught_head, self.line.head), self.line.head
+        for build, failures in evidence.sound(ended):
+            # Main may have been red, or the test system down.
+            if build.id > self._doubted_until and not (
+                build.excused or any(each.shards > 1 for each in failures)
+            ):
+                ran = 1 if build.live or failures else worker_seconds(build) / build.shards / job.run
+                self.traits.flakes.add(bool(failures), min(ran, 1))
+                for failure in failures[:1]:
+                    count(self.traits.flaky_signs, next(iter(build.named_at), failure.sign))
+            yield 2
+        self.line.forget(evidence.forget())
+        unread, self._unread = self._unread, {}
+        before = self._round.job if self._round else job
+        if (before.names_scatter, before.names_all) != (job.names_scatter, job.names_all):
+            unread |= dict.fromkeys(failures[0].build.id for failures in evidence.failures.values())
+        for build in filter(None, map(evidence.build, unread)):
+            if build.job != state.job or not _is_read(build):
+                continue
+            if build.id in self._inherited:
+                self._inherit(build)
+            self._looks.has_news(build)
+            if build.started_at is not None:
+                placed = build.why not in (WHY[FIRST], ALONE) and build.purpose != "fix_search"
+                self.blame.news += evidence.read(build, job, placed=placed)
+            yield 4
+
+    def _inherit(self, build: Build) -> None:
+        self._inherited.remove(build.id)
+        state, entries = self._state, self.line.entries
+        if build.why in WHY:
+            lineage = state.lineage(state.candidates[build.candidate], build.base_depth)
+            last = itertools.islice(lineage, self._tuning.batch[SURVEY] // 2)
+            self._looks.adopt(build, [entries[each.change] for each in last if each.change in entries])
+        elif build.why in (ALONE, IN_PLACE) and build.live:
+            self._strays.append(build)
+
+    def _expect(self, round: Round) -> Iterator[int]:
+        """Says which changes will fail, and works out how far the line can be trusted."""
+        state, line, tuning, job, now = self._state, self.line, self._tuning, round.job, round.planner.now
+        likely, masks, hidden, laid_to = 1.0, 0.0, 0.0, line.head
+        for entry in line.queued(0, round.horizon):
+            entry.likely, entry.masks = likely, masks
+            if hidden <= tuning.base_breaks:
+                line.clean = entry
+            tried = entry.candidate and entry.candidate.builds and not entry.unmergeable and line.laid(entry)
+            known = verdicts.known_outcome(state, tried) if tried else None
+            entry.chance = chance = self.blame.chance(entry) if known is None else known
+            line.expect(entry, to_fail=chance >= (tuning.back_below if entry.suspect else tuning.out_at))
+            if entry.unmergeable:
+                continue
+            likely *= chance if entry.suspect else 1 - chance
+            if not entry.suspect:
+                likely *= 1 - job.leaving[job.step(now - entry.change.approved_at)]
+            if not entry.suspect and known is None:
+                tested, placed = job.step(now - entry.tested_at), job.step(now - entry.placed_at)
+                likely *= 1 - job.unseen[tested] - PAIR / 2 * job.unseen[placed]
+                hidden += job.unseen[tested] + chance
+                masks += job.masks[tested] + (chance and self.blame.masks(entry.column))
+            if masks <= 2 * tuning.survey_masks:
+                laid_to = entry.column
+            yield 1
+        self._laid_to = laid_to + LAID_AHEAD
+
+    def _give_out_workers(self, round: Round) -> Iterator[int]:
+        """To what is worth most first."""
+        planner, tuning, chain = round.planner, self._tuning, Chain(round)
+        for build in self._strays:
+            entry = self.line.entries.get(build.change or 0)
+            if not (entry and entry.queued and 1 - tuning.sure < entry.chance < tuning.sure):
+                planner.cancel(build, "it can tell nothing more")
+        self._strays = [each for each in self._strays if each.live]
+        yield from self._looks.recall(round)
+        make_way(round)
+        yield from chain.build_needed(tuning.build_at[1], -1 - planner.capacity // 25)
+        yield from self._probes.send(round)
+        yield from self._looks.send(round, SURVEY)
+        yield from self._looks.send(round, FIRST)
+        yield from chain.build_needed(tuning.build_at[0], chain.reserve, eager=True)
+        yield from chain.build_the_rest(tuning.build_at[0])

@@ -1,0 +1,224 @@
+"""Keeps a hunt for each failure that nothing else explains, and adds up what the hunts have found."""
+
+import math
+import statistics
+from bisect import bisect
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import partial
+from itertools import chain
+
+import numpy as np
+
+from tollgate.core.model import HUNG, Build
+from tollgate.policy.scouted.evidence import Evidence, Failure
+from tollgate.policy.scouted.job import Job
+from tollgate.policy.scouted.likelihood import Likelihood, Pattern
+from tollgate.policy.scouted.line import Entry, Line
+from tollgate.policy.scouted.traits import Traits, count, remember, remember_by
+from tollgate.policy.scouted.tuning import Tuning
+from tollgate.policy.scouted.weighing import Finding, Weighing
+
+# A hunt is given up once its failure is this unlikely to have a cause of its own.
+GIVEN_UP_BELOW = 0.02
+# A change with one defect is so many times likelier than others to have a second.
+SECOND_DEFECT = 15
+# In runs: how often a hunt is weighed again without a new failure, before it is over and after.
+REVIEW = (0.04, 0.15)
+# One break may fail many tests, so only so many of a build's failures are hunted at a time.
+HUNTS_PER_BUILD = 3
+# A round begins so many hunts, and one more for each `CROWD` of queued changes.
+NEW_HUNTS = 4
+# Culprits within so many places of each other are neighbours.
+CROWD = 25
+# So many failures of one defect show how the job moves its tests.
+LESSON = 3
+# Beside reading one build.
+WORK_OF_WEIGHING = 500
+
+
+@dataclass(slots=True, eq=False)
+class Hunt:
+    # The failure from which it began.
+    anchor: Failure
+    finding: Finding
+    weighed_at: float = -math.inf
+    is_over: bool = False
+    # Each with its change, and whether it is built where that stands.
+    probes: list[tuple[Build, Entry, bool]] = field(default_factory=list)
+    has_taught_sign: bool = False
+    has_taught_manner: bool = False
+
+    @property
+    def failures(self) -> list[Failure]:
+        """Those that it takes for its own, oldest first."""
+        explains, half = self.finding.explains, self.finding.real / 2
+        own = (each for each in explains if explains[each] >= half)
+        return sorted({self.anchor, *own}, key=lambda each: (each.build.id, each.shard))
+
+
+class Blame:
+    def __init__(self, evidence: Evidence, line: Line, traits: Traits, tuning: Tuning) -> None:
+        self._evidence, self._line, self._traits, self._tuning = evidence, line, traits, tuning
+        self.hunts: dict[Failure, Hunt] = {}
+        # By column: the hunts that may end there.
+        self._against: dict[int, dict[Hunt, None]] = {}
+        # By sign: the columns of its likely culprits, in order.
+        self.found: dict[str, list[int]] = {}
+        # The failures that may need a hunt.
+        self.news: list[Failure] = []
+        # Builds up to this one have taught the policy before it.
+        self.taught_until = 0
+
+    def against(self, entry: Entry) -> list[Hunt]:
+        """The surest first."""
+        hunts = (each for each in self._against.get(entry.column, ()) if entry.column in each.finding.chances)
+        return sorted(hunts, key=lambda each: -round(each.finding.chances[entry.column], 2))
+
+    def chance(self, entry: Entry) -> float:
+        """That it fails where it stands. Hunts for other signs lean on each other, and don't add up."""
+        if (column := entry.column) not in self._against:
+            return 0.0
+        clear: dict[str, float] = {}
+        for hunt in self._against[column]:
+            # After a pass, only a new failure counts against it. That bounds the harm of a wrong belief.
+            if entry.cleared_until and hunt.failures[-1].build.id < entry.cleared_until:
+                continue
+            sign = hunt.anchor.sign
+            clear[sign] = clear.get(sign, 1.0) * (1 - hunt.finding.chances.get(column, 0.0))
+        return 1 - min(clear.values(), default=1)
+
+    def masks(self, column: int) -> float:
+        """The share of shards that its defects are expected to stop."""
+        hunts = self._against.get(column, ())
+        return sum(each.finding.chances.get(column, 0.0) * each.finding.pattern.stops for each in hunts)
+
+    def _boost(self, column: int, anchor: Failure) -> float:
+        if column not in self._against:
+            return 1.0
+        others = (each for each in self._against[column] if each.anchor.key != anchor.key)
+        return 1 + SECOND_DEFECT * max((each.finding.by_itself.get(column, 0) for each in others), default=0)
+
+    def _break_rate(self, job: Job, anchor: Failure) -> float:
+        """It is far higher where several neighbours have broken that test, as a sweeping edit may."""
+        found, top = self.found.get(anchor.sign, ()), self._evidence.tops[anchor.row]
+        neighbours = bisect(found, top + CROWD) - bisect(found, top - CROWD)
+        return max(job.break_rate(anchor.sign), (neighbours - 1) / (2 * CROWD))
+
+    def weigh(self, likelihood: Likelihood, now: float) -> Iterator[int]:
+        """Yields the work done."""
+        line, job, self.found = self._line, likelihood.job, {}
+        known: dict[str, list[int]] = {}
+        for column in sorted(self._against):
+            likely = [each for each in self._against[column] if each.finding.culprits[column] > 0.5]
+            for sign in dict.fromkeys(each.anchor.sign for each in likely):
+                self.found.setdefault(sign, []).append(column)
+                if any(
+                    each.anchor.sign == sign and each.finding.chances.get(column, 0) > 0.9 for each in likely
+                ):
+                    known.setdefault(sign, []).append(column)
+        lands = np.array([line.columns[column].lands for column in range(self._evidence.first, line.end)])
+        for hunt in chain(self._due(job, now), self._new()):
+            weighing = Weighing(
+                likelihood,
+                hunt.anchor,
+                hunt.finding,
+                self._break_rate(job, hunt.anchor),
+                known.get(hunt.anchor.sign, []),
+            )
+            self._update(hunt, weighing.finding(lands, partial(self._boost, anchor=hunt.anchor)), now)
+            yield WORK_OF_WEIGHING
+
+    def _due(self, job: Job, now: float) -> Iterator[Hunt]:
+        """The hunts to weigh again. It ends those that the queue has passed."""
+        evidence = self._evidence
+        # By sign: the changes in the builds that have newly shown it.
+        touched: dict[str, int] = {}
+        for failure in filter(lambda each: each.stands, self.news):
+            touched[failure.sign] = touched.get(failure.sign, 0) | evidence.bits(failure.row)
+        for hunt in list(self.hunts.values()):
+            if not hunt.anchor.stands or evidence.tops[hunt.anchor.row] < self._line.head:
+                self._end(hunt)
+                continue
+            bits, finding = touched.get(hunt.anchor.sign, 0), hunt.finding
+            held = (bits >> max(0, column - evidence.first) & 1 for column in finding.culprits)
+            has_news = (bits and (finding.general > 0.1 or any(held))) or (hunt.probes and job.shuffled > 0.5)
+            if has_news or not 0 <= now - hunt.weighed_at < REVIEW[hunt.is_over] * job.run:
+                yield hunt
+
+    def _new(self) -> Iterator[Hunt]:
+        evidence, news, self.news = self._evidence, dict.fromkeys(self.news), []
+        allowed = NEW_HUNTS + (self._line.end - self._line.head) // CROWD
+        # The fewer changes a build holds, the more its failure says.
+        for failure in sorted(news, key=lambda each: (evidence.placed[each.row], evidence.tops[each.row])):
+            if not failure.stands or failure in self.hunts or failure.explained > 0.5:
+                continue
+            beside = filter(None, map(self.hunts.get, evidence.failures[failure.row]))
+            if not allowed or sum(not each.is_over for each in beside) >= HUNTS_PER_BUILD:
+                self.news.append(failure)
+            else:
+                # A new policy must find all its suspects again before it lays the line.
+                allowed -= failure.build.id > self.taught_until
+                yield self.hunts.setdefault(failure, Hunt(failure, Finding(Pattern(failure.seconds))))
+
+    def _update(self, hunt: Hunt, finding: Finding, now: float) -> None:
+        anchor, sure = hunt.anchor, self._tuning.sure
+        self._retract(hunt, finding)
+        hunt.finding, hunt.weighed_at = finding, now
+        for column in finding.culprits:
+            self._against.setdefault(column, {})[hunt] = None
+        for failure, chance in finding.explains.items():
+            failure.explained += chance
+            failure.unforeseen *= 1 - finding.foresees[failure]
+        queued = [chance for column, chance in finding.chances.items() if self._line.columns[column].queued]
+        hunt.is_over = sum(queued) < 1 - sure or max(queued) > sure
+        if finding.real < GIVEN_UP_BELOW:
+            self._end(hunt)
+        elif anchor.build.id > self.taught_until:
+            self._learn(hunt)
+
+    def _retract(self, hunt: Hunt, instead: Finding | None) -> None:
+        for column in hunt.finding.culprits:
+            del self._against[column][hunt]
+            if not self._against[column]:
+                del self._against[column]
+        for failure, chance in hunt.finding.explains.items() if instead is not hunt.finding else ():
+            failure.explained -= chance
+            failure.unforeseen /= 1 - hunt.finding.foresees[failure]
+            if (
+                chance > 0.25 >= (instead.explains.get(failure, 0) if instead else 0)
+                and failure is not hunt.anchor
+            ):
+                self.news.append(failure)
+
+    def _end(self, hunt: Hunt) -> None:
+        anchor, finding, columns = hunt.anchor, hunt.finding, self._line.columns
+        gone = (column for column in finding.culprits if column not in columns or not columns[column].queued)
+        # A culprit that has left the queue still explains the builds that held it.
+        self._retract(hunt, finding if sum(map(finding.culprits.__getitem__, gone)) > 0.5 else None)
+        del self.hunts[anchor]
+
+    def _learn(self, hunt: Hunt) -> None:
+        traits, finding = self._traits, hunt.finding
+        if max(finding.culprits.values(), default=0) < 0.9:
+            return
+        if not hunt.has_taught_sign:
+            hunt.has_taught_sign = True
+            count(traits.broken_signs, hunt.anchor.sign)
+            id = self._line.columns[max(finding.culprits, key=finding.culprits.__getitem__)].change.id
+            seconds, stops = traits.shows.get(id, (math.inf, 0.0))
+            seconds = round(min(seconds, hunt.anchor.seconds), 2)
+            remember_by(traits.shows, id, (seconds, min(1.0, stops + finding.pattern.stops)))
+        if hunt.has_taught_manner or finding.pattern.is_broad or hunt.anchor.sign == HUNG:
+            return
+        # Chain builds are cancelled at the first failures, so only scouts show the late ones.
+        own = [each for each, chance in finding.fires.items() if chance > 0.9 and each.build.kind == "scout"]
+        # Without a name, a change's other defects may show first.
+        own = [each for each in own if each.sign or each.build.state == "failed"]
+        if len({each.row for each in own}) >= LESSON and not any(each.live for each, _, _ in hunt.probes):
+            hunt.has_taught_manner = True
+            remember(traits.spreads, round(statistics.stdev(math.log(each.seconds) for each in own), 3))
+            seats = {(each.build.candidate, each.shard) for each in own if not each.build.only}
+            if len(trees := {tree for tree, _ in seats}) > 1:
+                remember(traits.moves, max(Counter(shard for _, shard in seats).values()) < len(trees))

@@ -1,0 +1,209 @@
+"""Builds the line: first what landing can't do without, and then a build of its own for each change."""
+
+import math
+from collections.abc import Iterator
+
+from tollgate.core.model import Build, Candidate, shows
+from tollgate.core.verdicts.proof import LEAST_FAILURES
+from tollgate.policy.scouted import verdicts
+from tollgate.policy.scouted.line import Entry
+from tollgate.policy.scouted.round import Round
+from tollgate.policy.scouted.window import SPARE_PLACES
+
+# A build that began this share of a run earlier will carry a change before its own could pass.
+HEAD_START = 0.12
+FAILS_LATE = 0.8
+# Copies get at most this share of the pool.
+COPIES_SHARE = 0.5
+# In places for each build that the pool can run.
+LONG_QUEUE = 0.6
+CONTROL_COPIES, SUSPECT_COPIES = 3, 2
+# Beside reading one build.
+WORK_OF_A_SUSPECT = 60
+
+
+class Chain:
+    def __init__(self, round: Round) -> None:
+        self._round, self._planner, self._state = round, round.planner, round.planner.state
+        self._line, self._tuning, self._job = round.line, round.tuning, round.job
+        self._most_copies = 1
+        self._least_room = 0
+
+    def _ready(self, likely: float, *, eager: bool = False) -> list[Entry]:
+        ready, long_ago = [], self._planner.now - self._job.run
+        for entry in self._line.queued(0, min(self._round.window_end, self._line.cursor)):
+            if entry.likely < (
+                self._tuning.build_late_at if eager and entry.change.approved_at < long_ago else likely
+            ):
+                break
+            ready.append(entry)
+        return ready
+
+    def _hopeful(self, candidate: Candidate) -> list[Build]:
+        """Its builds that have passed, or still may on time."""
+        if not candidate.builds:
+            return []
+        hopeful = [
+            each
+            for each in self._state.chain_builds(candidate)
+            if each.state == "passed" or (each.may_pass and not each.symptoms)
+            if self._state.can_land(each, candidate)
+        ]
+        on_time = [each for each in hopeful if not self._job.is_overdue(each, self._planner.now)]
+        # If a second one runs long too, then this tree just takes longer.
+        return on_time if len(hopeful) - len(on_time) == 1 else hopeful
+
+    def _is_first(self, entry: Entry) -> bool:
+        return entry.change is self._state.head
+
+    def _has_room(self, entry: Entry) -> bool:
+        return self._planner.room > self._least_room or self._is_first(entry)
+
+    def _priority(self, entry: Entry) -> int:
+        return self._state.position(entry.change)
+
+    def _start(self, entry: Entry, count: int, why: str) -> None:
+        planner = self._planner
+        for _ in range(count):
+            candidate = self._line.laid(entry)
+            if not (candidate and self._has_room(entry)) or (
+                candidate.broken and planner.failures(candidate)
+            ):
+                return
+            if sum(build.live for build in self._state.chain_builds(candidate)) < self._tuning.most_copies:
+                planner.start(candidate, "chain", self._priority(entry), why)
+
+    def _copies(self, entry: Entry) -> int:
+        """Enough that a flake or a straggler is unlikely to hold up those behind."""
+        behind, allowed = (self._line.end - entry.column - 1) * entry.likely, self._tuning.held_up
+        wanted = math.log(allowed / behind, self._job.spoils) if behind > allowed else 1
+        return min(math.ceil(wanted), self._most_copies)
+
+    def build_needed(self, likely: float, least_room: int, *, eager: bool = False) -> Iterator[int]:
+        """A few builds that carry the rest, and the suspects' own, where the prefix is this likely."""
+        planner, state, tuning, ready = (
+            self._planner,
+            self._state,
+            self._tuning,
+            self._ready(likely, eager=eager),
+        )
+        # No later pass can carry a change past a suspect, so each needs copies on both sides of it.
+        affordable = COPIES_SHARE * planner.capacity / (sum(each.suspect + each.out for each in ready) + 5)
+        self._most_copies, self._least_room = min(tuning.most_copies, math.ceil(affordable) or 1), least_room
+        carried: list[Entry] = []
+        for entry, behind in zip(ready, [*ready[1:], None], strict=False):
+            if not ((candidate := self._line.laid(entry)) and self._has_room(entry)):
+                if entry.queued:
+                    return
+                continue
+            if entry.out:
+                self._try_suspect(entry, candidate)
+                carried = []
+                yield WORK_OF_A_SUSPECT if entry.suspect else 2
+                continue
+            builds = [
+                build
+                for build in self._hopeful(candidate)
+                if all(state.can_land(build, each.candidate) for each in carried if each.candidate)
+            ]
+            carried.append(entry)
+            wanted, why = self._wanted(entry, candidate, behind, carried)
+            if wanted > len(builds) and not any(build.state == "passed" for build in builds):
+                self._start(
+                    entry,
+                    wanted - len(builds),
+                    "A second run, in case the first one flakes" if builds else why,
+                )
+                yield 10 * wanted
+            if wanted or builds:
+                for each in carried:
+                    each.placed_at = min(each.placed_at, planner.now)
+                    each.tested_at = min(each.tested_at, planner.now)
+                carried = []
+            yield 2
+
+    def _wanted(
+        self, entry: Entry, candidate: Candidate, behind: Entry | None, carried: list[Entry]
+    ) -> tuple[int, str]:
+        """How many builds it needs, if those in `carried` have none, and why."""
+        planner, copies = self._planner, self._copies(entry)
+        if planner.max_carry == 1 or (behind and not _may_carry(behind, candidate)):
+            return copies, "Nothing can carry it"
+        if self._is_first(entry):
+            # After several failures, one try at a time may hold everyone up for several runs.
+            return copies if len(planner.failures(candidate)) > 1 else 1, "Its turn has come"
+        if entry.chance > self._tuning.cancel_below:
+            return 1, "Its turn has come"
+        # Each change has so many builds that could carry it, evenly spaced.
+        is_due = len(carried) >= planner.max_carry // max(copies, 2)
+        if not behind:
+            until = planner.now if entry.column + 1 == self._line.end else entry.change.approved_at
+            is_due |= not 0 <= until - carried[0].change.approved_at < HEAD_START / 2 * self._job.run
+        return int(is_due), "Its pass will also carry the changes just ahead"
+
+    def _try_suspect(self, entry: Entry, candidate: Candidate) -> None:
+        planner, state, round, now = self._planner, self._state, self._round, self._planner.now
+        wanted, why = 1, "It is expected not to merge"
+        if not entry.unmergeable:
+            ahead = state.builds_of(state.candidates[candidate.parent or 0])
+            controls = (each for each in ahead if each.subject == entry.change.id and not each.is_of_ladder)
+            late = min(sum(self._job.is_overdue(each, now) for each in controls), self._most_copies)
+            copies = self._copies(entry) if entry.likely * entry.chance >= 0.5 else 1
+            if planner.needs_ladder(candidate):
+                copies = min(copies, CONTROL_COPIES)
+            ladder = state.ladders.get(candidate.id)
+            # A control must end after the deciding build has failed, and that may be a close race.
+            if ladder and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
+                late += min(each.seconds for each in ladder.setup.firsts) > FAILS_LATE * self._job.run
+            leads = [] if ladder and not ladder.setback else verdicts.leads(round, entry)
+            planner.suspect(candidate, self._priority(entry), copies + late, leads)
+            wanted = verdicts.failures_wanted(round, entry, candidate)
+            if wanted and not planner.is_proven(candidate):
+                wanted = max(wanted - 1, not planner.failures(candidate))
+            wanted = wanted and max(wanted, min(self._copies(entry), SUSPECT_COPIES))
+            why = "It is expected to fail, and this build decides it"
+        live = [build for build in state.chain_builds(candidate) if build.live]
+        if live and candidate.id in state.ladders and self._copies(entry) > CONTROL_COPIES:
+            # A verdict takes two failures, and one of its builds may be lost.
+            failed = len(planner.failures(candidate))
+            wanted = max(wanted, (LEAST_FAILURES + 1 - failed) * (failed < LEAST_FAILURES))
+        late = sum(self._job.is_overdue(each, now) for each in live)
+        self._start(entry, wanted - len(live) + min(late, wanted), why)
+
+    def build_the_rest(self, likely: float) -> Iterator[int]:
+        """A build of its own for each change whose prefix is this likely, unless the pool is short."""
+        planner, tuning = self._planner, self._tuning
+        self._least_room = self.reserve
+        if not tuning.own_builds or planner.room <= self._least_room:
+            return
+        wanting: list[Entry] = []
+        for entry in self._ready(likely):
+            if entry.out or not (candidate := self._line.laid(entry)):
+                continue
+            if not (builds := self._hopeful(candidate)):
+                wanting.append(entry)
+            elif (
+                planner.now - min(each.started_at or planner.now for each in builds)
+                > HEAD_START * self._job.run
+            ):
+                wanting = [each for each in wanting if each.column <= entry.column - planner.max_carry]
+            yield 2
+        for entry in wanting:
+            earlier = self._state.chain_builds(entry.candidate) if entry.candidate else []
+            again = any(build.state != "cancelled" for build in earlier)
+            self._start(entry, 1, "Another try" if again else "Its turn has come")
+            yield 10
+
+    @property
+    def reserve(self) -> int:
+        """The room that builds which can wait leave free."""
+        capacity = self._planner.capacity
+        return int(
+            self._tuning.reserve[len(self._state.queue) > LONG_QUEUE * capacity + SPARE_PLACES] * capacity
+        )
+
+
+def _may_carry(behind: Entry, candidate: Candidate) -> bool:
+    """A build shows only what its own change owes, which is known once one is planned on top of it."""
+    shown = behind.candidate.owes if behind.candidate else None
+    return not behind.out and (shown is None or shows(shown, candidate.owes or ()))

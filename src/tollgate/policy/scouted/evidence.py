@@ -1,0 +1,296 @@
+"""What the recent builds show: which changes each held, how far each of its shards got, and what failed.
+
+Each build has a row in a few arrays. Builds are read from the state, so a new policy just reads them all.
+"""
+
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from tollgate.core.model import HUNG, MAX_SYMPTOMS, Build, Candidate
+from tollgate.core.state_view import StateView
+from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job
+from tollgate.policy.scouted.line import Entry, Line
+
+Floats = NDArray[np.floating]
+Indexes = NDArray[np.intp]
+Flags = NDArray[np.bool_]
+# Stands for a time of zero, which has no logarithm.
+INSTANT = 1e-3
+# A failure stopped its shard if that ended within this share of its time. For a job that names failures as it
+# goes, it must also have ended this early in a run.
+STOPPED_WITHIN, ENDED_EARLY = 0.03, 0.7
+# A late failure may only mean a slow machine, so its shard counts as having got this far towards it.
+SURELY_REACHED = 0.85
+# A row is kept until so many changes behind its last one have ended.
+KEPT_FOR = 16
+# A chain build that is cancelled this early in a run has been replaced, and says next to nothing.
+TOO_SHORT = 0.3
+COLUMNS_PER_SHIFT = 256
+# The changes of a tree are remembered at every so-manieth depth, for so many trees.
+MILESTONE, MOST_TREES = 16, 20_000
+FREE = -1
+
+
+@dataclass(slots=True, eq=False)
+class Failure:
+    build: Build
+    row: int
+    # A test's name, `UNNAMED`, `HUNG` or `ABORTED`.
+    sign: str
+    shard: int
+    seconds: float
+    # How many shards showed it, and how many ran no further test.
+    shards: int = 1
+    stopped: int = 0
+    # Over all hunts: the sum of what they explain of it, and the product of what they don't foresee.
+    explained: float = 0.0
+    unforeseen: float = 1.0
+    # False once it is forgotten, or its shard has passed after all.
+    stands: bool = True
+
+    @property
+    def key(self) -> tuple[str, int | None]:
+        """A test runs in one shard, so a name in several is one error, such as a compiler's."""
+        return self.sign, self.shard if self.sign in (UNNAMED, HUNG) else None
+
+
+class Evidence:
+    def __init__(self, state: StateView, line: Line, shards: int) -> None:
+        self._state, self._line = state, line
+        self.rows: dict[int, int] = {}
+        self._builds: dict[int, Build] = {}
+        self._free: list[int] = []
+        self.failures: dict[int, list[Failure]] = {}
+        self.by_sign: dict[str, dict[Failure, None]] = {}
+        # By row: its last column, and the head's when it began.
+        self.tops, self.heads = np.zeros(0, np.intp), np.zeros(0, np.intp)
+        self.began = np.zeros(0)
+        # It was built where its changes stand, and not on main alone.
+        self.placed = np.zeros(0, np.bool_)
+        # By shard, the seconds that it ran: NaN while it runs, and infinite if it ran every test.
+        self.reach = np.zeros((0, shards))
+        # One bit for each column from `first` on, here and in the numbers below.
+        self._holds = np.zeros((0, COLUMNS_PER_SHIFT // 8), np.uint8)
+        self.first = 0
+        merged = (each.column for each in line.columns.values() if each.change.state == "merged")
+        self._landed = self._landed_at_first = sum(1 << column for column in merged)
+        self._trees: dict[int, int] = {}
+
+    def ended(self, entry: Entry) -> None:
+        self._landed |= entry.lands << entry.column - self.first
+
+    def tree(self, candidate: Candidate) -> int:
+        """The changes that it holds, landed or not. Negative if one is unknown, having left the queue."""
+        path: list[Candidate] = []
+        while candidate.id not in self._trees and not candidate.landed and candidate.parent:
+            path.append(candidate)
+            candidate = self._state.candidates[candidate.parent]
+        entries, bits = self._line.entries, self._trees.get(candidate.id)
+        if bits is None:
+            entry = entries.get(candidate.change or 0)
+            bits = self._landed & (2 << entry.column - self.first) - 1 if entry else 0
+            # Main was moved from outside, which also makes the policy anew.
+            bits |= 0 if candidate.change else self._landed_at_first >> self.first
+        for each in reversed(path):
+            entry = entries.get(each.change or 0)
+            bits = bits | 1 << entry.column - self.first if entry else -1
+            if each.depth % MILESTONE == 0 or each is path[0]:
+                self._trees[each.id] = bits
+        return bits
+
+    def bits(self, row: int) -> int:
+        return int.from_bytes(self._holds[row].tobytes(), "little")
+
+    def members(self, row: int) -> Indexes:
+        """The columns of its changes that have not landed."""
+        bits = self.bits(row) & ~self._landed
+        return np.flatnonzero(np.unpackbits(_bytes(bits), bitorder="little")) + self.first
+
+    def holds(self, rows: Indexes, columns: Indexes) -> Flags:
+        places = columns - self.first
+        low, high = places.min() >> 3, places.max() >> 3
+        self._widen(high + 1)
+        masks = (1 << (places & 7)).astype(np.uint8)
+        return np.asarray(self._holds[rows, low : high + 1][:, (places >> 3) - low] & masks != 0)
+
+    def covers(self, rows: Indexes, columns: Indexes) -> Flags:
+        """Whether each holds all of these changes that are ahead of its last."""
+        wanted = np.zeros(8 * self._holds.shape[1], np.bool_)
+        wanted[columns - self.first] = True
+        low = int(wanted.argmax()) >> 3
+        lacking = np.packbits(wanted, bitorder="little")[low:] & ~self._holds[rows, low:]
+        byte = (lacking != 0).argmax(axis=1)
+        bits = lacking[np.arange(len(rows)), byte]
+        first_lacking = self.first + 8 * (low + byte) + np.log2(np.maximum(bits & -bits, 1)).astype(np.intp)
+        return np.asarray((bits == 0) | (first_lacking > self.tops[rows]))
+
+    def without(self, column: int, sign: str) -> tuple[int, int]:
+        """Of the builds that lack this change: how many showed the sign, and how many could have."""
+        failed = np.array([each.row for each in self.by_sign.get(sign, ())], np.intp)
+        ended = np.flatnonzero((self.tops != FREE) & (self.reach.min(axis=1) == math.inf))
+        counts = [
+            int((~self.holds(rows, np.array([column]))).sum()) for rows in (failed, np.union1d(failed, ended))
+        ]
+        return counts[0], counts[1]
+
+    def build(self, id: int) -> Build | None:
+        """It may have ended and been archived since it was last read."""
+        return self._builds[self.rows[id]] if id in self.rows else self._state.builds.get(id)
+
+    def read(self, build: Build, job: Job, *, placed: bool) -> list[Failure]:
+        """Returns the failures that are new."""
+        state, candidate = self._state, self._state.candidates.get(build.candidate)
+        # A pass on too new a base may have skipped the test that failed.
+        is_hollow = (build.kind, build.state) == ("chain", "passed") and bool(
+            candidate and not state.can_land(build, candidate)
+        )
+        if build.id not in self.rows and not (candidate and self._add(build, candidate, placed)):
+            return []
+        row = self.rows[build.id]
+        reach, failures = _shown(build, row, job.run)
+        for failure in () if job.names_all else failures:
+            reach[failure.shard] = min(SURELY_REACHED * failure.seconds, reach[failure.shard])
+        if job.names_scatter and (rare := [each for each in failures if _is_rare(each, job)]):
+            # The first stands for them all, and hides any other such break.
+            failures = [each for each in failures if each not in rare]
+            failures.append(Failure(build, row, MANY, rare[0].shard, rare[0].seconds, stopped=1))
+            reach = [min(SURELY_REACHED * rare[0].seconds, seconds) for seconds in reach]
+        is_brief = not (build.live or failures) and max(reach) <= TOO_SHORT * job.run * (
+            build.kind != "scout"
+        )
+        if is_hollow or is_brief:
+            self._drop(row)
+            return []
+        self.reach[row], self.began[row] = reach, math.inf if build.began_at is None else build.began_at
+        return self._replace_failures(row, failures) if failures or row in self.failures else []
+
+    def _add(self, build: Build, candidate: Candidate, placed: bool) -> bool:
+        if (bits := self.tree(candidate)) <= 0:
+            return False
+        if not self._free:
+            self._lengthen()
+        row = self.rows[build.id] = self._free.pop()
+        self._widen(len(packed := _bytes(bits)))
+        self._holds[row] = 0
+        self._holds[row, : len(packed)] = packed
+        self.tops[row], self.heads[row] = self.first + bits.bit_length() - 1, self._line.head
+        self._builds[row], self.placed[row] = build, placed
+        return True
+
+    def _lengthen(self) -> None:
+        size, more = len(self.tops), len(self.tops) // 2 + 64
+        self._free += reversed(range(size, size + more))
+        self.tops = np.pad(self.tops, (0, more), constant_values=FREE)
+        self.heads, self.began = np.pad(self.heads, (0, more)), np.pad(self.began, (0, more))
+        self.placed = np.pad(self.placed, (0, more))
+        self.reach, self._holds = (
+            np.pad(self.reach, ((0, more), (0, 0))),
+            np.pad(self._holds, ((0, more), (0, 0))),
+        )
+
+    def _widen(self, width: int) -> None:
+        if (lacking := width - self._holds.shape[1]) > 0:
+            self._holds = np.pad(self._holds, ((0, 0), (0, lacking + width // 4)))
+
+    def _replace_failures(self, row: int, failures: list[Failure]) -> list[Failure]:
+        known = {each.key: each for each in self.failures.pop(row, ())}
+        new = []
+        for failure in failures:
+            kept = known.pop(failure.key, failure)
+            kept.shards, kept.stopped = failure.shards, failure.stopped
+            self.failures.setdefault(row, []).append(kept)
+            if kept is failure:
+                self.by_sign.setdefault(failure.sign, {})[failure] = None
+                new.append(failure)
+        for failure in known.values():
+            failure.stands = False
+            del self.by_sign[failure.sign][failure]
+            if not self.by_sign[failure.sign]:
+                del self.by_sign[failure.sign]
+        return new
+
+    def _drop(self, row: int) -> None:
+        self._replace_failures(row, [])
+        del self.rows[self._builds.pop(row).id]
+        self.tops[row] = FREE
+        self._free.append(row)
+
+    def sound(self, columns: range) -> Iterator[tuple[Build, list[Failure]]]:
+        """The builds that end in these columns and whose changes have all landed, with their flakes."""
+        for row in np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop)).tolist():
+            if not self.bits(row) & ~self._landed:
+                yield self._builds[row], self.failures.get(row, [])
+
+    def forget(self) -> range:
+        """Drops the rows that say nothing of a queued change. Returns the columns that no row needs."""
+        oldest = self._line.head - KEPT_FOR
+        for row in np.flatnonzero((self.tops != FREE) & (self.tops < oldest)).tolist():
+            self._drop(row)
+        needed = min(oldest, int(self.heads[self.tops != FREE].min(initial=oldest)))
+        count = max(0, needed - self.first) // COLUMNS_PER_SHIFT * COLUMNS_PER_SHIFT
+        if count or len(self._trees) > MOST_TREES:
+            self._trees.clear()
+        if count:
+            self._holds = self._holds[:, count // 8 :]
+            self.first, self._landed = self.first + count, self._landed >> count
+        return range(self.first - count, self.first)
+
+
+def _bytes(bits: int) -> NDArray[np.uint8]:
+    return np.frombuffer(bits.to_bytes(-(-bits.bit_length() // 8), "little"), np.uint8)
+
+
+def _is_rare(failure: Failure, job: Job) -> bool:
+    return (
+        failure.shards == 1
+        and failure.sign not in (UNNAMED, HUNG, ABORTED)
+        and not job.has_flaked(failure.sign)
+    )
+
+
+def _signs(build: Build) -> Iterator[tuple[float, int, str]]:
+    """Each with its seconds and its shard. A shard that passed has tolerated whatever it reported."""
+    outcomes = {result.shard: result.outcome for result in build.results}
+    for symptom in build.symptoms:
+        if outcomes.get(symptom.shard) != "passed":
+            yield symptom.seconds, symptom.shard, symptom.test or HUNG
+    for result in build.results:
+        is_news = result.outcome == "failed" and all(each.shard != result.shard for each in build.symptoms)
+        if is_news or result.outcome == "timeout":
+            yield result.seconds, result.shard, result.cause
+
+
+def _shown(build: Build, row: int, run: float) -> tuple[list[float], list[Failure]]:
+    """How far each shard got, and the failures."""
+    # A lost shard may have died long before the gate gave up on it.
+    began = math.inf if build.began_at is None or build.state == "lost" else build.began_at
+    ran = math.nan if build.live else max((build.ended_at or 0) - began, 0.0)
+    reach = [ran if shard in build.shard_numbers else 0.0 for shard in range(build.shards)]
+    ends = {result.shard: result.seconds for result in build.results}
+    for shard in ends:
+        reach[shard] = math.inf
+    failures: dict[tuple[str, int | None], Failure] = {}
+    signs: dict[int, set[str]] = {}
+    for seconds, shard, sign in sorted(_signs(build)):
+        if sign in signs.setdefault(shard, set()):
+            continue
+        signs[shard].add(sign)
+        failure = Failure(build, row, sign, shard, max(seconds, INSTANT), 0)
+        failure = failures.setdefault(failure.key, failure)
+        failure.shards += 1
+        # A job that names its failures as it goes has nothing left to hide at its end.
+        has_ended = seconds >= (1 - STOPPED_WITHIN) * ends.get(shard, math.inf)
+        has_ended &= not build.symptoms or seconds < ENDED_EARLY * run
+        if has_ended or sign == HUNG or len(signs[shard]) >= MAX_SYMPTOMS - 1:
+            failure.stopped += 1
+            reach[shard] = SURELY_REACHED * seconds
+    early = [each for each in failures.values() if each.sign == UNNAMED and each.seconds < ENDED_EARLY * run]
+    for failure in early if len(early) == build.shards else ():
+        failure.shards = failure.stopped = len(early)
+    if build.aborted_on and not failures:
+        return reach, [Failure(build, row, ABORTED, 0, INSTANT, build.shards, build.shards)]
+    return reach, list(failures.values())

@@ -1,0 +1,93 @@
+"""How the job is expected to behave, as of one round: what `Traits` add up to."""
+
+import math
+import statistics
+from collections.abc import Sequence
+
+import numpy as np
+
+from tollgate.core.model import HUNG, Build
+from tollgate.policy.scouted.traits import Traits
+
+# Signs other than a failed test's name, and `HUNG`.
+UNNAMED, MANY, ABORTED = "", "(any of many tests)", "(it could not be run)"
+# Defects show at any time if the logarithms of their moments spread this widely.
+SHUFFLED_FROM = 0.33
+SCATTERED_FROM = 0.25
+# Given so many passes, a build straggles past their length, this margin and so many median deviations.
+FEWEST_PASSES, STRAGGLER_MARGIN, STRAGGLER_DEVIATIONS = 8, 0.03, 2.5
+# The ages, in runs, at which it is worked out what has yet to show.
+STEPS_PER_RUN = 50
+AGES = np.arange(2 * STEPS_PER_RUN + 1) / STEPS_PER_RUN
+# As counts beside the learnt ones: for a sign that has not been seen, and for all such signs.
+UNSEEN, ALL_UNSEEN = 0.2, 20
+
+
+class Job:
+    def __init__(self, traits: Traits, shards: int, first_guess: float) -> None:
+        self._traits = traits
+        # In seconds: a usual pass, and the length past which a build is a straggler.
+        self.run, self.straggling = traits.run or first_guess, math.inf
+        if len(traits.passes) >= FEWEST_PASSES:
+            spread = statistics.median(abs(seconds - self.run) for seconds in traits.passes)
+            self.straggling = (1 + STRAGGLER_MARGIN) * self.run + STRAGGLER_DEVIATIONS * spread
+        # The chances that a test runs at another moment in each build, and in another shard.
+        self.shuffled = _vote([spread > SHUFFLED_FROM for spread in traits.spreads], 0.4)
+        self.moving = _vote(traits.moves, 0.6)
+        steady = [spread for spread in traits.spreads if spread <= SHUFFLED_FROM]
+        self.blur = max(0.03, statistics.fmean([0.2, 0.2, *steady]))
+        self.flakes = min(max(traits.flakes.value, 0.005), 0.4)
+        self.breaks = min(max(traits.breaks.value, 0.005), 0.5)
+        # That a build of a good tree does not pass on time.
+        self.spoils = min(1 - (1 - self.flakes) * (1 - min(traits.mishaps.value, 0.2)), 0.5)
+        self._flaked, self._broke = sum(traits.flaky_signs.values()), sum(traits.broken_signs.values())
+        self.names_all = traits.names_all
+        # A break tends to fail many tests, so their names say little.
+        self.names_scatter = traits.sweeping.value > SCATTERED_FROM
+        # Most defects name no test, so one is hard to tell from another.
+        self.is_blind = traits.broken_signs.get(UNNAMED, 0) > self._broke / 2
+        # By step of age: that a change is yet to show a break, to stop a given shard, and to be withdrawn.
+        moments, stops = ([each[part] for each in traits.shows.values()] for part in (0, 1))
+        self.unseen = self._later(moments, [1.0] * len(moments), 1, self.breaks)
+        self.masks = self._later(moments, stops, 1 / shards, self.breaks)
+        gone = traits.withdrawn_after
+        self.leaving = self._later(gone, [1.0] * len(gone), 1, traits.withdrawals.value)
+
+    def _later(
+        self, seconds: Sequence[float], weights: Sequence[float], guess: float, rate: float
+    ) -> list[float]:
+        seen = (np.array(seconds) / self.run >= AGES[:, None]) @ np.array(weights)
+        later = (seen + guess * np.interp(AGES, (0, 0.85, 1.1), (1, 0.4, 0))) / (len(seconds) + 1)
+        return [*(rate * later[:-1]).tolist(), 0.0]
+
+    def step(self, seconds: float) -> int:
+        """For `unseen`, `masks` and `leaving`."""
+        return int(min(seconds / self.run, 2) * STEPS_PER_RUN) if seconds > 0 else 0
+
+    def is_overdue(self, build: Build, now: float) -> bool:
+        """Its jobs have run for too long, or it has waited that long for a checkout."""
+        return build.live and (build.began_at or build.started_at or math.inf) < now - self.straggling
+
+    def has_flaked(self, sign: str) -> bool:
+        return sign in self._traits.flaky_signs
+
+    def flake_rate(self, sign: str) -> float:
+        """The chance that a build of a good tree shows this sign."""
+        return self.flakes * self._share(self._traits.flaky_signs, self._flaked, sign)
+
+    def break_rate(self, sign: str) -> float:
+        """The chance that a change has a defect which shows so."""
+        return self.breaks * self._share(self._traits.broken_signs, self._broke, sign)
+
+    def _share(self, signs: dict[str, float], total: float, sign: str) -> float:
+        if sign in (UNNAMED, MANY):
+            return (signs.get(sign, 0) + 1) / (total + 2)
+        # A silence or an abort is seldom a flake, whatever the name of a test is worth.
+        unseen = UNSEEN * (3 if sign in (HUNG, ABORTED) and signs is self._traits.broken_signs else 1)
+        return (signs.get(sign, 0) + unseen) / (total + ALL_UNSEEN)
+
+
+def _vote(votes: Sequence[bool], guess: float) -> float:
+    """Each vote is taken to be right three times out of four."""
+    odds = guess / (1 - guess) * 3.0 ** (2 * sum(votes) - len(votes))
+    return min(max(odds / (1 + odds), 0.003), 0.997)

@@ -1,0 +1,87 @@
+"""How much likelier each build's outcome is, if it has the defect that one failure may have shown."""
+
+import math
+from dataclasses import dataclass
+from typing import NamedTuple
+
+import numpy as np
+
+from tollgate.core.model import HUNG
+from tollgate.policy.scouted.evidence import INSTANT, Evidence, Failure, Floats, Indexes
+from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job
+
+# That a slow machine puts a defect off, and that a whole shard misses it.
+LATE, MISSED = 0.03, 0.0005
+# Within this share of a run, a failure with no name is taken to stop every shard until one outlasts it.
+EARLY = 0.25
+# So many blurs past its moment, a defect is yet to show with these chances. The moment is itself in doubt,
+# and that error is the same for all builds, so silence counts late.
+SILENCE = ((1, 2, 3, 4), (1, 0.4, 0.08, 0))
+# A failure within so many blurs of the moment is on time.
+ON_TIME = 2.5
+# The share of a run before a job's first test.
+STARTUP = 0.05
+
+
+class Pattern(NamedTuple):
+    """How a defect shows: after so many seconds, in one shard or in all, and stopping this share of them."""
+
+    seconds: float
+    is_broad: bool = False
+    stops: float = 0.0
+
+
+@dataclass(frozen=True)
+class Likelihood:
+    evidence: Evidence
+    job: Job
+    # Any failure up to this time has been heard of.
+    heard_until: float
+
+    def pattern(self, anchor: Failure, own: list[Failure]) -> Pattern:
+        """Of the defect to which these failures seem due."""
+        build = anchor.build
+        # The other shards may not have failed yet, and never will in a build that stops at the first.
+        if anchor.sign == UNNAMED:
+            ran = (build.ended_at or self.heard_until) - (build.began_at or 0)
+            is_broad = anchor.shards > 1 or ran < min(1.5 * anchor.seconds, EARLY * self.job.run)
+        elif anchor.sign in (HUNG, MANY, ABORTED):
+            is_broad = anchor.sign == ABORTED
+        else:
+            is_broad = any(each.shards > 1 for each in own) or bool(anchor.stopped and build.symptoms)
+        hides_all = is_broad or anchor.sign == MANY or (anchor.sign == UNNAMED and self.job.moving > 0.7)
+        stops = 1.0 if hides_all else any(each.stopped for each in own) / build.shards
+        return Pattern(sorted(each.seconds for each in own)[len(own) // 2], is_broad, stops)
+
+    def same_shard(self, pattern: Pattern) -> float:
+        """The chance that a failure with the same sign, but another cause, is in a shard that fits."""
+        moving = self.job.moving
+        return 1.0 if pattern.is_broad else moving + (1 - moving) / self.evidence.reach.shape[1]
+
+    def fits(self, anchor: Failure, pattern: Pattern, alike: list[Failure]) -> Floats:
+        """For each failure, from 0 to 1: how well its moment and its shard go with the pattern."""
+        job = self.job
+        apart = np.log(np.array([each.seconds for each in alike]) / pattern.seconds) / job.blur
+        anytime = 1.0 if anchor.sign == HUNG else LATE if pattern.is_broad else max(job.shuffled, LATE)
+        fits = anytime + (1 - anytime) * np.exp(-0.5 * np.maximum(abs(apart) - ON_TIME, 0) ** 2)
+        if not pattern.is_broad and anchor.sign != MANY:
+            fits *= np.where([each.shard == anchor.shard for each in alike], 1, job.moving)
+        return np.asarray(fits)
+
+    def silences(self, anchor: Failure, pattern: Pattern, rows: Indexes) -> Floats:
+        """For each build: the chance that the defect, if it is there, has not shown."""
+        evidence, job = self.evidence, self.job
+        reach = evidence.reach[rows]
+        reach = np.where(np.isnan(reach), self.heard_until - evidence.began[rows, None], reach)
+        quiet = np.interp(np.log(np.maximum(reach, INSTANT) / pattern.seconds) / job.blur, *SILENCE)
+        if anchor.sign == HUNG:
+            # Under a parallel runner, a hung test leaves its shard talking until the others have ended.
+            quiet = np.maximum(quiet, 0.5)
+        elif not pattern.is_broad:
+            quiet += job.shuffled * (np.interp(reach / job.run, (STARTUP, 1), (1, 0)) - quiet)
+        quiet = np.where(reach == math.inf, MISSED, np.maximum(quiet, LATE))
+        if pattern.is_broad:
+            return np.asarray(quiet.min(axis=1))
+        # Other shards pass before a silence shows, and nameless failures can't be told apart.
+        anywhere = quiet.max(axis=1) if anchor.sign in (HUNG, UNNAMED) else quiet.mean(axis=1)
+        return np.asarray(job.moving * anywhere + (1 - job.moving) * quiet[:, anchor.shard])

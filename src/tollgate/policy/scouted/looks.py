@@ -1,0 +1,275 @@
+"""Looks: scouts that test a batch of changes before the chain is built on them.
+
+A *first look* tests the batch on main, where little else can fail first. A *survey* tests it where it stands,
+which finds the changes that fail only together. Each change is in its own few of the batch's scouts, so those
+that fail point at it. A look goes on whatever happens to the line, and what it could not test gets another.
+"""
+
+import itertools
+import math
+from collections.abc import Iterable, Iterator, Sequence
+from functools import cache
+from hashlib import blake2b
+
+from tollgate.base.config import Queue
+from tollgate.base.projects import projects_of
+from tollgate.core.model import Build, Candidate
+from tollgate.policy.scouted.line import Entry, Line
+from tollgate.policy.scouted.round import Round
+
+FIRST, SURVEY = 0, 1
+WHY = (
+    "It tests changes early, and decides nothing",
+    "It tests changes where they stand, and decides nothing",
+)
+# Scouts are served before all but the very front of the queue.
+PRIORITY = 1
+# A change whose prefix is this likely needs no scout, since the chain tests it at once.
+UNSCOUTED_FROM = 0.6
+MOST_SCOUTS, MOST_RELATIVES = 32, 24
+# In runs.
+LIFE = 1.35
+# Beside reading one build.
+WORK_OF_A_SCOUT = 40
+# Some of a build's shards. None stands for all.
+Shards = tuple[int, ...]
+
+
+class Looks:
+    def __init__(self, line: Line, settings: Queue) -> None:
+        self._line, self._settings = line, settings
+        # For each kind: the first column that it has not come to, and since when each change has wanted one.
+        self._fronts = [0, 0]
+        self._wanting: tuple[dict[Entry, float], dict[Entry, float]] = ({}, {})
+        # By build: its kind, and the changes that it is for.
+        self._running: dict[int, tuple[Build, int, Sequence[Entry]]] = {}
+        self._doomed: dict[int, set[int]] = {}
+        self._projects: dict[Entry, list[str]] = {}
+        self._by_project: dict[str, dict[Entry, None]] = {}
+
+    def adopt(self, build: Build, members: Sequence[Entry]) -> None:
+        kind = WHY.index(build.why)
+        self._running[build.id] = build, kind, members
+        for entry in members:
+            entry.looks[kind].append(build)
+
+    def has_news(self, build: Build) -> None:
+        if build.id not in self._running:
+            return
+        _, kind, members = self._running[build.id] if build.live else self._running.pop(build.id)
+        if not build.live:
+            self._doomed.pop(build.id, None)
+        is_cut_short = build.state in ("cancelled", "lost", "failed") or build.failure
+        for entry in members:
+            if is_cut_short:
+                self._wanting[kind].setdefault(entry, -math.inf)
+            if build.started_at is not None:
+                entry.tested_at = min(entry.tested_at, build.started_at)
+                if kind == SURVEY:
+                    entry.placed_at = min(entry.placed_at, build.started_at)
+
+    def ended(self, entry: Entry) -> None:
+        for project in self._projects.pop(entry, ()):
+            del self._by_project[project][entry]
+            if not self._by_project[project]:
+                del self._by_project[project]
+
+    def recall(self, round: Round) -> Iterator[int]:
+        """Cancels those that can tell nothing more, and notes the shards that a known defect will stop."""
+        evidence, stoppers = round.evidence, round.stoppers
+        for build, kind, members in list(self._running.values()):
+            if build.id in evidence.rows and stoppers:
+                bits = evidence.bits(evidence.rows[build.id])
+                doomed = {shard for shard, columns in stoppers.items() if bits & columns}
+                if doomed - self._doomed.get(build.id, set()):
+                    self._doomed[build.id] = doomed
+                    for entry in members:
+                        self._wanting[kind].setdefault(entry, -math.inf)
+            is_old = round.planner.now - (build.began_at or math.inf) > LIFE * round.job.run
+            if is_old or not any(each.queued and each.chance < round.tuning.sure for each in members):
+                round.planner.cancel(build, "it can tell nothing more")
+            yield 1
+
+    def send(self, round: Round, kind: int) -> Iterator[int]:
+        line, tuning, wanting, now = self._line, round.tuning, self._wanting[kind], round.planner.now
+        for entry in line.queued(self._fronts[kind], round.horizon):
+            if len(wanting) >= tuning.work_per_step * 4 or (
+                kind == SURVEY and entry.masks > tuning.survey_masks
+            ):
+                break
+            self._fronts[kind] = entry.column + 1
+            wanting.setdefault(entry, now if kind == SURVEY else min(now, entry.change.approved_at))
+            if kind == FIRST:
+                self._projects[entry] = sorted(projects_of(entry.change.paths, self._settings))
+                for project in self._projects[entry]:
+                    self._by_project.setdefault(project, {})[entry] = None
+            yield 2
+        batches: dict[Shards, list[Entry]] = {}
+        for entry in sorted(wanting, key=lambda each: each.column):
+            if (
+                kind == SURVEY
+                and entry.queued
+                and (entry.masks > tuning.survey_masks or not line.laid(entry))
+            ):
+                break
+            shards = self._untested(round, entry, kind)
+            if shards is None:
+                del wanting[entry]
+                continue
+            batch = batches.setdefault(shards, [])
+            if batch and entry.column - batch[0].column >= tuning.batch[kind]:
+                if not self._send(round, kind, batch, shards):
+                    return
+                yield WORK_OF_A_SCOUT * 8
+                batch.clear()
+            batch.append(entry)
+            yield 2
+        for shards, batch in batches.items():
+            is_only_look = kind == SURVEY and not batch[0].looks[FIRST]
+            gather = tuning.gather[kind and not is_only_look] * round.job.run
+            # Whoever asks for a thin chain would rather save workers.
+            gather *= 1 if tuning.own_builds else 2
+            if not 0 <= now - min(map(wanting.__getitem__, batch)) < gather:
+                self._send(round, kind, batch, shards)
+
+    def _untested(self, round: Round, entry: Entry, kind: int) -> Shards | None:
+        """The shards that it needs a look for. None if there are none."""
+        if (
+            not entry.queued
+            or entry.out
+            or len(entry.looks[kind]) >= MOST_SCOUTS
+            or self._line.lacks_parent(entry)
+        ):
+            return None
+        if entry.likely >= UNSCOUTED_FROM and entry.column < round.window_end:
+            return None
+        if kind == FIRST and entry.masks <= round.tuning.only_look_masks:
+            return None
+        evidence, whole = round.evidence, set[int]()
+        for build in entry.looks[kind]:
+            if build.id in evidence.rows:
+                reach = evidence.reach[evidence.rows[build.id]].tolist()
+                shards = {shard for shard, seconds in enumerate(reach) if not seconds < round.job.run}
+                whole.update(shards.difference(self._doomed.get(build.id, ())))
+            elif build.live:
+                whole.update(build.shard_numbers)
+        untested = {shard for shard in range(round.planner.shards) if shard not in whole}
+        if not whole and entry.looks[kind]:
+            if kind == FIRST:
+                entry.tested_at = entry.placed_at
+            else:
+                entry.placed_at = math.inf
+        if not untested:
+            return None
+        return (
+            () if len(untested) == round.planner.shards or round.job.moving > 0.5 else tuple(sorted(untested))
+        )
+
+    def _send(self, round: Round, kind: int, batch: list[Entry], shards: Shards) -> bool:
+        """False: not now."""
+        state = round.planner.state
+        batch = [each for each in batch if each.queued]
+        dealt = (
+            pools(
+                batch,
+                len(batch[0].looks[kind]),
+                4 if kind == SURVEY and batch[0].looks[FIRST] else round.tuning.pools_each,
+            )
+            if batch
+            else []
+        )
+        if kind == FIRST and len(batch) >= (4 if round.job.is_blind else round.tuning.grid_from):
+            dealt = grid(batch)
+        base = self._base(round, kind, batch[0]) if batch else state.root
+        if not base or not round.has_room_for_scouts(len(dealt), shards):
+            return False
+        for pool in dealt:
+            self.start(
+                round, kind, base, pool, self.relatives(round, pool, base) if kind == FIRST else (), shards
+            )
+        for entry in batch:
+            del self._wanting[kind][entry]
+        return True
+
+    def _base(self, round: Round, kind: int, first: Entry) -> Candidate | None:
+        state, clean = round.planner.state, self._line.clean
+        if kind == FIRST:
+            # Shuffled tests let a survey find a partner soon enough.
+            if not (clean and self._line.laid(clean)) or round.job.shuffled > 0.5:
+                return state.root
+            first = min(first, clean, key=lambda each: each.column)
+        return (laid := self._line.laid(first)) and state.candidates[laid.parent or 0]
+
+    def start(
+        self,
+        round: Round,
+        kind: int,
+        base: Candidate,
+        pool: list[Entry],
+        along: Sequence[Entry] = (),
+        shards: Shards = (),
+    ) -> None:
+        if tip := self.tree(round, base, [*pool, *along]):
+            self.adopt(
+                round.planner.start(tip, "scout", PRIORITY, WHY[kind], fail_fast=False, only=shards), pool
+            )
+
+    def relatives(self, round: Round, members: Sequence[Entry], base: Candidate) -> list[Entry]:
+        """Changes ahead to the same projects. A partner is likeliest in a quiet project."""
+        after = last.column if (last := self._line.entries.get(base.change or 0)) else -1
+        projects = [
+            (self._by_project[each], member) for member in members for each in self._projects.get(member, ())
+        ]
+        ahead = (
+            each
+            for project, member in sorted(projects, key=lambda pair: len(pair[0]))
+            for each in itertools.islice(reversed(project), 4 * MOST_RELATIVES)
+            if after < each.column < member.column and each.queued and not each.out
+            if each.chance < round.tuning.cancel_below and not each.change.needs
+            # A conflict would cost the whole scout.
+            if member.conflicts is False or set(member.change.paths).isdisjoint(each.change.paths)
+        )
+        found: dict[Entry, float] = {}
+        for each in ahead:
+            found[each] = round.job.masks[round.job.step(round.planner.now - each.tested_at)]
+            if len(found) > MOST_RELATIVES or sum(found.values()) > round.tuning.relative_masks:
+                return list(found)[:-1]
+        return list(found)
+
+    def tree(self, round: Round, base: Candidate, members: Iterable[Entry]) -> Candidate | None:
+        """`base`, and then just these changes and their parents. None if it does not merge."""
+        state, tip = round.planner.state, base
+        after = -math.inf if base is state.root else state.changes[base.change or 0].place
+        changes = {each.place: each for member in members for each in state.with_parents(member.change)}
+        for place in sorted(changes):
+            if place > after and (tip := round.planner.extend(tip, changes[place])).broken:
+                return None
+        return tip
+
+
+def pools(batch: Sequence[Entry], deal: int, most_each: int) -> list[list[Entry]]:
+    """The fewest pools in which each change has a set of its own. Each deal is different."""
+    dealt: dict[int, list[Entry]] = {}
+    for member, word in zip(batch, _words(len(batch), deal, most_each), strict=True):
+        for pool in word:
+            dealt.setdefault(pool, []).append(member)
+    return list(dealt.values())
+
+
+def grid(batch: Sequence[Entry]) -> list[list[Entry]]:
+    """Three pools for each change, of which it shares at most one with any other."""
+    side, dealt = math.isqrt(len(batch) - 1) + 1, dict[tuple[int, int], list[Entry]]()
+    for place, member in enumerate(batch):
+        row, column = divmod(place, side)
+        for line in enumerate((row, column, (row + column) % side)):
+            dealt.setdefault(line, []).append(member)
+    return list(dealt.values())
+
+
+@cache
+def _words(size: int, deal: int, most_each: int) -> list[tuple[int, ...]]:
+    count = next(n for n in itertools.count(2) if math.comb(n, min(most_each, n // 2)) >= size)
+    if count >= size:
+        return [(number,) for number in range(size)]
+    words = itertools.combinations(range(count), min(most_each, count // 2))
+    return sorted(words, key=lambda word: blake2b(repr((deal, word)).encode()).digest())[:size]

@@ -1,0 +1,51 @@
+"""What the stages of one round of planning share."""
+
+from dataclasses import dataclass
+from functools import cached_property
+
+from tollgate.core.planner import Planner
+from tollgate.policy.scouted.blame import Blame, Hunt
+from tollgate.policy.scouted.evidence import Evidence
+from tollgate.policy.scouted.job import MANY, Job
+from tollgate.policy.scouted.line import Line
+from tollgate.policy.scouted.tuning import Tuning
+
+# The share of the pool that scouts leave to the chain.
+LEFT_BY_SCOUTS = 0.04
+KNOWN_FROM = 0.8
+
+
+@dataclass(frozen=True)
+class Round:
+    planner: Planner
+    tuning: Tuning
+    job: Job
+    line: Line
+    evidence: Evidence
+    blame: Blame
+    # The columns at which the chain must end, and scouts.
+    window_end: int
+    horizon: int
+
+    @cached_property
+    def stoppers(self) -> dict[int, int]:
+        """By shard, as bits: the changes that are known to stop it."""
+        stoppers: dict[int, int] = {}
+        for hunt in self.blame.hunts.values():
+            chances, pattern = hunt.finding.chances, hunt.finding.pattern
+            if pattern.stops == 1 or (pattern.stops and self.job.moving < 0.5):
+                known = (each for each in chances if chances[each] > KNOWN_FROM and each >= self.line.head)
+                bits = sum(1 << column - self.evidence.first for column in known)
+                for shard in range(self.planner.shards) if pattern.stops == 1 else [hunt.anchor.shard]:
+                    stoppers[shard] = stoppers.get(shard, 0) | bits
+        return stoppers
+
+    def shard_of(self, hunt: Hunt) -> int | None:
+        """One in which its defect is sure to show, in any tree."""
+        keeps_to_it = self.job.moving < 0.1 and hunt.anchor.sign != MANY
+        return hunt.anchor.shard if keeps_to_it or hunt.finding.pattern.is_broad else None
+
+    def has_room_for_scouts(self, count: int, shards: tuple[int, ...]) -> bool:
+        planner = self.planner
+        spare = planner.free_workers - int(LEFT_BY_SCOUTS * planner.capacity) * planner.shards
+        return spare >= count * (len(shards) or planner.shards)

@@ -1,0 +1,90 @@
+"""What is learnt of the job and of the traffic. It is the policy's memory, so it survives a failover."""
+
+import statistics
+from typing import TypeVar
+
+import msgspec
+from msgspec import Struct, field
+
+from tollgate.core.policy import Memory
+
+T = TypeVar("T")
+FORMAT = 5
+# How many runs, tests, breaks and withdrawals are remembered.
+REMEMBERED = 64
+
+
+class Share(Struct):
+    """A first guess, which about the last `horizon` observations replace."""
+
+    count: float
+    total: float
+    horizon: float
+
+    @property
+    def value(self) -> float:
+        return min(self.count / self.total, 1.0)
+
+    def add(self, count: float, total: float = 1) -> None:
+        fading = min(1.0, self.horizon / (self.total + total))
+        self.count, self.total = (self.count + count) * fading, (self.total + total) * fading
+
+
+class Traits(Struct):
+    format: int = FORMAT
+    window: int = 0
+    # The lengths of the last passes, in seconds.
+    passes: list[float] = field(default_factory=list)
+    # Of builds: those that flake, and those that straggle or are lost.
+    flakes: Share = field(default_factory=lambda: Share(1, 40, 400))
+    mishaps: Share = field(default_factory=lambda: Share(2, 40, 1000))
+    # Of failed builds of a few changes: those that name many tests.
+    sweeping: Share = field(default_factory=lambda: Share(0, 4, 100))
+    # Of changes.
+    breaks: Share = field(default_factory=lambda: Share(4, 100, 600))
+    withdrawals: Share = field(default_factory=lambda: Share(1, 100, 1000))
+    # By sign: how many flakes and how many defects have shown so.
+    flaky_signs: dict[str, float] = field(default_factory=dict)
+    broken_signs: dict[str, float] = field(default_factory=dict)
+    # For the last broken changes: after how many seconds each showed, and the share of shards it stopped.
+    shows: dict[int, tuple[float, float]] = field(default_factory=dict)
+    withdrawn_after: list[float] = field(default_factory=list)
+    # For the last defects: the spread of the logarithms of their moments, and whether they changed shards.
+    spreads: list[float] = field(default_factory=list)
+    moves: list[bool] = field(default_factory=list)
+    # Some shard has named two failed tests, so one that goes on without naming a test has passed it.
+    names_all: bool = False
+    # The last changes that left the queue without landing.
+    departed: list[int] = field(default_factory=list)
+
+    @staticmethod
+    def recall(memory: Memory) -> "Traits":
+        return msgspec.convert(memory, Traits, str_keys=True) if memory.get("format") == FORMAT else Traits()
+
+    @property
+    def memory(self) -> Memory:
+        memory: Memory = msgspec.json.decode(msgspec.json.encode(self))
+        return memory
+
+    @property
+    def run(self) -> float:
+        return statistics.median(self.passes or [0.0])
+
+
+def remember(latest: list[T], value: T, most: int = REMEMBERED) -> None:
+    latest.append(value)
+    del latest[:-most]
+
+
+def remember_by(latest: dict[int, T], key: int, value: T) -> None:
+    latest[key] = value
+    if len(latest) > REMEMBERED:
+        del latest[min(latest)]
+
+
+def count(signs: dict[str, float], sign: str) -> None:
+    signs[sign] = signs.pop(sign, 0.0) + 1
+    if len(signs) > REMEMBERED:
+        del signs[min(signs, key=signs.__getitem__)]
+    if sum(signs.values()) > 4 * REMEMBERED:
+        signs |= {each: round(times / 2, 3) for each, times in signs.items()}

@@ -1,0 +1,129 @@
+"""When a change's own failed builds are enough to fail it, and what to tell its author."""
+
+import math
+from collections import Counter
+
+from tollgate.base.wording import listed, named_changes
+from tollgate.core.model import HUNG, Build, Candidate
+from tollgate.core.state_view import StateView
+from tollgate.core.verdicts.ladder_planner import Lead
+from tollgate.policy.scouted.blame import Blame, Hunt
+from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
+from tollgate.policy.scouted.line import Entry, Line
+from tollgate.policy.scouted.round import Round
+
+SHOWN = 3
+# Without a ladder, one failed build fails its change if blame is this sure, and rests on so many failures.
+CERTAIN, FEWEST_FAILURES = 0.998, 4
+# Otherwise it takes as many, or so many that flakes would do it this rarely, up to a limit.
+WRONGLY_FAILED, MOST_FAILURES = 1e-5, 15
+TRIES_AT_ONCE = 5
+
+
+def known_outcome(state: StateView, candidate: Candidate) -> float | None:
+    """What the builds of exactly this tree show, whatever blame believes: 0 if it passes, 1 if it fails."""
+    if state.passed(candidate):
+        return 0.0
+    failed = [build for build in state.chain_builds(candidate) if build.reason and not build.excused]
+    ladder = state.ladders.get(candidate.id)
+    # Nothing is worth building on a tree that has hung, or could not be built.
+    if (ladder and ladder.cited) or any(build.reason != "tests" for build in failed):
+        return 1.0
+    ahead = state.candidates[candidate.parent or 0]
+    if len(failed) > 1 and (ahead is state.root or state.passed(ahead)):
+        tests = Counter(build.failure.test for build in failed if build.failure)
+        if len(failed) >= MOST_FAILURES or max(tests.values(), default=0) >= FEWEST_FAILURES:
+            return 1.0
+    return None
+
+
+def failures_wanted(round: Round, entry: Entry, candidate: Candidate) -> int:
+    """How many builds on exactly this prefix should be running. 0: those that have failed are enough."""
+    planner = round.planner
+    if planner.needs_ladder(candidate):
+        return 0
+    failures, hunts = planner.failures(candidate), round.blame.against(entry)
+    if any(build.reason != "tests" for build in failures):
+        return 0
+    # A job that goes on may have met a flake in one shard, and the defect in another.
+    shown = [set(build.named_at) or {UNNAMED} for build in failures]
+    expected = set[str]().union(*shown) or {each.anchor.sign for each in hunts}
+    if HUNG in expected or ABORTED in expected:
+        # A timeout must repeat on another machine, and each abort may take a worker down.
+        return 2 if HUNG in expected else 1
+    certain = (each for each in hunts if each.finding.chances[entry.column] >= CERTAIN)
+    proven = {each.anchor.sign for each in certain if len(each.failures) >= FEWEST_FAILURES}
+
+    def weight(signs: set[str]) -> float:
+        """The part of a verdict that a build gives by failing so."""
+        rates = {sign: _worst_flake_rate(round, entry, sign) for sign in signs}
+        if any(not rates[sign] for sign in signs & proven):
+            return 1.0
+        rate = max(min(rates.values(), default=0), WRONGLY_FAILED)
+        return 1 / min(max(math.log(WRONGLY_FAILED, rate), FEWEST_FAILURES), MOST_FAILURES)
+
+    lacking = math.ceil((1 - sum(map(weight, shown))) / weight(expected) - 1e-6)
+    # At the front of a long queue, a second round of builds would hold everyone up.
+    holds_up = (
+        entry.column - round.line.head < planner.max_carry < len(planner.state.queue) // FEWEST_FAILURES
+    )
+    is_due = failures or holds_up or (expected and entry.chance > 0.85)
+    return max(0, min(lacking, TRIES_AT_ONCE if is_due else 1))
+
+
+def _worst_flake_rate(round: Round, entry: Entry, sign: str) -> float:
+    """A test that has flaked may now fail far more often. Builds without the suspect limit that.
+
+    It is 0 for a test that is not known to flake.
+    """
+    failed, runs = round.evidence.without(entry.column, sign)
+    if not (round.job.has_flaked(sign) or (sign and failed > 1)):
+        return 0.0
+    return min(max(round.job.flake_rate(sign), (failed + SHOWN) / (runs + 1)), 0.5)
+
+
+def leads(round: Round, entry: Entry) -> list[Lead]:
+    """For each defect that blame lays at this change's door, its first failures."""
+    hunts, builds, column = round.blame.against(entry), round.planner.state.builds, entry.column
+    return [
+        Lead(failure.build, UNNAMED if failure.sign == MANY else failure.sign, round.shard_of(hunt))
+        for hunt in hunts
+        if hunt.anchor.sign != ABORTED and hunt.finding.chances[column] > hunts[0].finding.chances[column] / 2
+        for failure in [each for each in hunt.failures if each.build.id in builds and not each.build.excused][
+            :SHOWN
+        ]
+    ]
+
+
+def clearest(blame: Blame, entry: Entry, failures: list[Build]) -> Build:
+    """The one to show its author. Another may have ended on a flake first."""
+    blamed = {each.anchor.sign for each in blame.against(entry) if each.finding.chances[entry.column] > 0.5}
+    tests = [build.failure and build.failure.test for build in failures]
+    ranks = [(test in blamed, tests.count(test), n) for n, test in enumerate(tests)]
+    return failures[max(ranks)[-1]]
+
+
+def suspicion(blame: Blame, line: Line, entry: Entry) -> list[str]:
+    if not entry.unmergeable:
+        chance = (
+            f"It is {min(entry.chance, 0.99):.0%} likely to fail on the changes that are expected to land."
+        )
+        hunts = blame.against(entry)[:SHOWN]
+        lines = [chance, *dict.fromkeys(map(_evidence, hunts))]
+        if hunts and hunts[0].finding.paired > 0.5 and (other := line.columns.get(hunts[0].finding.partner)):
+            lines.append(
+                f"It seems to fail only together with another change, such as change {other.change.id}."
+            )
+        return lines
+    if lost := [id for id in entry.change.needs if id not in line.entries or not line.entries[id].lands]:
+        return [f"It needs change {lost[0]}, which is not expected to land."]
+    rivals = entry.candidate.rivals if entry.candidate else ()
+    return [f"It has a merge conflict with {named_changes(rivals) if rivals else 'main or a change ahead'}."]
+
+
+def _evidence(hunt: Hunt) -> str:
+    sign, builds = hunt.anchor.sign, list(dict.fromkeys(str(each.build.id) for each in hunt.failures))[:SHOWN]
+    what = {UNNAMED: "failed", MANY: "failed", HUNG: "went silent", ABORTED: "could not be run"}.get(
+        sign, f"failed {sign}"
+    )
+    return f"Build{'s' * (len(builds) > 1)} {listed(builds)} included it, and {what}."
