@@ -52,6 +52,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [layout](layout.md): Parting restores from failover, and the origin and the leader by job
 - [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went
 - [store-design](store-design.md): One store over SQLite and etcd
+- [restore-speed](restore-speed.md): Restoring with several writes at once
 - [store-guard](store-guard.md): Keeping an old disk out of the quorum
 - [store-review](store-review.md): The store, checked against etcd's and SQLite's manuals
 - [history](history.md): Moving ended changes out of memory
@@ -69,6 +70,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [mirror](mirror.md): The coordinator's copy of the repository
 - [reading-objects](reading-objects.md): Reading the mirror without crashing on damage
 - [merges](merges.md): Merging in memory
+- [dispatch](dispatch.md): Starting builds thousands of changes deep
 - [futures](futures.md): The cost of many speculative merges
 - [attributes](attributes.md): Merging by `.gitattributes`
 - [squash](squash.md): Writing squashed commits
