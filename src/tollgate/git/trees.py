@@ -51,10 +51,14 @@ class Listing:
         self._found: dict[bytes, Entry] = {}
 
     def get(self, name: bytes) -> Entry:
-        if name not in self._found:
+        if self._parsed and not self._starts:
+            return self._parsed[0].get(name, ABSENT)
+        if not (entry := self._found.get(name)):
             found = (self._find(number, name) for number in dict.fromkeys(self._slices_for(name)))
-            self._found[name] = next(filter(None, found), ABSENT)
-        return self._found[name]
+            entry = next(filter(None, found), ABSENT)
+            if len(self._found) <= SEARCHES_PER_PARSE:
+                self._found[name] = entry
+        return entry
 
     def items(self) -> Iterator[tuple[bytes, Entry]]:
         for number in range(len(self._slices)):
