@@ -19,10 +19,8 @@ from unittest.mock import patch
 import click
 import numpy as np
 from msgspec.structs import replace
-from tollgate.policy.scouted.inference import blame as infer
 from tollgate.policy.scouted.inference.evidence import Failure, Observation, is_test
 from tollgate.policy.scouted.inference.hypotheses import Cause, explain
-from tollgate.policy.scouted.planning import scouts
 from tollgate.policy.scouted.planning.futures import PlannedChange
 
 from benchmarks.plays import Case, Played, print_table, run_bounded, seed_range, simulation_of
@@ -30,6 +28,8 @@ from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.lab.sim import Simulation
 from tollgate.lab.workloads.truth import Fate
+from tollgate.policy.scouted.inference import blame as infer
+from tollgate.policy.scouted.planning import scouts
 from tollgate.policy.scouted.policy import Scouted
 
 # A cause is searched while it is this likely to fail a change, and until one change has this much of it.
