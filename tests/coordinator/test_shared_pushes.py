@@ -141,8 +141,9 @@ async def test_an_intent_in_a_backup_counts_only_if_that_very_push_happened(site
         expected = ENDINGS | {5: "withdrawn"}
     answered.set()
     assert await endings(site) == expected
+    ended_at = (await site.change(1)).ended_at
     await catch_up_from(site, backup)
-    assert await endings(site) == expected
+    assert await endings(site) == expected and (await site.change(1)).ended_at <= ended_at
     await site.check()
 
 

@@ -312,12 +312,19 @@ class Takeover:
     async def _settle(self, landing: Landing, fence: Fence) -> None:
         commits = fence.commits if fence.landing == landing.id else await self._found_on_main(landing)
         if commits:
-            self._engine.submit(Gate.landed, commits)
+            pushed_at = await self._told_time(landing)
+            self._engine.submit(lambda gate, now: gate.landed(pushed_at or now, commits))
             self._pins.outbox.write_again(landing.changes)
         elif self._may_be_outdated(landing):
             self._engine.submit(Gate.not_landed, "after a restore, the origin tells how its changes ended")
         else:
             self._engine.submit(Gate.not_landed, "its push did not happen, and now never can")
+
+    async def _told_time(self, landing: Landing) -> float | None:
+        """After a restore, its changes keep the time that clients were told of, which may be days ago."""
+        first = landing.changes[0]
+        endings = await self._origin.read_endings(first) if self._state.known_below is not None else ()
+        return next((each.change.ended_at for each in endings if each.change.id == first), None)
 
     def _may_be_outdated(self, landing: Landing) -> bool:
         """Lost records may have called it off, and landed the same builds without its rejections."""
