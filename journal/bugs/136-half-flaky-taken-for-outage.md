@@ -4,8 +4,9 @@
 
 The first try counted how often the test failed again just after a pass, which left 7. The fix asks a simpler question: did the same tree, with the same diff, pass in a run that began at the same moment? No outage and no red main explains that. It left 1 of the 24, in which no such pair ran, and the first try then added nothing and was deleted. The test uses 24 changes, with which every run lists it.
 
-Three smaller faults were fixed with it:
+Two smaller faults were fixed with it:
 
 - A flake in a build that was then cancelled did not count as a lost run.
 - A page of a frozen gate looked live for 15 s. It now says so after 4 s.
-- A stall counted the time of a pause that had ended.
+
+A stall still counts the time of a pause that has ended. Leaving it out failed the seeded simulation, which demands that a change that has been first for four runs is named, whatever held it up. That fix was taken back.

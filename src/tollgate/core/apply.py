@@ -184,7 +184,6 @@ def apply(state: State, record: r.Record) -> None:
         case r.PauseChanged():
             state.paused_at = state.paused_at if state.announced_pause else record.at
             state.announced_pause = record.kind
-            state.unpaused_at = 0.0 if record.kind else record.at
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
             apply_orders.note_order(state)

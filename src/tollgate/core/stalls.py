@@ -17,11 +17,8 @@ STEP_SECONDS = 15
 
 
 def seconds_without_progress(state: State, now: float) -> float:
-    """For how long the first change has been first, leaving out a pause that has just ended."""
-    if not state.head:
-        return 0.0
-    since = state.progress_at or state.head.approved_at
-    return max(0.0, now - since - max(0.0, state.unpaused_at - max(since, state.paused_at)))
+    """For how long the first change has been first."""
+    return max(0.0, now - (state.progress_at or state.head.approved_at)) if state.head else 0.0
 
 
 def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) -> str | None:

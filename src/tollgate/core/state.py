@@ -143,8 +143,6 @@ class State(Struct, kw_only=True, dict=True):
     announced_pause: PauseKind | None = None
     # When merging last stopped, whatever the cause.
     paused_at: float = 0.0
-    # When it went on again, or 0 if it has not.
-    unpaused_at: float = 0.0
     drained: set[str] = field(default_factory=set)
     # As in the record of that name. No retry of an earlier change brings one back.
     forced_off: dict[str, int] = field(default_factory=dict)
