@@ -27,6 +27,7 @@ Bazel, Go and most test runners go by content, and they are what very large repo
 - The sandbox mounts the overlay on the upper folder itself. So JUnit reports are found where they always were, and clearing up is deleting that folder. Nothing relies on file times to show a job's edits, which is why tmpfs works.
 - **One rule covers all the hard cases.** If attributes or the set of submodules differ, if over 2,000 files and a twentieth of the tree differ, or if anything at all goes wrong, the tree is a *misfit*. It then gets a layer of exactly its tree: an idle one brought up to date, or a new one. Only that whole checkout may blame a tree. At worst each worker has its own layer, as before.
 - A layer's users hold its lock together, and its writer alone. Its record begins with the kernel's boot id, so nothing is trusted after a power loss. The first version kept all this in one process's memory. Its tests and its benchmark passed, but `tollgate worker` gives each worker a process of its own, so it would have shared nothing.
+- After each job, `find` looks for anything in the layer that has changed since it was complete, and the job then has no result. Without that, [a broken change landed](bugs/new-layer-changed-from-outside.md). The figures below leave this look out.
 
 A worker that waits for another's layer counts the time as a wait for content, and writes its own after five minutes. Our first draft held a lock, with which one tree's slow LFS server could have made other trees look unbuildable.
 

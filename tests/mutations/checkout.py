@@ -251,7 +251,8 @@ LISTED = (
         "workspace, True)",
         "workspace, False)",
     ),
-    ("worker/checkout/layer.py", SHARED, "a reboot ends its record", "not content.startswith(boot)", "False"),
+    ("worker/checkout/layer.py", SHARED, "a reboot ends its record", "seal != _seal(content)", "False"),
+    ("worker/checkout/layer.py", SHARED, "a touched layer gives no result", "found.stdout or ", ""),
 )
 
 MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

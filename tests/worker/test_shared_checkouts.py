@@ -12,7 +12,7 @@ import pytest
 
 from tests.worker.machine import Machine
 from tollgate.base.config import Checkout
-from tollgate.packs.faults import Unbuildable
+from tollgate.packs.faults import MachineFault, Unbuildable
 from tollgate.worker.checkout import layer, upper
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
@@ -38,7 +38,8 @@ def layers(machine):
 
 async def hold(machine, commit):
     """As a job that is still running."""
-    return await machine.sandbox.layers.check_out(machine.workspace, await machine.supply(commit), None)
+    used = await machine.sandbox.layers.check_out(machine.workspace, await machine.supply(commit), None)
+    return used.checkout
 
 
 def any_tree(host, draw):
@@ -65,10 +66,25 @@ async def test_workers_that_start_together_write_one_layer_and_only_their_own_di
     used = await asyncio.gather(
         *(each.sandbox.layers.check_out(each.workspace, supply, None) for each, supply in pairs)
     )
-    assert layers(machine) == list(set(used)) == used[:1]
+    assert layers(machine) * 6 == [each.checkout for each in used]
     assert not any((each.workdir / "README").exists() for each in workers)
     for each in workers:
         each.sandbox.layers.release(each.workspace)
+
+
+@pytest.mark.parametrize("harm", [Path.unlink, lambda file: file.write_text("other\n")])
+async def test_a_job_on_a_layer_that_an_outsider_changed_has_no_result(machine, harm):
+    assert await machine.run(IS_EXACT, machine.host.change("before")) == PASSED
+    harm(layers(machine)[0] / "README")
+    with pytest.raises(MachineFault, match="changed the shared checkout"):
+        await machine.run("true", machine.host.change("during"))
+    assert await machine.run(IS_EXACT, machine.host.change("after")) == PASSED
+
+
+async def test_a_damaged_record_is_replaced(machine):
+    assert await machine.run(IS_EXACT, machine.host.change("before")) == PASSED
+    os.truncate(layers(machine)[0].parent.with_suffix(".record"), 100)
+    assert await machine.run(IS_EXACT, machine.host.change("after")) == PASSED
 
 
 async def test_a_layer_is_not_trusted_after_a_reboot(machine, monkeypatch, tmp_path):

@@ -33,7 +33,7 @@ class Layers:
         self._layers: dict[int, Layer] = {}
         self._locks: dict[Workspace, IO[str]] = {}
 
-    async def check_out(self, workspace: Workspace, supply: Supply, user: str | None) -> Path:
+    async def check_out(self, workspace: Workspace, supply: Supply, user: str | None) -> Layer:
         """Returns the layer that makes the workspace's checkout whole. It is kept until `release`."""
         try:
             return await self._check_out(workspace, supply, user)
@@ -41,7 +41,7 @@ class Layers:
             self.release(workspace)
             raise
 
-    async def _check_out(self, workspace: Workspace, supply: Supply, user: str | None) -> Path:
+    async def _check_out(self, workspace: Workspace, supply: Supply, user: str | None) -> Layer:
         workspace.give_up_more_room = partial(self.drop_idle, workspace.cache)
         self._folder.mkdir(exist_ok=True)
         close_to_others(self._folder, user)
@@ -56,7 +56,7 @@ class Layers:
         while True:
             records = self._records()
             if layer := await self._use_any(workspace, supply, user):
-                return layer.checkout
+                return layer
             if not (writing := try_lock(turn, alone=True)) and time.monotonic() < give_up_at:
                 # As a wait for content, this time does not count against the tree.
                 await supply.through_cell(wait_for_the_writer)
@@ -69,7 +69,7 @@ class Layers:
                 repositories = await layer.write(supply, user)
                 fcntl.flock(self._locks[workspace], fcntl.LOCK_SH | fcntl.LOCK_NB)
             await workspace.check_out(supply, user, repositories)
-            return layer.checkout
+            return layer
 
     def release(self, workspace: Workspace) -> None:
         if lock := self._locks.pop(workspace, None):

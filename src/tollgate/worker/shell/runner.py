@@ -15,6 +15,8 @@ import psutil
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
+from tollgate.worker.checkout.layer import Layer
+from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
@@ -64,7 +66,7 @@ class ShellRunner(Runner):
         self._needs: list[int] = []
         self._other_accounts = False
         self._layers = sandbox.layers if assignment.supply.ticket.checkout.shared else None
-        self._layer: Path | None = None
+        self._layer: Layer | None = None
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -118,6 +120,8 @@ class ShellRunner(Runner):
         try:
             verdict = await self._run_to_verdict(print_output)
             room.look()
+            if self._layer:
+                await to_the_end(self._layer.require_untouched)
             if not verdict.passed and (disk := await room.other_full_disk()):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
             if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
@@ -174,7 +178,10 @@ class ShellRunner(Runner):
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
         async with self.sandbox.launch(
-            self._checkout, shared, other_accounts=self._other_accounts, layer=self._layer
+            self._checkout,
+            shared,
+            other_accounts=self._other_accounts,
+            layer=self._layer.checkout if self._layer else None,
         ) as launch:
             return await self._run_job(launch, log, watch, stop)
 
