@@ -30,6 +30,7 @@ The proof of a failure uses only the order of records, so it carries over unchan
 
 In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain retries, four more losses must each be followed by a pass of another tree, each begun after the one before has ended. No fewer than four outages explain that. The first version stopped there, on the guess that no CI loses more than one run in five. An independent, model-run tester gave it one bad agent in ten, which erred at once and so was always free. That agent took 1,830 of 2,121 builds, and 5 of 28 good changes failed.
 So the gate now learns the share of lost builds among those of trees that went on to pass, and demands so many losses that chance would give them once in 100,000, as the proof does for a flaky test.
+With 70% of runs lost, a trial then failed a broken change as `unbuildable` and not for its tests. So only losses since a tree's last real result count.
 
 The cost is time: a change that hangs takes six timeouts, so the manual asks for a time limit in the tests themselves.
 

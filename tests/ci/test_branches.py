@@ -9,6 +9,7 @@ from tests.ci.rig import FOLDER, FakeCi
 from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import Trap, lost_reply, open_site, until
 from tollgate.base.errors import Unavailable
+from tollgate.ci import executor
 from tollgate.ci.branches import Branch, Branches
 from tollgate.coordinator.landing.branch_state import BranchState
 
@@ -158,6 +159,18 @@ async def test_a_build_whose_branch_is_deleted_before_it_begins_is_pushed_again(
     assert await ci.finish(1) == ["merged"]
     assert "someone deleted" in (await ci.build(pushed)).note
     assert not site.current.leader.condition.notices()
+
+
+@pytest.mark.parametrize("name", ["tollgate-ci", "tollgate-ci/chain"])
+async def test_a_persons_branch_that_is_in_the_way_is_named_and_fails_nobody(site, ci, monkeypatch, name):
+    monkeypatch.setattr(executor, "FIRST_SWEEP_SECONDS", 3600)
+    leader = (await site.elect()).leader
+    await until(lambda: leader.pool._sweep_at)
+    site.host.git("branch", name, "main")
+    await site.approve(site.host.change("a"))
+    await until(lambda: f"under the branch {name}: rename" in str(leader.condition.notices()))
+    site.host.git("branch", "-D", name)
+    assert await ci.finish(1) == ["merged"]
 
 
 async def test_branches_that_the_host_keeps_are_named_and_deleted_once_it_allows(site, ci):

@@ -228,6 +228,27 @@ async def test_the_forge_is_read_before_a_posted_report_ends_a_build(site, ci, p
     assert (await ci.ended(pushed)).state == ending
 
 
+async def test_a_tree_that_the_ci_sometimes_runs_fails_by_its_tests(site, ci):
+    site.configure("ci", max_builds=1)
+    of_change = itertools.cycle([*["error"] * 4, "failed"])
+    ci.judge = lambda pushed, _: next(of_change) if pushed.kind == "chain" else "passed"
+    await ci.begin()
+    assert await ci.finish(1) == ["tests"]
+
+
+async def test_a_pass_whose_fellow_jobs_the_forge_does_not_show_loses_the_build(site, ci):
+    pushed, forge, leader = await ci.begin(), mock.Mock(ForgeChecks), site.current.leader
+    forge.strays.return_value = []
+    forge.read.return_value = [CheckResult(name="test", state="passed", doubt="no webhook came")]
+    leader.pool.read_from(forge)
+    await ci.report(pushed, "passed")
+    await until(lambda: forge.read.called)
+    assert (await ci.build(pushed)).state == "running"
+    leader.engine.now._offset += follower.DOUBT_SECONDS
+    lost = await ci.ended(pushed)
+    assert lost.state == "lost" and "no webhook came" in lost.note
+
+
 async def test_an_edit_of_the_checks_voids_the_builds_that_lacked_one(site, ci):
     pushed = await ci.begin()
     await site.current.kill()
@@ -249,7 +270,8 @@ async def test_an_edit_of_the_checks_voids_the_builds_that_lacked_one(site, ci):
     ],
 )
 def test_losses_and_passes_count_only_if_they_take_turns(order, is_confirmed):
-    """A capital starts a loss or a pass, and a small letter ends it."""
+    """A capital starts a loss or a pass, and a small letter ends it. Two losses come first."""
+    order = f"Ll Ll {order}"
 
     def builds(letter: str, **facts: object) -> list[SimpleNamespace]:
         places = ([n for n, each in enumerate(order, 1) if each == case] for case in (letter, letter.lower()))
@@ -259,6 +281,7 @@ def test_losses_and_passes_count_only_if_they_take_turns(order, is_confirmed):
 
     state = SimpleNamespace(
         passed=lambda _: None,
+        builds_of=lambda _: [],
         ci_lost_good=[False],
         chain_builds=lambda _: builds("L", reason="unbuildable", excused=False, aborted_on="the CI"),
         builds=dict(enumerate(builds("P", state="passed"))),

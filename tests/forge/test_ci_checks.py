@@ -176,6 +176,10 @@ async def test_gitea_actions_jobs_that_share_a_name_must_all_pass(
     del tasks["c"]
     runner.end(tasks.pop(first), "success")
     assert await read(checks, commit) == {"CI / test (push)": "running"}
+    (new_leaders,) = await (await follow(gitea_team, "CI / test (push)", account="gitea-actions")).read(
+        commit
+    )
+    assert new_leaders.state == "running" or new_leaders.doubt
     runner.end(*tasks.values(), last)
     assert await read(checks, commit) == {"CI / test (push)": state}
 

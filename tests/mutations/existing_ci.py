@@ -10,7 +10,7 @@ LISTED = {
     "core/rules.py": [("the core reads the checks itself", "build.ci is None or", "True or")],
     "core/verdicts/ci_losses.py": [
         ("losses and passes take turns", "each.started_index > index", "each.ended_index > index"),
-        ("a CI's own losses call for more", " or not _is_beyond_chance(state, tries)", ""),
+        ("a CI's own losses call for more", "** losses <= BY_CHANCE", "** losses <= 1"),
         ("it takes four turns", "ROUNDS = 4", "ROUNDS = 3"),
     ],
     "core/verdicts/ladder_planner.py": [("a pass on a CI is no witness", "if build.ci:", "if False:")],
@@ -22,6 +22,7 @@ LISTED = {
         ("a rerun is noticed after a failover", "if _may_be_a_rerun(followed, check, tests):", "if False:"),
         ("jobs may not share a name", "check = of_one_run(followed.run, check)", "pass"),
         ("a posted pass waits for the forge", "(is_read or not self.forge)", "True"),
+        ("a doubtful pass is none", "if result.doubt:", "if False:"),
         ("a link is http", "if _LINK.fullmatch(url) else", "if True else"),
     ],
     "ci/inbox.py": [("a report is stored before its answer", "await self._listener.stored()", "pass")],

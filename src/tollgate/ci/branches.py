@@ -5,7 +5,7 @@ import secrets
 import time
 from collections.abc import Container, Sequence
 from itertools import islice
-from typing import NamedTuple
+from typing import NamedTuple, get_args
 
 from tollgate.base.config import Ci
 from tollgate.base.errors import Unavailable
@@ -64,7 +64,11 @@ class Branches:
 
     async def on_origin(self) -> dict[str, str]:
         """With their commits. Those of another gate, of a person, or of a running `check` are left out."""
-        found = await self._mirror.peek_branches(CI_BRANCHES)
+        found = await self._mirror.peek_branches(CI_BRANCHES.rstrip("/"))
+        samples = [_name(kind, self._mirror.repo.branch, 0) for kind in get_args(BuildKind)]
+        for name in found:
+            if any(each.startswith(f"{name}/") for each in samples):
+                raise Unavailable(f"git allows no branch under the branch {name}: rename or delete that")
         forgotten_before = time.time() - self._ci.timeout_seconds
         return {
             name: commit

@@ -182,6 +182,8 @@ class CiExecutor:
             id, error = followed.build.id, errors.get(followed.run.branch)
             if isinstance(error, PushRefused):
                 self._follower.abort(followed, str(error))
+                # Someone's branch may be in the way, which is no tree's fault.
+                self._sweep_at = 0.0
             elif not error and id in self._follower.builds:
                 self._follower.watch(followed, self._listener.now())
             elif not error:

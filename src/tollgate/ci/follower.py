@@ -22,6 +22,7 @@ TICK_SECONDS = 0.25
 RETRY_SECONDS = 5.0
 # A CI that reports by itself may be waiting to try again, after a time with no leader.
 ADOPTION_SECONDS = 60.0
+DOUBT_SECONDS = 30.0
 LONGEST_REST_SECONDS = 15.0
 SILENCE_NOTICE_SECONDS = 120.0
 MOST_TEST_CHARACTERS = 200
@@ -53,6 +54,8 @@ class Followed:
     inherited: set[str] = field(default_factory=set)
     # Why the last report that was refused does not count.
     stray: str = ""
+    # Since when the forge has shown a pass that it can't vouch for.
+    doubted_at: float = math.inf
 
     @property
     def run(self) -> CiRun:
@@ -107,10 +110,11 @@ class Follower:
         self._note(followed, [check])
 
     def _read(self, followed: Followed, results: list[CheckResult]) -> None:
-        checks = [
-            Check(each.name, each.state, link(each.url), each.said * (each.state == "error"))
-            for each in results
-        ]
+        now = self._listener.now()
+        followed.doubted_at = (
+            min(followed.doubted_at, now) if any(each.doubt for each in results) else math.inf
+        )
+        checks = [_as_check(each, is_final=now >= followed.doubted_at + DOUBT_SECONDS) for each in results]
         self._note(followed, checks, is_read=True)
 
     def _note(self, followed: Followed, checks: Sequence[Check], *, is_read: bool = False) -> None:
@@ -156,6 +160,7 @@ class Follower:
         ci, run, now = self._ci, followed.run, self._listener.now()
         limit = ci.timeout_seconds if run.has_begun else ci.start_seconds or ci.timeout_seconds
         is_late = now > max(followed.pushed_at + limit, self._began_at + min(limit, ADOPTION_SECONDS))
+        is_late |= now >= followed.doubted_at + DOUBT_SECONDS
         return followed.build.live and (is_late or run.has_passed or bool(run.having("error")))
 
     async def _give_up(self, followed: Followed) -> None:
@@ -176,6 +181,15 @@ class Follower:
         self._losses_in_a_row += 1
         if (rounds := self._losses_in_a_row // self._ci.max_builds) > 1:
             self.rest_until = self._listener.now() + min(rounds**2, LONGEST_REST_SECONDS)
+
+
+def _as_check(result: CheckResult, *, is_final: bool) -> Check:
+    url = link(result.url)
+    if result.doubt:
+        return (
+            Check(result.name, "error", url, result.doubt) if is_final else Check(result.name, "running", url)
+        )
+    return Check(result.name, result.state, url, result.said if result.state == "error" else "")
 
 
 def link(url: str) -> str:

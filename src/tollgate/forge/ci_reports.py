@@ -23,6 +23,8 @@ class CheckResult(Struct, frozen=True, kw_only=True):
     by: str = ""
     # Tells apart the runs of one name, where the forge does.
     run: str = ""
+    # Why a pass may not be that of every job of its name. A webhook may yet settle that.
+    doubt: str = ""
 
     @property
     def rules_out_a_pass(self) -> bool:

@@ -15,7 +15,8 @@ from tollgate.core.ci_runs import CI_MACHINE
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 
-# The first two losses are only retried. So a verdict takes six, as on a pool's single machine.
+# As on a pool's single machine. The first two are only retried.
+LEAST_LOSSES = 6
 ROUNDS = 4
 # A good tree may have at most this chance of so many losses.
 BY_CHANCE = 1e-5
@@ -36,18 +37,22 @@ def _is_beyond_chance(state: State, losses: int) -> bool:
     return max(sum(runs) / max(1, len(runs)) for runs in spans) ** losses <= BY_CHANCE
 
 
+def _tries(state: State, candidate: Candidate) -> list[Build]:
+    """Its losses since the CI last ran it to a result, in the order of their ends."""
+    since = max((each.ended_index for each in state.builds_of(candidate) if each.results), default=0)
+    lost = (each for each in state.chain_builds(candidate) if each.aborted_on and not each.excused)
+    return sorted((each for each in lost if each.ended_index > since), key=lambda each: each.ended_index)
+
+
 def _losses(state: State, candidate: Candidate) -> list[Build]:
-    """Those that count as failures, in the order of their ends."""
-    if state.passed(candidate):
-        return []
-    failed = (each for each in state.chain_builds(candidate) if each.reason == "unbuildable")
-    return sorted((each for each in failed if not each.excused), key=lambda each: each.ended_index)
+    """Those that count as failures."""
+    tries = [] if state.passed(candidate) else _tries(state, candidate)
+    return [each for each in tries if each.reason == "unbuildable"]
 
 
 def is_confirmed(state: State, candidate: Candidate) -> bool:
-    losses = _losses(state, candidate)
-    tries = sum(bool(each.aborted_on) and not each.excused for each in state.chain_builds(candidate))
-    if len(losses) < ROUNDS or not _is_beyond_chance(state, tries):
+    losses, tries = _losses(state, candidate), len(_tries(state, candidate))
+    if tries < LEAST_LOSSES or not _is_beyond_chance(state, tries):
         return False
     passes, index = [each for each in state.builds.values() if each.state == "passed"], 0
     for builds in (losses, passes) * ROUNDS:

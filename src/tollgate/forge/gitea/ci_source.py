@@ -14,6 +14,7 @@ from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeRefused
 
 ACTIONS = "gitea-actions"
+UNTOLD = "no webhook of Gitea told this leader of its jobs"
 REMEMBERED_RUNS = 50_000
 # Actions link to a job by a path with no host.
 _RUN = re.compile(r"(/.+/actions/runs/\d+)/jobs/\d+")
@@ -94,6 +95,8 @@ class GiteaSource:
         waiting = await self._with_unpassed_jobs(runs, history)
         kept = [
             each
+            if each.state != "passed" or any(run.wrote(each) for run in runs)
+            else replace(each, doubt=UNTOLD)
             for each in history
             if not (each.state == "running" and each.name in passed and any(run.wrote(each) for run in runs))
         ]
