@@ -184,6 +184,30 @@ async def test_gitea_actions_jobs_that_share_a_name_must_all_pass(
     assert await read(checks, commit) == {"CI / test (push)": state}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea 1.25 lists runs only for an owner")
+async def test_a_new_leader_waits_for_a_second_workflow_of_the_same_name(gitea_team, follow):
+    runner, job = Runner(gitea_team), {"name": "test", "runs-on": LABEL, "steps": [{"run": "true"}]}
+    texts = {
+        f".gitea/workflows/{id}.yml": json.dumps({"name": "CI", "on": "push", "jobs": {id: job}})
+        for id in "ab"
+    }
+    commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(2)
+    checks = await follow(gitea_team, "CI / test (push)", account="gitea-actions")
+    runner.end(tasks["a"], "success")
+    await until(lambda: checks._source._announced)
+    (result,) = await checks.read(commit)
+    assert result.state == "running" or result.doubt
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one job whose link has moved")
+async def test_two_jobs_that_write_one_status_must_both_pass(gitea_team, follow):
+    commit = gitea_team.project.root
+    for state, job in (("pending", 1), ("pending", 2), ("success", 2)):
+        status = {"context": "test", "state": state, "target_url": f"https://ci.example/{job}"}
+        gitea_team.call(gitea_team.owner, "POST", f"/statuses/{commit}", status)
+    assert await read(await follow(gitea_team, "test"), commit) != {"test": "passed"}
+
+
 async def test_nobody_passes_for_gitea_actions_by_copying_its_link(gitea_team, follow):
     status = {
         "context": "test",
