@@ -32,12 +32,22 @@ The machine's load was 15 to 170 on 32 cores, so CPU time says more than rates d
 | Stretches, and comparing trees without parsing equal entries | CPU for a build with 2,000 ahead | 196 ms | 7 to 8 ms |
 | | CPU for a build of a rebuilt chain, with its five merges | 115 ms | 8 ms |
 | Bases in order of priority, while the last batch is packed | The first of a burst of 128 | 1.03 s | 0.06 to 0.08 s |
-| Reusing what a landed change touched while it was queued | The slowest base of a real day | 2.3 s | Not traced again |
+| Reusing what a landed change touched while it was queued | The p99 of the day below, on two different seeds | 1.6 to 2.2 s | 0.7 to 1.1 s |
 | Asking git nothing twice, and the same comparison in merges | CPU for a build of a new chain, under `runs_all_tests` | 16.7 ms | 11.8 ms |
 | Standing still for git's merge | 2,000 new merges, with `--busy 40` | Not done when stopped, after about a minute | 42 s |
 
 On a quiet machine, the first three rows took the p99 from merge to start of `real_day.py field --minutes 90 --speed 120 --undeclared` from 41.5, 9.7 and 15.3 s to 2.2, 1.6 and 2.2 s.
 The rest looked like storms, and was not. A trace showed one build whose base was 286 changes old, and which ran `git merge-base` for each of them.
+
+With that fixed, seed 9401 was played three times with each version, in turn, on the quiet machine.
+
+| Commit | From merge to start, p99, s | The p99 wait in minutes (simulator: 97) |
+| --- | --- | --- |
+| 3643e55 | 40.0, 31.7, 49.3 | 200, 171, 204 |
+| c31975ca | 1.14, 0.79, 0.70 | 97, 106, 98 |
+
+**That misses the aim of 0.5 s.** The median is 0.21 to 0.27 s. In a trace on the busy machine, four waits in series took about 50 ms each: the store's write, the batch ahead, two runs of git, and the workers' answers.
+Each waits for a loop that carries 120 times its real load. A storm's 150 bases then add about 0.5 s for the last of them. Packing small batches without git would remove one wait, and was not tried.
 
 With `runs_all_tests` no base is made, and the old code already started 220 builds a second.
 
@@ -64,6 +74,14 @@ After a failover, builds 5,000 deep waited 100 to 230 s for their merges. Three 
 - The loop stands still for up to 8 ms for git's answer. A slower merge wastes that time.
 - The files that git has merged outlast a sweep, up to 64 MiB. Each sweep used to send a fifth of the chain back to git.
 - A build whose merges must be made again leaves the dispatcher's line until they are. It had held up others for 22 s.
+
+**No whole `target` day has been played on real processes.** These parts were, with 20,000 fake workers, on eight cores that other work kept busy:
+
+| Minutes of approvals | Speed | Policy | Outcome |
+| --- | --- | --- | --- |
+| 40 | 20 | That of 3643e55 | All 2,811 changes ended, with a p99 of 137 minutes. The audit found no violation. |
+| 75, with the leader killed at 69 | 20 | A draft of the next | Stopped at minute 182, for the repairs above. |
+| 72, with the leader killed at 69 | 9 | A later draft | Dispatch resumed 3.5 s after the kill, with about 5,000 queued. The leader spent 60% of its time waiting for a core. The queue stood at 3,064 from about minute 140, and the run's 5 GB of disk filled up, which lost its record. So it has no audit, and the cause of that stall is unknown. |
 
 ## What still grows with the depth
 
