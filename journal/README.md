@@ -63,6 +63,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 
 - [fence](fence.md): Learning whether a push happened
 - [host-goes-back](host-goes-back.md): A git host whose fetches lag, or that loses pushes
+- [shared-pushes](shared-pushes.md): Landings, failures and pins in one push
 - [pins](pins.md): Keeping thousands of queued commits on the origin
 - [restores](restores.md): What a restore may believe
 - [checking-old-data](checking-old-data.md): How we know that 0.4.0's data means what it meant
@@ -116,6 +117,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [existing-ci](existing-ci.md): Running builds on a team's own CI
 - [checks-from-the-forge](checks-from-the-forge.md): Reading a CI's results from statuses and check runs
 - [trying-a-ci](trying-a-ci.md): How `check` finds the usual mistakes in a team's CI
+- [github-points](github-points.md): Making a busier gate cost no more queries
 - [github](github.md): Supporting GitHub without access to it
 - [clearance](clearance.md): Asking the forge just before a push
 - [whose-commit](whose-commit.md): What the bridge remembers

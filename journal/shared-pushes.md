@@ -49,17 +49,18 @@ The first run showed acknowledgements of 31 s after a start, and 11 s later on. 
 
 ## Results
 
-`python benchmarks/paced_pushes.py`: four minutes of 12,000 approvals an hour at 6 pushes a minute, with a fifth of them bad, which is 2,400 an hour. One run each, on 8 shared cores.
+`python benchmarks/paced_pushes.py`: four minutes of 12,000 approvals an hour at 6 pushes a minute, with a fifth of them bad, which is 2,400 an hour. One run each, on 8 shared cores. They were far more crowded during the middle one.
 
 | | failed an hour | merged an hour | to an acknowledgement, median and longest | from there to a verdict |
 | --- | --- | --- | --- | --- |
 | 0.4.0 | 125 | 554 | 12.6 s, 32 s | 147 s, and 751 of 800 still queued |
-@ALONE@
+| Failures in the push, by itself | 2,170 | 8,682 | 16.1 s, 38 s | 34 s, and 70 s at most |
 | And the pins, with the host's check put off | 2,287 | 9,161 | 5.9 s, 11.2 s | 10.3 s, and 10.5 s at most |
 
 The last row is the load that was offered, and not a limit. A backlog of 240 landings and 60 conflicts went in one push, in 0.6 s. A push holds up to 500 commits and failures.
 
-@SIM@
+Those jobs take a second. With 35-minute runs and pushes of 10.3 s in the simulator (seed 9401), 80 of 103 verdicts on `field` were inside a push, 151 of 180 on `field-triple`, and 139 of 156 on `field-thaw`.
+So most proofs are complete before their change is first. The p99 waits were 90, 144 and 115 minutes, against 118, 167 and 116 with that turned off. One seed can't tell that from chance, and the simulator gives pins no turns.
 
 ## Cost
 
