@@ -9,6 +9,7 @@ from tests.coordinator.rig import Trap, lost_reply, until
 from tests.coordinator.test_landing import REFUSE_MAIN, until_paused
 from tests.git.replica import Replica
 from tollgate.base.errors import Conflict
+from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.core import rules
 from tollgate.core.gate import Gate
 from tollgate.core.model import ShardResult
@@ -197,3 +198,17 @@ async def test_under_a_pace_a_waiting_approval_shares_the_push(site):
     trap.go_on.set()
     assert (await site.verdict((await approval).id)).state == "merged"
     await site.check()
+
+
+async def test_an_ending_that_the_origin_took_after_the_backup_is_not_hidden_again(site, monkeypatch):
+    await all_decided(site)
+    trap = site.current.trap("before push unpin", alone=True)
+    withdrawal = asyncio.create_task(site.ask(lambda service: service.withdraw(5)))
+    await until(lambda: trap.sprung)
+    backup = await take_backup(site)
+    trap.go_on.set()
+    await withdrawal
+    # As under a pace, whose next turn is far off.
+    monkeypatch.setattr(QueuePins, "needs_push", False)
+    await catch_up_from(site, backup)
+    assert (await site.change(5)).state == "withdrawn"

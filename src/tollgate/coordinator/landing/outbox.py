@@ -116,6 +116,16 @@ class Outbox:
             self._saved_withdrawals.clear()
             self._must_look.set()
 
+    async def note_restore(self) -> None:
+        """The origin may have taken an ending after the backup. It was then shown, and must stay so."""
+        state = self._state
+        endings = await self._origin.read_endings(min(state.unsaved)) if state.unsaved else ()
+        told = {(each.change.id, each.change.commit, each.change.state) for each in endings}
+        unsaved = await self._archive.changes(sorted(state.unsaved))
+        if saved := tuple(each.id for each in unsaved if (each.id, each.commit, each.state) in told):
+            chain = state.newest_endings, state.last_endings
+            self._engine.submit(lambda gate, now: gate.write(EndingsSaved(now, saved, *chain)))
+
     async def run(self) -> NoReturn:
         while True:
             await self._must_look.wait()

@@ -354,6 +354,7 @@ class Takeover:
         # Read again: an old leader could drop pins until the fence moved.
         pins, fence = await origin.read_pins(), await origin.last_fence()
         if state.known_below is not None:
+            await self._pins.outbox.note_restore()
             pins_tell_all = self._format_1.origin_lacks_endings and not (
                 self._fence_was_missing or fence.endings
             )
