@@ -173,12 +173,12 @@ class Looks:
             pools(
                 batch,
                 len(batch[0].looks[kind]),
-                4 if kind == SURVEY and batch[0].looks[FIRST] else round.tuning.pools_each,
+                4 if kind == SURVEY and batch[0].looks[FIRST] else 2,
             )
             if batch
             else []
         )
-        if kind == FIRST and len(batch) >= (4 if round.job.is_blind else round.tuning.grid_from):
+        if kind == FIRST and round.job.is_blind and len(batch) >= 4:
             dealt = grid(batch)
         base = self._base(round, kind, batch[0]) if batch else state.root
         if not base or not round.has_room_for_scouts(len(dealt), shards):

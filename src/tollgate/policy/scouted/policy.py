@@ -244,7 +244,8 @@ class Scouted:
             ):
                 ran = 1 if build.live or failures else worker_seconds(build) / build.shards / job.run
                 self.traits.flakes.add(bool(failures), min(ran, 1))
-                for failure in failures[:1]:
+                # A scout may only have lacked a change that one of its own needs.
+                for failure in failures[: build.kind != "scout" or build.why == WHY[SURVEY]]:
                     count(self.traits.flaky_signs, next(iter(build.named_at), failure.sign))
             yield 2
         self.line.forget(evidence.forget())

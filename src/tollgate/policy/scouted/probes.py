@@ -69,11 +69,9 @@ class Probes:
         )
         in_place = finding.paired > 0.5 or not is_narrow or is_located
         if not in_place:
-            width = min(width, tuning.alone)
+            width = min(width, tuning.probes_alone)
         weights = {entry: math.sqrt(min(chance, 1.01 - chance)) for entry, chance in doubts.items()}
-        scale = min(
-            tuning.steep * most + 4, width * min(1.0, 2 * sum(doubts.values())) / sum(weights.values())
-        )
+        scale = min(2 * most + 4, width * min(1.0, 2 * sum(doubts.values())) / sum(weights.values()))
         due = 0.5
         for entry, weight in weights.items():
             count, due = divmod(due + min(most, scale * weight), 1)

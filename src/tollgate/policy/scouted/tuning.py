@@ -27,6 +27,8 @@ class Tuning:
     # Hunts: the most probes of one, and of one change, if tests keep their order and if they are shuffled.
     probes: tuple[int, int] = (48, 96)
     probes_of_one: tuple[int, int] = (2, 12)
+    # The most that test a change alone.
+    probes_alone: int = 16
     # A hunt is over at this chance.
     sure: float = 0.99
 
@@ -46,7 +48,3 @@ class Tuning:
     most_copies: int = 5
     # The share of the pool that builds which can wait leave free, in a short queue and in a long one.
     reserve: tuple[float, float] = (0.12, 0.35)
-    alone: int = 16
-    steep: float = 2
-    grid_from: int = 1000
-    pools_each: int = 2

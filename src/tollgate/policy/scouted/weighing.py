@@ -29,7 +29,8 @@ PAIR, NEED, MENDED, UNSTEADY = 0.2, 0.07, 0.03, 0.05
 OUTAGE = (0.001, 0.05)
 # The share of those pairs and needs that no one sampled change explains.
 UNSAMPLED = 0.1
-UNSTEADY_RATE = 0.4
+# The share of builds that an unsteady test fails, and the learnt share from which one may be in main.
+UNSTEADY_RATE, UNSTEADY_FROM = 0.4, 0.04
 # So many neighbours might each have a defect of their own that explains the same failures.
 NEIGHBOURS = 4
 # Builds that begin within this share of a run meet the same outage. It may last so many such steps.
@@ -243,10 +244,10 @@ class Weighing:
     def _unsteady(self, in_main: float, columns: Indexes, brought: Floats) -> tuple[float, Flags]:
         """The weight of a test that fails now and then, and the failures that it may have given.
 
-        It is in main if it has flaked. Or one of these changes brings it, and can land all the same.
+        It is in main if it often flakes. Or one of these changes brings it, and can land all the same.
         """
         sign, prior = self._anchor.sign, math.log(UNSTEADY * UNSTEADY_RATE * self._usual)
-        if sign != UNNAMED and self._likelihood.job.has_flaked(sign):
+        if sign != UNNAMED and self._likelihood.job.flake_rate(sign) > UNSTEADY_FROM:
             return max(in_main, float(brought.max())) + prior, self._failed >= 0
         shaken = self._evidence.holds(self._failed, columns[brought.argmax(), None])[:, 0]
         return float(brought.max()) + prior if sign != UNNAMED else -math.inf, shaken
