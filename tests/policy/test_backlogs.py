@@ -72,6 +72,13 @@ def test_builds_on_a_red_main_test_nothing_that_they_did_not_reach():
     assert play.failed == [number for number in BROKEN if number <= 450]
 
 
+def test_the_fix_of_a_red_main_is_found_in_the_middle_of_a_long_queue():
+    bad = Defect(test="main", at=0.05, kind="build", unless=("c40",))
+    push = OutsidePush(at=0.3 * RUN, id="bad", edits=((999, 0, 0),), defects=(bad,))
+    play = Play([*changes(220, 1000), push]).until(4)
+    assert next(iter(play.sim.endings)) == "c40"
+
+
 @pytest.mark.parametrize("keep_going", [True, False])
 def test_neighbours_that_break_the_same_tests_are_tested_alone(keep_going):
     codemod = {

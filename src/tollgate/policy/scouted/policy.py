@@ -13,22 +13,22 @@ from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.state_view import StateView
-from tollgate.core.trend import worker_seconds
 from tollgate.policy.landing import end_front
 from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.cancel import cut, make_way
 from tollgate.policy.scouted.chain import Chain
 from tollgate.policy.scouted.evidence import Evidence
+from tollgate.policy.scouted.expectations import expect
 from tollgate.policy.scouted.job import Job
+from tollgate.policy.scouted.learning import Learner
 from tollgate.policy.scouted.likelihood import Likelihood
 from tollgate.policy.scouted.line import Line
 from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY, Looks
 from tollgate.policy.scouted.probes import ALONE, IN_PLACE, Probes
 from tollgate.policy.scouted.round import Round
-from tollgate.policy.scouted.traits import Traits, count, remember
+from tollgate.policy.scouted.traits import Traits
 from tollgate.policy.scouted.tuning import Tuning
-from tollgate.policy.scouted.weighing import PAIR
 from tollgate.policy.scouted.window import PLACES, SPARE_PLACES, Window
 
 # A queue this short is planned at every event.
@@ -37,10 +37,6 @@ SHORT_QUEUE = 32
 LEAST_PAUSE, LONGEST_PAUSE = 0.05, 120.0
 # After a gap of this share of a run between rounds, results may be on their way for as long again.
 GAP = 0.08
-# The line is laid so many places further than anything is built on it.
-LAID_AHEAD = 256
-MOST_DEPARTED = 256
-FEW_CHANGES, MANY_TESTS = 32, 4
 
 
 def _is_read(build: Build) -> bool:
@@ -70,8 +66,7 @@ class Scouted:
         self._round: Round | None = None
         self._work: Iterator[int] | None = None
         self._laid_to, self._taught_head = 0, self._column_at(0)
-        # The last build on a main that has been replaced from outside.
-        self._doubted_until = 0 if state.main and state.root.depth else state.next_build - 1
+        self._learner = Learner(state, self.traits)
         self._failed: list[Build] = []
         self._depth = state.root.depth if state.main else 0
         self._planned_at = self._heard_until = self._deaf_until = -math.inf
@@ -97,60 +92,36 @@ class Scouted:
         self.blame.news += (failure for row in rows for failure in self.evidence.failures.get(row, ()))
 
     def observe(self, record: r.Record) -> None:
-        state, traits = self._state, self.traits
+        state = self._state
         if isinstance(record, r.Extended | r.Planned):
             return
         if isinstance(record, r.Started | r.ShardEnded | r.ShardPrepares):
             self._unread[record.build] = None
             return
         self.line.note(record)
+        if isinstance(record, r.Assembled):
+            self._has_news |= self.line.cursor < self.line.end
+            return
+        self._learner.note(record, self._straggling)
+        self._has_news |= not isinstance(record, r.Learned | r.Archived | r.Prioritized)
         match record:
-            case r.Assembled():
-                self._has_news |= self.line.cursor < self.line.end
-                return
-            case r.SymptomSeen() if build := state.builds.get(record.build):
+            case r.SymptomSeen():
                 self._unread[record.build] = None
-                tests = {each.test for each in build.symptoms if each.shard == record.symptom.shard}
-                traits.names_all |= len(tests - {None}) > 1
             case r.BuildEnded() if build := state.builds.get(record.build):
                 self._unread[record.build] = None
-                self._learn_from(build)
                 entry = self.line.entries.get(build.change or 0)
-                if entry and entry.suspect and (build.kind, build.state) == ("chain", "passed"):
+                if build.state == "failed":
+                    self._failed.append(build)
+                elif entry and entry.suspect and (build.kind, build.state) == ("chain", "passed"):
                     entry.cleared_until = state.next_build
-                self._failed += [build] * (build.state == "failed")
-            case r.Withdrawn() if change := state.changes.get(record.change):
-                remember(traits.withdrawn_after, round(record.at - change.approved_at, 2))
-                remember(traits.departed, change.id, MOST_DEPARTED)
-                traits.withdrawals.add(1)
-            case r.Rejected() if change := state.changes.get(record.change):
-                remember(traits.departed, change.id, MOST_DEPARTED)
-                traits.breaks.add(change.reason in ("tests", "timeout"))
             case r.Landed():
                 merged, self._depth = state.root.depth - self._depth, state.root.depth
                 self._window.grow(merged, len(state.queue))
-                traits.breaks.add(0, merged)
-                traits.withdrawals.add(0, merged)
-            case r.Learned() | r.Archived() | r.Prioritized():
-                return
-        self._has_news = True
+                self._learner.landed(merged)
 
-    def _learn_from(self, build: Build) -> None:
-        traits, candidate = self.traits, self._state.candidates[build.candidate]
-        if (
-            build.named_at
-            and build.kind == "scout"
-            and (build.why == WHY[FIRST] or candidate.depth - build.base_depth <= FEW_CHANGES)
-        ):
-            is_sweeping = len(build.named_at) >= MANY_TESTS
-            if is_sweeping or (build.state == "failed" and not build.only):
-                traits.sweeping.add(is_sweeping)
-        if build.only or build.is_of_ladder or build.state not in ("passed", "lost"):
-            return
-        is_late = self._round is not None and build.seconds > self._round.job.straggling
-        traits.mishaps.add(is_late or build.state == "lost")
-        if build.state == "passed" and build.kind != "main":
-            remember(traits.passes, round(build.seconds, 3))
+    @property
+    def _straggling(self) -> float:
+        return self._round.job.straggling if self._round else math.inf
 
     def plan(self, planner: Planner) -> float | None:
         state, now = self._state, planner.now
@@ -178,7 +149,7 @@ class Scouted:
         return min(max(run / self._tuning.rounds_per_run, LEAST_PAUSE), LONGEST_PAUSE)
 
     def _end_front(self, planner: Planner) -> None:
-        end_front(planner, self._to_blame, self._round.job.straggling if self._round else math.inf)
+        end_front(planner, self._to_blame, self._straggling)
         for entry in self.line.pass_ended():
             self.evidence.ended(entry)
             self._looks.ended(entry)
@@ -200,7 +171,7 @@ class Scouted:
         window_end = self._column_at(self.window)
         horizon = max(window_end, self._column_at(int(PLACES * planner.capacity) + SPARE_PLACES))
         round = Round(planner, tuning, job, line, self.evidence, self.blame, window_end, horizon)
-        yield from self._expect(round)
+        self._laid_to = yield from expect(round)
         self._round = round
         while line.lay(planner, self._laid_to):
             yield tuning.work_per_step
@@ -238,15 +209,7 @@ class Scouted:
         state, evidence = self._state, self.evidence
         ended, self._taught_head = range(self._taught_head, self.line.head), self.line.head
         for build, failures in evidence.sound(ended):
-            # Main may have been red, or the test system down.
-            if build.id > self._doubted_until and not (
-                build.excused or any(each.shards > 1 for each in failures)
-            ):
-                ran = 1 if build.live or failures else worker_seconds(build) / build.shards / job.run
-                self.traits.flakes.add(bool(failures), min(ran, 1))
-                # A scout may only have lacked a change that one of its own needs.
-                for failure in failures[: build.kind != "scout" or build.why == WHY[SURVEY]]:
-                    count(self.traits.flaky_signs, next(iter(build.named_at), failure.sign))
+            self._learner.proved_sound(build, failures, job.run)
             yield 2
         self.line.forget(evidence.forget())
         unread, self._unread = self._unread, {}
@@ -273,33 +236,6 @@ class Scouted:
             self._looks.adopt(build, [entries[each.change] for each in last if each.change in entries])
         elif build.why in (ALONE, IN_PLACE) and build.live:
             self._strays.append(build)
-
-    def _expect(self, round: Round) -> Iterator[int]:
-        """Says which changes will fail, and works out how far the line can be trusted."""
-        state, line, tuning, job, now = self._state, self.line, self._tuning, round.job, round.planner.now
-        likely, masks, hidden, laid_to = 1.0, 0.0, 0.0, line.head
-        for entry in line.queued(0, round.horizon):
-            entry.likely, entry.masks = likely, masks
-            if hidden <= tuning.base_breaks:
-                line.clean = entry
-            tried = entry.candidate and entry.candidate.builds and not entry.unmergeable and line.laid(entry)
-            known = verdicts.known_outcome(state, tried) if tried else None
-            entry.chance = chance = self.blame.chance(entry) if known is None else known
-            line.expect(entry, to_fail=chance >= (tuning.back_below if entry.suspect else tuning.out_at))
-            if entry.unmergeable:
-                continue
-            likely *= chance if entry.suspect else 1 - chance
-            if not entry.suspect:
-                likely *= 1 - job.leaving[job.step(now - entry.change.approved_at)]
-            if not entry.suspect and known is None:
-                tested, placed = job.step(now - entry.tested_at), job.step(now - entry.placed_at)
-                likely *= 1 - job.unseen[tested] - PAIR / 2 * job.unseen[placed]
-                hidden += job.unseen[tested] + chance
-                masks += job.masks[tested] + (chance and self.blame.masks(entry.column))
-            if masks <= 2 * tuning.survey_masks:
-                laid_to = entry.column
-            yield 1
-        self._laid_to = laid_to + LAID_AHEAD
 
     def _give_out_workers(self, round: Round) -> Iterator[int]:
         """To what is worth most first."""

@@ -1,0 +1,62 @@
+"""Feeds the traits from records and builds. What takes a located defect is learnt by `blame`."""
+
+from tollgate.core import records as r
+from tollgate.core.model import Build
+from tollgate.core.state_view import StateView
+from tollgate.core.trend import worker_seconds
+from tollgate.policy.scouted.evidence import Failure
+from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY
+from tollgate.policy.scouted.traits import Traits, count, remember
+
+MOST_DEPARTED = 256
+# A scout of at most so many changes that names so many tests has met one sweeping break.
+FEW_CHANGES, MANY_TESTS = 32, 4
+
+
+class Learner:
+    def __init__(self, state: StateView, traits: Traits) -> None:
+        self._state, self._traits = state, traits
+        # The last build on a main that has been replaced from outside, and may have been red.
+        self._doubted_until = 0 if state.main and state.root.depth else state.next_build - 1
+
+    def note(self, record: r.Record, straggling: float) -> None:
+        state, traits = self._state, self._traits
+        match record:
+            case r.SymptomSeen() if build := state.builds.get(record.build):
+                tests = {each.test for each in build.symptoms if each.shard == record.symptom.shard}
+                traits.names_all |= len(tests - {None}) > 1
+            case r.BuildEnded() if build := state.builds.get(record.build):
+                if build.kind == "scout" and build.named_at:
+                    self._scout_failed(build)
+                if build.state in ("passed", "lost") and not (build.only or build.is_of_ladder):
+                    traits.mishaps.add(build.seconds > straggling or build.state == "lost")
+                    if build.state == "passed" and build.kind != "main":
+                        remember(traits.passes, round(build.seconds, 3))
+            case r.Withdrawn() if change := state.changes.get(record.change):
+                remember(traits.withdrawn_after, round(record.at - change.approved_at, 2))
+                remember(traits.departed, change.id, MOST_DEPARTED)
+                traits.withdrawals.add(1)
+            case r.Rejected() if change := state.changes.get(record.change):
+                remember(traits.departed, change.id, MOST_DEPARTED)
+                traits.breaks.add(change.reason in ("tests", "timeout"))
+
+    def _scout_failed(self, build: Build) -> None:
+        changes = self._state.candidates[build.candidate].depth - build.base_depth
+        is_sweeping = len(build.named_at) >= MANY_TESTS
+        is_whole = build.state == "failed" and not build.only
+        if (build.why == WHY[FIRST] or changes <= FEW_CHANGES) and (is_sweeping or is_whole):
+            self._traits.sweeping.add(is_sweeping)
+
+    def landed(self, changes: int) -> None:
+        self._traits.breaks.add(0, changes)
+        self._traits.withdrawals.add(0, changes)
+
+    def proved_sound(self, build: Build, failures: list[Failure], run: float) -> None:
+        """All of its changes have landed."""
+        if build.id <= self._doubted_until or build.excused or any(each.shards > 1 for each in failures):
+            return
+        ran = 1 if build.live or failures else worker_seconds(build) / build.shards / run
+        self._traits.flakes.add(bool(failures), min(ran, 1))
+        # Any other scout may only have lacked a change that one of its own needs.
+        if failures and (build.kind != "scout" or build.why == WHY[SURVEY]):
+            count(self._traits.flaky_signs, next(iter(build.named_at), failures[0].sign))
