@@ -12,13 +12,8 @@ LAID_AHEAD = 256
 
 def expect(round: Round) -> Generator[int, None, int]:
     """Yields the work done. Returns the column up to which the line should be laid."""
-    state, line, tuning, job, now = (
-        round.planner.state,
-        round.line,
-        round.tuning,
-        round.job,
-        round.planner.now,
-    )
+    state, now = round.planner.state, round.planner.now
+    line, tuning, job = round.line, round.tuning, round.job
     likely, masks, hidden, laid_to = 1.0, 0.0, 0.0, line.head
     for entry in line.queued(0, round.horizon):
         entry.likely, entry.masks = likely, masks

@@ -95,7 +95,7 @@ class Scouted:
         state = self._state
         if isinstance(record, r.Extended | r.Planned):
             return
-        if isinstance(record, r.Started | r.ShardEnded | r.ShardPrepares):
+        if isinstance(record, r.Started | r.ShardEnded | r.ShardPrepares | r.ShardMoved):
             self._unread[record.build] = None
             return
         self.line.note(record)
