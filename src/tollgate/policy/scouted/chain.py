@@ -153,8 +153,11 @@ class Chain:
                 copies = min(copies, CONTROL_COPIES)
             ladder = state.ladders.get(candidate.id)
             # A control must end after the deciding build has failed, and that may be a close race.
-            if ladder and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
-                late += min(each.seconds for each in ladder.setup.firsts) > FAILS_LATE * self._job.run
+            is_late = (
+                ladder and min(each.seconds for each in ladder.setup.firsts) > FAILS_LATE * self._job.run
+            )
+            if ladder and is_late and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
+                copies = CONTROL_COPIES + 1
             leads = [] if ladder and not ladder.setback else verdicts.leads(round, entry)
             planner.suspect(candidate, self._priority(entry), copies + late, leads)
             wanted = verdicts.failures_wanted(round, entry, candidate)
