@@ -88,7 +88,10 @@ class Chain:
             self._ready(likely, eager=eager),
         )
         # No later pass can carry a change past a suspect, so each needs copies on both sides of it.
-        affordable = COPIES_SHARE * planner.capacity / (sum(each.suspect + each.out for each in ready) + 5)
+        uncarried = (
+            len(state.queue) if planner.max_carry == 1 else sum(each.suspect + each.out for each in ready)
+        )
+        affordable = COPIES_SHARE * planner.capacity / (uncarried + tuning.most_copies)
         self._most_copies, self._least_room = min(tuning.most_copies, math.ceil(affordable) or 1), least_room
         carried: list[Entry] = []
         for entry, behind in zip(ready, [*ready[1:], None], strict=False):

@@ -27,6 +27,7 @@ PRIORITY = 1
 # A change whose prefix is this likely needs no scout, since the chain tests it at once.
 UNSCOUTED_FROM = 0.6
 MOST_SCOUTS, MOST_RELATIVES = 32, 24
+MOST_WANTING = 16_000
 # In runs.
 LIFE = 1.35
 # Beside reading one build.
@@ -93,9 +94,7 @@ class Looks:
     def send(self, round: Round, kind: int) -> Iterator[int]:
         line, tuning, wanting, now = self._line, round.tuning, self._wanting[kind], round.planner.now
         for entry in line.queued(self._fronts[kind], round.horizon):
-            if len(wanting) >= tuning.work_per_step * 4 or (
-                kind == SURVEY and entry.masks > tuning.survey_masks
-            ):
+            if len(wanting) >= MOST_WANTING or (kind == SURVEY and entry.masks > tuning.survey_masks):
                 break
             self._fronts[kind] = entry.column + 1
             wanting.setdefault(entry, now if kind == SURVEY else min(now, entry.change.approved_at))

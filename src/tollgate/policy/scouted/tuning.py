@@ -10,7 +10,7 @@ from dataclasses import dataclass
 class Tuning:
     rounds_per_run: int = 45
     # A round goes on in the gate's next step once it has looked at about so many changes or builds.
-    work_per_step: int = 4000
+    work_per_step: int = 2000
 
     # Looks. A mask is a hidden defect that will stop a given shard. With so few ahead, a change is surveyed
     # where it stands, and with fewer still it needs no first look on main.
