@@ -6,6 +6,8 @@ While blame is in doubt about a failed test, that test alone is run on the chain
 each likely culprit. The results join the other evidence. The figures are in journal/reruns.md.
 """
 
+# Some of these modules are gone, so their order can no longer be worked out.
+# isort: skip_file
 import copy
 import math
 from collections.abc import Iterator
