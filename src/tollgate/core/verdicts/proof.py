@@ -74,7 +74,8 @@ def signs(state: State, suspect: Candidate) -> list[Sign]:
     ended = [each for each in builds if each.candidate == suspect.id and each.failure and not each.live]
     tests = Counter(test for each in builds for test in each.named_at)
     # Once a third of them agree on a test, a failure of another is likely a flake, and no verdict to show.
-    agreed = {test for test, count in tests.items() if count > max(1, len(builds) / 3)}
+    ending = Counter(test for each in builds if each.reason != "timeout" for test in each.named_at)
+    agreed = {test for test, count in ending.items() if count > max(1, len(builds) / 3)}
     found = [] if agreed else [Sign(each, each.ended_index, None) for each in ended]
     for build in builds:
         own = (test for test in build.named_at if test in agreed or not agreed)
