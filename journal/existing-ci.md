@@ -48,6 +48,7 @@ The cost is time: a change that hangs takes six timeouts, so the manual asks for
 
 `python -m benchmarks.existing_ci` took 100 pull requests through Gitea 1.25 and Buildbot 4.3, with 12 builds at once, 8 broken changes and 3% flakes. The leader was killed twice, and Buildbot once. All 92 good changes merged, the 8 failed, and no branch was left. Of 395 builds, 200 were cancelled and 11 lost.
 Buildbot counted 151 failures where the gate counted 96. The others are builds that the gate had already ended, probably because Buildbot fails a checkout whose branch is gone.
+A second run, with `--seed 9401` on a far busier machine, gave only right verdicts too, with 45 of 397 builds lost.
 
 ## What it leaves open
 
