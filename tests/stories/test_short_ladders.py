@@ -142,6 +142,13 @@ def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by(gate, stru
     assert gate.world.state.passed(gate.tree("B"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two whole failures confirm a short ladder")
+def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by_two_flakes(gate):
+    gate.is_lucky = lambda build: build in gate.world.state.chain_builds(gate.tree("B"))[2:]
+    assert ending(gate, gate.accuses("B")) == "proved"
+    assert not is_ever_proven(gate, within=2 * RUN)
+
+
 def test_one_whole_failure_is_not_enough_though_it_comes_late(gate):
     assert ending(gate, gate.accuses("B")) == "proved"
     unlucky = gate.world.state.chain_builds(gate.tree("B"))[0]
