@@ -10,6 +10,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 ## The core
 
 - [candidate-tree](candidate-tree.md): Why builds hang from a tree of candidates
+- [work-per-event](work-per-event.md): Keeping the work for one event from growing with the queue
 - [blaming-main](blaming-main.md): Why a verdict needed a passing build of main
 - [controls](controls.md): Telling a broken change from an outage, whatever the job selects
 - [selective-jobs](selective-jobs.md): Which base a build gets
@@ -48,6 +49,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [failover](failover.md): How a new leader gets its state
 - [slow-links](slow-links.md): Moving the log and snapshots over a slow or lossy link
 - [making-way](making-way.md): When a leader makes way
+- [overload](overload.md): Keeping a busy leader in place, and its standbys warm
 - [one-way-in](one-way-in.md): One way in for events, one value for a pause, and one state for the branch
 - [layout](layout.md): Parting restores from failover, and the origin and the leader by job
 - [cluster-cpu](cluster-cpu.md): Where a cluster's processor time went

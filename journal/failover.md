@@ -1,5 +1,7 @@
 # A new leader loads the state; standbys don't follow the log
 
+Standbys have [followed the log](overload.md) since the state grew ten times as large.
+
 ## Problem
 
 A new leader must serve within 5 s and adopt the running builds. The first design had standbys follow the log, so that

@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import socket
 
 import pytest
+import uvloop
 from aiohttp import web
 from yarl import URL
 
@@ -70,3 +72,24 @@ async def test_a_body_that_falsely_claims_gzip_gets_a_json_error(url):
     async with net.client_session() as session:
         reply = await session.post(address, data=b"plain text", headers={"Content-Encoding": "gzip"})
         assert (reply.status, "error" in await reply.json()) == (400, True)
+
+
+def test_a_crowd_of_connections_is_taken_in_a_few_turns_of_the_loop():
+    async def turns_to_serve(crowd):
+        async def note(request):
+            served.append(request)
+            return web.Response()
+
+        app, url, served, turns = web.Application(), reserve_url(), [], 0
+        app.router.add_post("/", note)
+        async with net.serve(app, url, Security()):
+            with contextlib.ExitStack() as stack:
+                for _ in range(crowd):
+                    caller = stack.enter_context(socket.create_connection(("127.0.0.1", URL(url).port)))
+                    caller.sendall(HEAD + b"Content-Length: 0\r\n\r\n")
+                while len(served) < crowd:
+                    await asyncio.sleep(0)
+                    turns += 1
+        return turns
+
+    assert uvloop.run(turns_to_serve(120)) < 30

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import ipaddress
 import select
+import socket
 import ssl
 import urllib.request
 from collections.abc import AsyncIterator
@@ -21,6 +22,8 @@ from tollgate.base.errors import TollgateError
 # aiohttp's clients keep one. Its body must then grow by LEAST_BODY_BYTES in each such period.
 REQUEST_SECONDS = 20.0
 LEAST_BODY_BYTES = 1024
+# uvloop takes one connection a turn from each listener. With one, a crowd would wait long for a busy server.
+LISTENERS = 32
 
 
 def is_loopback(host: str) -> bool:
@@ -73,7 +76,10 @@ async def serve(
     await runner.setup()
     try:
         try:
-            await web.TCPSite(runner, host, URL(url).port, ssl_context=context, backlog=backlog).start()
+            family = socket.AF_INET6 if ":" in host else socket.AF_INET
+            with socket.create_server((host, URL(url).port), family=family, backlog=backlog) as listener:
+                for _ in range(LISTENERS):
+                    await web.SockSite(runner, listener.dup(), ssl_context=context, backlog=backlog).start()
         except OSError as error:
             raise TollgateError(f"can't listen on {url}: {error}") from None
         yield

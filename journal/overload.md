@@ -1,0 +1,73 @@
+# Overload is no fault
+
+## Problem
+
+The leader renews its 2 s lease on the loop that does all its work. An outside study found steps of 8.7 s, and saw a leader resign for
+"taking no connections" in a burst of 6,600 approvals. Its successor gets the same load, and starts cold.
+[Work per event](work-per-event.md) tells how the steps were shortened. This entry is about the rest of the loop.
+
+## The lease
+
+| Option | Why, or why not |
+| --- | --- |
+| A longer lease | Every real failover takes that much longer. |
+| Only short turns | One unforeseen long turn still deposes the leader. |
+| A thread that always renews | A loop that hangs on a disk would lead for ever. |
+| **A thread that renews while the loop's thread is using the processor, for up to 15 leases** | A killed, paused or blocked leader is replaced as quickly as before. One that spins is replaced after 30 s, not 2. It costs a second connection to the store. |
+
+## "Takes no connections"
+
+We guessed that long turns were the cause. In a burst of 7,000 approvals, a health check on a new connection waited 12 s, while no turn took
+over 0.25 s. The cause is that uvloop accepts one connection a turn: 500 waiting connections took it 501 turns, and asyncio's own loop 4.
+
+That made overload feed itself. A caller gave up all its requests when one probe took over a second, and its thousands of new connections
+then kept every later probe waiting. We tried 32 listeners on one socket, and a caller that waits 10 s once every coordinator has been slow.
+These are single runs of `python -m benchmarks.leader_turns`, on cores whose other load varied widely.
+
+| | 10,000 approvals at 100 a second | 7,000 at once |
+| --- | --- | --- |
+| Neither | Stuck at 2,773, under `wide` | Acknowledged in 36 s, and in 72 s. The longest health checks took 12 and 4 s. |
+| Only the listeners | Not run | 108 s, with a longest check of 1.1 s, and about 170 s on busier cores |
+| Only the patient caller | Finished under `wide`, with a longest check of 7.8 s. Stuck at 3,666 under `scouted`. | Not run |
+| **Both** | Finished under `scouted`, with a longest check of 0.38 s | Not run |
+
+We took the listeners out after the second row, and put them back after the third. Nothing limits the approvals in hand below 20,000, so a
+burst may still be answered more slowly than it could be.
+
+The contest for leadership allows for load too. A loop that has worked for half of three seconds is swamped, and a peer then needs a lead of
+five minutes. A refusal by the origin, or a full disk, is not excused. Our one burst on the earlier code did not make the leader resign,
+though a health check waited 19 s, so this rule is shown only by `tests/coordinator/test_making_way.py`.
+
+The pool needed no change. It counts time in its own ticks, so a long turn runs no worker's lease out.
+
+## Take-over, snapshots and garbage
+
+These are for a state from `target` with 6,207 queued, 160,611 candidates and as many records after the snapshot, which is the most that
+there can be. They are processor seconds of single runs, with the store in memory, so fetching comes on top.
+
+| | Before | Now |
+| --- | --- | --- |
+| A new leader gets its state | 1.7 | 0.01, since a standby follows the records |
+| Freeing the copy from which a snapshot was made | 0.19 in one turn | 0.03 a turn |
+| Collecting garbage | 0.15 in one turn, every ten minutes | Only among the last half second's objects. A leader with over 1,000 queued collects all once in six hours. |
+
+[An earlier entry](failover.md) chose not to follow the log, when the load took 0.2 s. The cases that it feared all come to one check: the
+store must still have the last record that the copy got, byte for byte. If not, the copy is dropped, and the state is loaded as before.
+It costs each standby the memory of a state, and the store one more read of each record for each standby.
+
+Effects are carried out a hundred at a time, and changes are archived a hundred at a time.
+
+## On a real leader
+
+`benchmarks/leader_turns.py` queues 10,000 changes on 8,000 workers with etcd, voids the chain, and kills the leader. A sampler that was
+added to a copy of the source timed each turn of the loop, in processor seconds. A turn took up to three times as long by the clock.
+
+| Code and policy | Turns over 0.1 s | Longest | What it was |
+| --- | --- | --- | --- |
+| Before this entry, under the earlier `scouted`, with 9,500 | 147 | 0.38 | The policy's round |
+| `wide`, stuck as above | 150 | 0.70 | The assembler walked the whole chain for each abandoned build, and never yielded |
+| `wide`, once that was fixed | 14 | 0.15 | Admissions, planning and reads in one turn |
+| The present `scouted`, until it stuck at 4,400 queued | 1 | 0.11 | Admissions |
+
+The leader kept its term in all of them. In the last two runs that finished, a new one answered 2.3 s after the kill, against 3.5 s before.
+So the aim of 0.1 s is nearly met, but not quite: each task takes a short turn, and several may share one pass of the loop.
