@@ -49,7 +49,7 @@ there can be. They are processor seconds of single runs, with the store in memor
 | --- | --- | --- |
 | A new leader gets its state | 1.7 | 0.01, since a standby follows the records |
 | Freeing the copy from which a snapshot was made | 0.19 in one turn | 0.03 a turn |
-| Collecting garbage | 0.15 in one turn, every ten minutes | Only among the last half second's objects. A leader with over 1,000 queued collects all once in six hours. |
+| Collecting garbage | 0.15 in one turn, every ten minutes | Only among the last half second's objects. A leader with over 1,000 queued collects all once in six hours. At first that also kept every ended term's state, so a term's end now collects all too. |
 
 [An earlier entry](failover.md) chose not to follow the log, when the load took 0.2 s. The cases that it feared all come to one check: the
 store must still have the last record that the copy got, byte for byte. If not, the copy is dropped, and the state is loaded as before.
@@ -67,7 +67,7 @@ added to a copy of the source timed each turn of the loop, in processor seconds.
 | Before this entry, under the earlier `scouted`, with 9,500 | 147 | 0.38 | The policy's round |
 | `wide`, stuck as above | 150 | 0.70 | The assembler walked the whole chain for each abandoned build, and never yielded |
 | `wide`, once that was fixed | 14 | 0.15 | Admissions, planning and reads in one turn |
-| The present `scouted`, until it stuck at 4,400 queued | 1 | 0.11 | Admissions |
+| The present `scouted`, with both changes above | 10 | 0.17 | The sweep of pins, with merges |
 
 The leader kept its term in all of them. In the last two runs that finished, a new one answered 2.3 s after the kill, against 3.5 s before.
 So the aim of 0.1 s is nearly met, but not quite: each task takes a short turn, and several may share one pass of the loop.

@@ -18,7 +18,7 @@ The shares are of `target`, seed 1, under that stand-in.
 
 | What grew | Share before | Change | After |
 | --- | --- | --- | --- |
-| The simulator compared the queue with the referee's on every step | 24-29% | It compares the length and the last id each step, and the whole after each ending and promotion, and once in every `length / 100` steps | 5% while approvals still caused a whole comparison |
+| The simulator compared the queue with the referee's on every step | 24-29% | Each is compared with its own copy, which goes by identity, and with the other when either has changed | Not measured alone |
 | `LadderPlanner.step` went through every ladder twice a step | 8% | It does so only after a red spell, or when the state has dropped one | 4%, which is the ladders that have news |
 | The head's trial was worked out on every step | 9% | `verdicts/looks.py`: only on news of that change, or after 3% of a run | 5% |
 | Each waiting suspect counted what every open ladder holds | 5-9% | Counted once for each record | Not measured alone |
@@ -67,8 +67,8 @@ The count of what ladders hold was checked only by the tests. Three changes are 
 - An event that voids over 1,000 builds cancels them over several steps. Nothing is planned meanwhile, and news of such a build cancels it first.
 - While main is red, a queue of 500 or more is searched for a fix only once in a second for each 500.
 
-The referee's memory of which paths can land is checked against a fresh look in `tests/lab/test_prospects.py`. A queue of up to 100, as in
-the fault simulations, is still compared whole on every step.
+The referee's memory of which paths can land is checked against a fresh look in `tests/lab/test_prospects.py`.
+We first compared a long queue only now and then. A model-run review pointed out that this weakened the referee, so every step checks it again.
 
 ## Wrong guesses, and what is left
 

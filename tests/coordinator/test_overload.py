@@ -1,13 +1,16 @@
 """A busy loop keeps its lease, and one that is stuck does not."""
 
 import asyncio
+import gc
 import time
+import weakref
 from types import SimpleNamespace
 
 import pytest
 
-from tests.coordinator.rig import PATIENCE_SECONDS, loop_runs_dry
+from tests.coordinator.rig import PATIENCE_SECONDS, loop_runs_dry, until
 from tollgate.base.config import Cluster, Config, Job, Repo
+from tollgate.coordinator import main
 from tollgate.coordinator.leadership import overload
 from tollgate.coordinator.leadership.overload import HELPED_UNTIL, LeaseHelper, LoopLoad
 from tollgate.store.interface import Term
@@ -66,6 +69,25 @@ async def test_a_stuck_loop_lets_it_go(helper, overdue, works):
     helper.overdue, enough = overdue, helper.looks + 5
     hold_the_loop(lambda: helper.looks > enough, works=works)
     assert not helper.renewed
+
+
+async def test_what_an_ended_term_leaves_is_freed(monkeypatch):
+    monkeypatch.setattr(main, "COLLECT_SECONDS", 1 / 64)
+    monkeypatch.setattr(main, "FULL_SECONDS", main.BUSY_FULL_SECONDS)
+    election, usual, term = SimpleNamespace(leader=None, terms_ended=0), gc.get_threshold(), LoopLoad()
+    term.itself, left = term, weakref.ref(term)
+    collecting = asyncio.create_task(main._collect_garbage(election))
+    try:
+        await loop_runs_dry()
+        del term
+        gc.collect()
+        assert left()
+        election.terms_ended += 1
+        await until(lambda: left() is None)
+    finally:
+        collecting.cancel()
+        gc.unfreeze()
+        gc.set_threshold(*usual)
 
 
 async def test_a_loop_that_works_without_rest_is_swamped(monkeypatch):

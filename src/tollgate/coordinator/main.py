@@ -60,10 +60,15 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
 async def _collect_garbage(election: Election) -> None:
     """Only among new objects: with thousands queued, a full collection stops the loop, and finds little."""
     gc.set_threshold(*gc.get_threshold()[:2], NEVER)
+    terms_freed = 0
     for seconds in itertools.count(COLLECT_SECONDS, COLLECT_SECONDS):
         gc.freeze()
         await asyncio.sleep(COLLECT_SECONDS)
         is_busy = election.leader and len(election.leader.engine.state.queue) > SHORT_QUEUE
-        if seconds % (BUSY_FULL_SECONDS if is_busy else FULL_SECONDS) == 0:
+        # An ended term leaves its whole state behind, in cycles.
+        if terms_freed < election.terms_ended or not seconds % (
+            BUSY_FULL_SECONDS if is_busy else FULL_SECONDS
+        ):
+            terms_freed = election.terms_ended
             gc.unfreeze()
         gc.collect()

@@ -50,6 +50,7 @@ class Election:
         self.why_leaderless = ELECTING
         # Notified when either of those changes.
         self.changed = Notifier()
+        self.terms_ended = 0
         self._term: Term | None = None
         self._renewed_at = 0.0
         self._follower = Follower(context.store)
@@ -156,6 +157,7 @@ class Election:
             self.why_leaderless = str(error) if known else f"{self.name} failed as leader: see its log"
         finally:
             self._term = None
+            self.terms_ended += 1
             self._announce(None, None)
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(RESIGN_SECONDS):

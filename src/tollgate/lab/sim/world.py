@@ -37,8 +37,6 @@ from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import Order
 
 CELL = "cell"
-# A long queue is compared with the referee's after each ending and promotion, and else so many ids a step.
-IDS_COMPARED_PER_STEP = 100
 NO_TICKET = Ticket("", "", "", 0, "")
 state_decoder = msgspec.json.Decoder(State)
 
@@ -161,7 +159,7 @@ class World:
         self.on_record: Callable[[Record], None] = lambda record: None
         self.log: list[bytes] = []
         self._trimmed = 0
-        self._uncompared, self._queue_changes = 0, 0
+        self._equal_queues: tuple[list[int], list[int]] = ([], [])
         self.archive: dict[int, Change] = {}
         self._archived_keys: dict[str, Change] = {}
         self._snapshot = msgspec.json.encode(State())
@@ -240,16 +238,11 @@ class World:
         leader.send_orders()
 
     def _compare_queues(self) -> None:
-        queue, referee = self.state.queue, self.referee
-        changes = referee.seen["promoted"] + len(referee.endings)
-        self._uncompared += IDS_COMPARED_PER_STEP
-        if (
-            changes != self._queue_changes
-            or self._uncompared >= len(queue)
-            or (len(queue), queue[-1:]) != (len(referee.queue), referee.queue[-1:])
-        ):
-            self._uncompared, self._queue_changes = 0, changes
-            promise(2, queue == referee.queue, "the queue is not what the record says")
+        """A list and its own copy compare by identity, which is many times as quick."""
+        queue, recorded = self.state.queue, self.referee.queue
+        if (queue, recorded) != self._equal_queues:
+            promise(2, queue == recorded, "the queue is not what the record says")
+            self._equal_queues = queue.copy(), recorded.copy()
 
     def archive_ended(self, limit: int) -> None:
         """Call it just after `step`."""
