@@ -48,6 +48,8 @@ On a day that had not been looked at, `target` with seed 9401, in single runs of
 | `--undeclared` | Stopped at hour 3.1, after 768 s and 2.1 GB | 248 s, 1.4 GB |
 
 The aim of 10 s for `field` was missed. It took 16 s under the stand-in, and 33 s under `scouted` at 82c6e3f8, half of that in the policy.
+Under that policy the aim of five minutes for `target` was missed too. On crowded cores it was stopped at hour 3.2, after 389 s and 2.0 GB.
+The policy took 53% of that, and `Blame.weigh` alone 40%.
 
 ## Where the indexes live
 
