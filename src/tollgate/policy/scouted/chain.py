@@ -19,7 +19,7 @@ COPIES_SHARE = 0.5
 LONG_QUEUE = 0.6
 CONTROL_COPIES, SUSPECT_COPIES = 3, 2
 # Beside reading one build.
-WORK_OF_A_SUSPECT = 60
+WORK_OF_A_SUSPECT = 150
 
 
 class Chain:
@@ -102,7 +102,7 @@ class Chain:
             if entry.out:
                 self._try_suspect(entry, candidate)
                 carried = []
-                yield WORK_OF_A_SUSPECT if entry.suspect else 2
+                yield WORK_OF_A_SUSPECT if entry.suspect else 10
                 continue
             builds = [
                 build
@@ -117,7 +117,7 @@ class Chain:
                     wanted - len(builds),
                     "A second run, in case the first one flakes" if builds else why,
                 )
-                yield 10 * wanted
+                yield 25 * wanted
             if wanted or builds:
                 for each in carried:
                     each.placed_at = min(each.placed_at, planner.now)

@@ -114,6 +114,7 @@ class Looks:
             shards = self._untested(round, entry, kind)
             if shards is None:
                 del wanting[entry]
+                yield 1 + len(entry.looks[kind]) // 2
                 continue
             batch = batches.setdefault(shards, [])
             if batch and entry.column - batch[0].column >= tuning.batch[kind]:

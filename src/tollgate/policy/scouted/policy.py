@@ -225,7 +225,7 @@ class Scouted:
             if build.started_at is not None:
                 placed = build.why not in (WHY[FIRST], ALONE) and build.purpose != "fix_search"
                 self.blame.news += evidence.read(build, job, placed=placed)
-            yield 4
+            yield 8
 
     def _inherit(self, build: Build) -> None:
         self._inherited.remove(build.id)

@@ -39,7 +39,7 @@ class Probes:
                 before = len(hunt.probes)
                 self._widen(round, hunt, doubts)
                 yield WORK_OF_A_SCOUT // 4 * (len(hunt.probes) - before)
-            yield len(doubts)
+            yield len(doubts) + len(hunt.probes) + WORK_OF_A_SCOUT // 4
         yield from self._test_crowds_alone(round)
 
     def _test_crowds_alone(self, round: Round) -> Iterator[int]:
