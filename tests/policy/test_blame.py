@@ -50,16 +50,16 @@ class Lab:
             self.builds.append((build, isinstance(members, range)))
         return [build for build, _ in self.builds[-len(trees) :]]
 
-    def end(self, trees, outcome: str, seconds: float, test: str | None = None) -> None:
-        for build in self.start(*trees):
+    def end(self, builds: list[Build], outcome: str, seconds: float, test: str | None = None) -> None:
+        for build in builds:
             result = ShardResult(shard=0, worker="w", tree="t", outcome=outcome, seconds=seconds, test=test)
             build.results, build.state, build.ended_at = [result], outcome, seconds
 
     def fail(self, *trees, test: str | None = "t") -> None:
-        self.end(trees, "failed", 300, test)
+        self.end(self.start(*trees), "failed", 300, test)
 
     def passes(self, *trees) -> None:
-        self.end(trees, "passed", RUN)
+        self.end(self.start(*trees), "passed", RUN)
 
     def likely(self, now: float = 310) -> dict[int, float]:
         job = Job(self.traits, 1, RUN)
@@ -78,7 +78,7 @@ def prefixes(first: int, last: int) -> list[range]:
 def test_the_change_common_to_the_failed_pools_is_blamed():
     lab = Lab()
     lab.fail((3, 4, 5), (5, 6, 7), (1, 5, 8))
-    assert lab.likely().keys() == {5} and lab.likely()[5] > 0.9
+    assert lab.likely().keys() == {5} and lab.likely()[5] > 0.97
 
 
 def test_builds_that_run_on_past_a_failure_show_it_was_a_flake():
@@ -105,6 +105,7 @@ def test_a_pair_blames_the_later_change_and_only_on_top_of_the_earlier(partner_s
     lab.fail((1, 2, 5), (1, 2, 6))
     lab.passes((1, 5), (2, 6))
     assert lab.likely().keys() == ({2} if partner_stays else set())
+    assert not partner_stays or lab.likely()[2] > 0.75
 
 
 def test_a_change_that_fails_alone_is_cleared_by_a_pass_where_it_stands():
@@ -155,6 +156,41 @@ def test_a_change_that_a_later_one_mends_still_fails_where_it_stands():
     lab.fail((3, 4), (3, 5), *prefixes(3, 8))
     lab.passes((1, 2), *prefixes(12, 40))
     assert lab.likely().keys() == {3}
+
+
+def test_a_dropped_change_deep_in_their_base_still_explains_the_scouts_that_fail_late():
+    lab = Lab()
+    lab.state.changes[1].state = "withdrawn"
+    lab.fail((1, 2, 3, 4, 5, 6), (1, 2, 3, 4, 5, 7), (1, 2, 3, 8, 9, 10), (1, 2, 3, 7, 9, 10))
+    lab.start((2, 3))
+    assert lab.likely(350).keys() == {1} and lab.likely(350)[1] > 0.5
+
+
+def test_a_result_that_was_only_late_clears_nobody():
+    lab = Lab()
+    lab.fail((3, 4))
+    late = lab.start((3, 5))
+    assert 3 not in lab.likely(now=350)
+    lab.end(late, "failed", 300, "t")
+    assert lab.likely(now=360)[3] > 0.9
+
+
+@pytest.mark.parametrize(("members", "chance"), [((3,), 0.9), ((1, 2, 3), 0.5)])
+def test_only_a_pass_clears_a_culprit_and_that_at_once(members, chance):
+    lab = Lab()
+    lab.fail((3, 4), (3, 5), (3, 6))
+    assert lab.likely(350).keys() == {3} and lab.likely(350)[3] > 0.9
+    silent = lab.start(members)
+    assert lab.likely(now=900).keys() == {3} and lab.likely(now=900)[3] > chance
+    lab.end(silent, "passed", RUN)
+    assert 3 not in lab.likely(now=RUN)
+
+
+def test_the_tests_that_one_change_fails_are_one_cause():
+    lab = Lab()
+    for test in "abc":
+        lab.fail((3, 4), (3, 4), test=test)
+    assert sum(lab.likely(350).values()) <= 1
 
 
 def test_a_hunt_reads_only_the_builds_near_its_failure(monkeypatch):

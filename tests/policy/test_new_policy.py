@@ -126,13 +126,17 @@ def test_a_promotion_in_a_moving_queue_clears_nobody_who_will_fail():
 def test_what_happens_during_the_recall_is_heard_once():
     play = long_queue(FAILOVER, Withdraw(at=2.04 * RUN, id="c500"), builds_per_step=10).until(2.3)
     play.sim.gate.step(play.sim.now)
-    policy, builds = play.policy, play.state.builds
+    policy, evidence = play.policy, play.policy.evidence
     assert [entry.change.id for entry in policy.line.queued(0, policy.line.end)] == play.state.queue
-    evidence, long_ago = policy.evidence, 2.25 * RUN
+    list(policy._work or ())
+    play.sim.gate.step(play.sim.now)
+    list(policy._work or ())
+    for record in play.sim.gate.take_output()[0]:
+        policy.observe(record)
+    list(policy._read(policy._round.job))
     running = {id for id, row in evidence.rows.items() if any(map(math.isnan, evidence.reach[row]))}
-    begun = (each for each in play.chain_builds(live=True) if (each.started_at or math.inf) < long_ago)
-    assert running >= {each.id for each in begun if builds[each.id].live}
-    assert not [id for id in running if (evidence.build(id).ended_at or math.inf) < long_ago]
+    assert running >= {each.id for each in play.chain_builds(live=True) if each.started_at}
+    assert not [id for id in running if (evidence.build(id).ended_at or math.inf) < play.sim.now]
     failures = [(each.build.id, each.key) for alike in evidence.by_sign.values() for each in alike]
     assert len(failures) == len(set(failures)) > 20
 

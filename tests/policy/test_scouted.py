@@ -99,7 +99,7 @@ def test_scouts_find_a_pair_in_one_project_before_the_chain_could(names):
     traffic = changes(450, 150, {320: defect(0.9, 280)}, project={320: 280})
     play = Play(traffic, test_names=names).until(320 / 150 + 1.05)
     change = play.state.changes[320]
-    assert play.policy.suspicion(change)
+    assert play.policy.suspicion(change) and play.chance(320) > (0.9 if names else 0.75)
     # A scout took the partner along for its project, and not as one of all the changes ahead.
     failed = [build for build in play.builds if any(each.outcome == "failed" for each in build.results)]
     trees = [set(play.state.members(build)) for build in failed if build.kind == "scout"]

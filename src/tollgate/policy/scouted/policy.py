@@ -65,7 +65,8 @@ class Scouted:
         # The last round whose beliefs are complete, and what is left of the one under way.
         self._round: Round | None = None
         self._work: Iterator[int] | None = None
-        self._laid_to, self._taught_head = 0, self._column_at(0)
+        taught = self.line.entries.get(self.traits.taught)
+        self._laid_to, self._taught_head = 0, taught.column + 1 if taught else 0
         self._learner = Learner(state, self.traits)
         self._failed: list[Build] = []
         self._depth = state.root.depth if state.main else 0
@@ -207,11 +208,6 @@ class Scouted:
 
     def _read(self, job: Job) -> Iterator[int]:
         state, evidence = self._state, self.evidence
-        ended, self._taught_head = range(self._taught_head, self.line.head), self.line.head
-        for build, failures in evidence.sound(ended):
-            self._learner.proved_sound(build, failures, job.run)
-            yield 2
-        self.line.forget(evidence.forget())
         unread, self._unread = self._unread, {}
         before = self._round.job if self._round else job
         if (before.names_scatter, before.names_all) != (job.names_scatter, job.names_all):
@@ -226,6 +222,12 @@ class Scouted:
                 placed = build.why not in (WHY[FIRST], ALONE) and build.purpose != "fix_search"
                 self.blame.news += evidence.read(build, job, placed=placed)
             yield 8
+        if ended := range(self._taught_head, self.line.head):
+            self._taught_head, self.traits.taught = ended.stop, self.line.columns[ended[-1]].change.id
+        for build, failures in evidence.sound(ended):
+            self._learner.proved_sound(build, failures, job.run)
+            yield 2
+        self.line.forget(evidence.forget())
 
     def _inherit(self, build: Build) -> None:
         self._inherited.remove(build.id)

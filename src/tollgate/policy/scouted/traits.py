@@ -36,8 +36,10 @@ class Traits(Struct):
     # The lengths of the last passes, in seconds.
     passes: list[float] = field(default_factory=list)
     # Of builds: those that flake, and those that straggle or are lost.
-    flakes: Share = field(default_factory=lambda: Share(1, 40, 400))
+    flakes: Share = field(default_factory=lambda: Share(1, 40, 300))
     mishaps: Share = field(default_factory=lambda: Share(2, 40, 1000))
+    # The last change whose builds have taught their flakes.
+    taught: int = 0
     # Of failed builds of a few changes: those that name many tests.
     sweeping: Share = field(default_factory=lambda: Share(0, 4, 100))
     # Of changes.
