@@ -109,3 +109,7 @@ def test_a_seed_always_plays_out_the_same_way(policy):
 
 def test_the_first_change_is_not_starved_by_builds_that_were_planned_later():
     assert simulate(50002, "hostile")["rejected"]
+
+
+def test_a_narrower_pass_of_a_deadly_tree_as_another_candidate_does_not_prevent_the_pause():
+    assert simulate(194, "scouted")["landed"]

@@ -165,7 +165,7 @@ def _has_passed(state: State, candidate: Candidate) -> bool:
     trees = {
         state.candidates[build.candidate].tree
         for build in passes
-        if build.candidate != candidate.id or all(selects_all_of(state, build, each) for each in deaths)
+        if all(selects_all_of(state, build, each) for each in deaths)
     }
     return candidate.tree in trees or (candidate is state.root and state.main_passed)
 
