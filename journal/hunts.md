@@ -44,3 +44,40 @@ These were tried and not taken:
 | Surveys at 2.5 masks | `field-opaque` 1.83 against 1.85. |
 
 Three groups for each change, in place of two, took `field-opaque` from 1.85 to 1.77 for 0.25 more runs. So only a job that names nothing gets them.
+
+## Results
+
+These are medians over seeds 9401 to 9406, which nothing was tuned on, with the worst day in brackets. The job declares `runs_all_tests`, and can't run named tests. The command is `python -m benchmarks.policies table DAY --seeds 9401-9406 --limit 900`.
+The old figures are from [the ladder's entry](ladder.md#results), on other seeds and before later work on the ladder and on lost shards. So the gains on `spot` and `outages` are not the policy's alone.
+
+| Day | p50, p99 in minutes | p99 ÷ floor | Before | Aim | Runs per change |
+| --- | --- | --- | --- | --- | --- |
+| `field` | 63, 97 | 1.26 (1.39) | 1.13, and 1.18 (1.40) on these seeds | 1.12 | 2.27 |
+| `peak` | 66, 87 | 1.27 (1.83) | 1.24 | 1.12 | 2.42 |
+| `real` | 62, 93 | 1.23 (1.37) | 1.32 | 1.12 | 2.25 |
+| `real-going` | 60, 86 | 1.14 (1.19) | 1.12 | 1.12 | 2.14 |
+| `quiet` | 35, 104 | 1.63 (1.97) | 1.52 | 1.1 | 1.94 |
+| `small` | 10, 31 | 1.73 (2.11) | 30 minutes | | 1.42 |
+| `spot` | 61, 106 | 1.07 (1.73) | 1.17 | 1.4 | 2.58 |
+| `outages` | 64, 108 | 1.40 (2.01) | 2.07 | 1.4 | 2.54 |
+| `field-opaque` | 102, 142 | 1.73 (2.38) | 2.20 | 1.4 | 2.75 |
+| `hard` | 112, 180 | 1.15 (1.37) | 1.52 | 1.3 | 1.97 |
+| `agents` | 94, 136 | 1.14 (1.62) | | 1.3 at 2.1 runs | 2.27 |
+| `agents-fixed` | 79, 121 | 1.62 (1.92) | | 1.4 at 2.1 runs | 1.76 |
+| `target`, on the tuning seeds 2 to 4 | 134, 174 | 1.39 (1.58) | | 1.3 at 1.9 runs | 2.25 |
+
+No good change was failed on any of these days. With 10,000 queued on 20,000 workers and a change of leader, the longest step took 92 ms (`python -m benchmarks.policies passes --workers 20000`).
+
+| Backlog, by `python -m benchmarks.backlog` | Seeds | Verdicts an hour |
+| --- | --- | --- |
+| 10,000 on 20,000 workers, parallel job | 2 | 3,240, where the aim is 5,000 |
+| 3,000 on 3,000 workers, parallel job and fixed order | 1 | 840 and 997 |
+| The first of those under `squash` | 1 | 578. It was 345 until the copies were shared out over the whole queue, a fix made after seeing this seed. |
+
+## What it costs, and what is left
+
+- **It is shorter, but has as many numbers.** It has 2,650 lines against 3,600. `Tuning` has 21 fields against 120, but about 100 more constants sit beside the code that uses them.
+- **`field` is a little slower.** Its tail is a late pair that other breaks hide from the surveys, or a late failure of a change that only needed another. The old policy built both futures of a doubtful change, and this one only keeps builds that already run. The same pairs showed late on `agents-fixed`. Probes that ask the job for the failing test alone were not tried.
+- **On `target`, each late event restarts thousands of changes.** A withdrawal may come 90 minutes after its approval, and once waits pass that, such withdrawals keep them above 125 minutes. Each also restarts the hour that a hang behind it must run. That was traced on seeds 1 to 4. Ladders with their controls and deciding builds cost 0.56 runs a change there, and probes 0.38.
+- **The backlog's rate** counts from its arrival to its last verdict, so it includes the first run, in which nothing can end. Its miss was not traced.
+- **Hunts are weighed one at a time.** Two culprits whose failures look alike can be taken for one bystander, or for an outage. The old search over whole sets solved those cases, which are now in `tests/policy/test_shortfalls.py`.

@@ -347,3 +347,4 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-second-job-of-another-account](new-second-job-of-another-account.md): With `--job-user`, a worker could run only one job
 - [136](136-half-flaky-taken-for-outage.md): A test that fails half the time was taken for an outage
 - [new-layer-changed-from-outside](new-layer-changed-from-outside.md): A shared checkout was trusted for ever
+- [new-deadly-tree-passed-elsewhere](new-deadly-tree-passed-elsewhere.md): A change that kills its worker was retried for ever
