@@ -348,3 +348,5 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [136](136-half-flaky-taken-for-outage.md): A test that fails half the time was taken for an outage
 - [new-layer-changed-from-outside](new-layer-changed-from-outside.md): A shared checkout was trusted for ever
 - [new-deadly-tree-passed-elsewhere](new-deadly-tree-passed-elsewhere.md): A change that kills its worker was retried for ever
+- [jobs-that-share-a-name](jobs-that-share-a-name.md): Jobs that share a check's name
+- [new-restore-hides-a-shown-ending](new-restore-hides-a-shown-ending.md): A restore hid a withdrawal that had been acknowledged, and moved the time of a landing

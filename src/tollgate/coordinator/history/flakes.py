@@ -18,8 +18,8 @@ from tollgate.core.verdicts.doubt import RED_AFTER_FAILURES
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0
-# Two runs of a tree that began within this share of a run would have met the same outage.
-TOGETHER = 0.01
+# Two runs of a test that began within this share of a run would have met the same outage.
+TOGETHER = 0.05
 # So many builds may pass during an outage for want of a test to run. They are looked for among the next few.
 OTHER_PASSES, NEAR_BUILDS = 5, 200
 
@@ -34,7 +34,10 @@ WITH red AS (
             SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree AND selection = b.selection
         ) AS same_tree,
         EXISTS (
-            SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree AND selection = b.selection
+            SELECT 1 FROM builds WHERE id IN (
+                SELECT id FROM builds WHERE state = 'passed' AND tree = b.tree AND selection = b.selection
+                UNION ALL SELECT own.build WHERE own.state = 'merged'
+            )
                 AND abs(started_at - b.started_at) <= {TOGETHER} * (ended_at - started_at)
                 AND started_at < b.ended_at
         ) AS passed_beside,
