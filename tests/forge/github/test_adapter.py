@@ -6,6 +6,7 @@ import time
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from tests.forge.github import model
 from tollgate.base.config import parse_config
@@ -138,7 +139,8 @@ async def test_looks_share_a_query_and_each_page_of_their_long_lists(team, forge
             team.repo.comment(pull.model, "ann", f"Remark {number}")
     alone = [await forge.pull(each.number) for each in pulls]
     server.calls.clear()
-    assert await asyncio.gather(*(forge.pull(each.number) for each in pulls)) == alone
+    together = await asyncio.gather(*(forge.pull(each.number) for each in pulls))
+    assert [replace(each, read_at=0) for each in together] == [replace(each, read_at=0) for each in alone]
     assert server.calls["GraphQL"] == 3
 
 
