@@ -6,7 +6,6 @@ import time
 
 import msgspec
 import pytest
-from msgspec.structs import replace
 
 from tests.forge.github import model
 from tollgate.base.config import parse_config
@@ -140,7 +139,9 @@ async def test_looks_share_a_query_and_each_page_of_their_long_lists(team, forge
     alone = [await forge.pull(each.number) for each in pulls]
     server.calls.clear()
     together = await asyncio.gather(*(forge.pull(each.number) for each in pulls))
-    assert [replace(each, read_at=0) for each in together] == [replace(each, read_at=0) for each in alone]
+    for each in (*together, *alone):
+        each.reading.read_at = 0
+    assert together == alone
     assert server.calls["GraphQL"] == 3
 
 
