@@ -64,8 +64,9 @@ The old figures are from [the ladder's entry](ladder.md#results), on other seeds
 | `hard` | 112, 180 | 1.15 (1.37) | 1.52 | 1.3 | 1.97 |
 | `agents` | 94, 136 | 1.14 (1.62) | | 1.3 at 2.1 runs | 2.27 |
 | `agents-fixed` | 79, 121 | 1.62 (1.92) | | 1.4 at 2.1 runs | 1.76 |
-| `target`, on the tuning seeds 2 to 4 | 134, 174 | 1.39 (1.58) | | 1.3 at 1.9 runs | 2.25 |
+| `target` | 142, 172 | 1.44 (1.81), and 1.54 for the p50 | Unfinished | 1.3 at 1.9 runs | 2.24 |
 
+The last three rows were played before a few small later fixes. `field` was played twice, and its worst day was 1.81 before a fault that seed 1 had shown was mended.
 No good change was failed on any of these days. With 10,000 queued on 20,000 workers and a change of leader, the longest step took 92 ms (`python -m benchmarks.policies passes --workers 20000`).
 
 | Backlog, by `python -m benchmarks.backlog` | Seeds | Verdicts an hour |

@@ -64,10 +64,10 @@ class Looks:
         for entry in members:
             if is_cut_short:
                 self._wanting[kind].setdefault(entry, -math.inf)
-            if build.started_at is not None:
-                entry.tested_at = min(entry.tested_at, build.started_at)
+            if build.began_at is not None:
+                entry.tested_at = min(entry.tested_at, build.began_at)
                 if kind == SURVEY:
-                    entry.placed_at = min(entry.placed_at, build.started_at)
+                    entry.placed_at = min(entry.placed_at, build.began_at)
 
     def ended(self, entry: Entry) -> None:
         for project in self._projects.pop(entry, ()):
