@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from tollgate.core.model import Build, Candidate, Change, ShardResult
+from tollgate.policy.scouted import blame
 from tollgate.policy.scouted.blame import Blame
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.job import Job
@@ -13,7 +14,7 @@ from tollgate.policy.scouted.line import Line
 from tollgate.policy.scouted.looks import grid, pools
 from tollgate.policy.scouted.traits import Traits
 from tollgate.policy.scouted.tuning import Tuning
-from tollgate.policy.scouted.weighing import NEAR
+from tollgate.policy.scouted.weighing import NEAR, Weighing
 
 RUN = 1000
 
@@ -79,6 +80,13 @@ def test_the_change_common_to_the_failed_pools_is_blamed():
     lab = Lab()
     lab.fail((3, 4, 5), (5, 6, 7), (1, 5, 8))
     assert lab.likely().keys() == {5} and lab.likely()[5] > 0.97
+
+
+def test_a_known_culprit_that_the_evidence_has_forgotten_changes_nothing(monkeypatch):
+    monkeypatch.setattr(blame, "Weighing", lambda *given: Weighing(*given[:-1], [lab.evidence.first - 1]))
+    lab = Lab()
+    lab.fail((3, 4, 5), (5, 6, 7), (1, 5, 8))
+    assert lab.likely().keys() == {5}
 
 
 def test_builds_that_run_on_past_a_failure_show_it_was_a_flake():

@@ -117,7 +117,10 @@ class Weighing:
     ) -> None:
         self._evidence = evidence = likelihood.evidence
         self._anchor, self._before = anchor, before
-        self._known = [column for column in known if before.culprits.get(column, 0) < 0.5]
+        # Another hunt may still name a change that the evidence has since forgotten.
+        self._known = [
+            each for each in known if each >= evidence.first and before.culprits.get(each, 0) < 0.5
+        ]
         own = [each for each, chance in before.explains.items() if chance > 0.5]
         self._pattern = pattern = likelihood.pattern(anchor, own or [anchor])
         job, share = likelihood.job, likelihood.same_shard(pattern)
