@@ -202,6 +202,7 @@ def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(g
     gate.is_down = lambda build: True
     lose_all_builds(gate)
     gate.until(lambda: gate.world.state.health == "red")
+    assert effect == "hangs" or gate.ladder("B").setback == "dropped"
     gate.is_down = gate.is_slow = lambda build: False
     gate.resume()
     fails_by_a_ladder(gate, runs=6)

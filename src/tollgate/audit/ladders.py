@@ -94,11 +94,16 @@ class _Check:
             self._witnesses(first, control, second)
         self._whole_builds(control, last)
 
+    def _watched_by(self, sentries: list[Build]) -> None:
+        ladder, base = self._ladder, self._setup["base"]["commit"]
+        is_alike = all(each.planned["base"] == base for each in (*ladder.with_it, *sentries))
+        self._require(is_alike, "its ladder's builds had different bases")
+        failed = (self._shows(each) for each in sentries if each.state != "lost" or self._shows(each))
+        self._require(not any(map(all, pairwise(failed))), "two sentries in a row failed without it")
+
     def _beyond_chance(self) -> None:
         ladder, base = self._ladder, self._setup["base"]["commit"]
         sentries = [each for each in ladder.without if each.planned["purpose"] == "sentry"]
-        is_alike = all(each.planned["base"] == base for each in (*ladder.with_it, *sentries))
-        self._require(is_alike, "its ladder's builds had different bases")
         passes = (each.endings[0]["index"] for each in ladder.with_it if each.state == "passed")
         self._require(min(passes, default=math.inf) > ladder.proved_index, "it passed in its ladder")
         alike = (
@@ -110,8 +115,7 @@ class _Check:
         self._require(
             sum(map(self._shows, ladder.with_it)) >= needed, f"it did not fail {needed} times alike"
         )
-        failed = (self._shows(each) for each in sentries if each.state != "lost" or self._shows(each))
-        self._require(not any(map(all, pairwise(failed))), "two sentries in a row failed without it")
+        self._watched_by(sentries)
 
     def _repeat(self, first: Build, control: Build, second: Build) -> None:
         own = (each for each in self._setup["firsts"] if each["build"] == first.planned["build"])
@@ -185,6 +189,8 @@ class _ShortCheck(_Check):
     def run(self, last: Build) -> None:
         ladder, terms, cited = self._ladder, self._setup["short"], self._ladder.cited
         sentries = [each for each in ladder.without if each.planned["purpose"] == "sentry"]
+        # A later one is a last control, which has the deciding build's base.
+        self._watched_by([each for each in sentries if each.planned["index"] < ladder.proved_index])
         passes = [each for each in sentries if each.state == "passed" and self._confirms(each)]
         failures = list(filter(self._fails, ladder.with_it))
         in_time = [each for each in ladder.with_it if self._ended(each) < ladder.proved_index]
