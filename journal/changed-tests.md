@@ -291,8 +291,8 @@ No test of a whole queue has a looser limit on waits, or on which changes fail, 
 | Checks of the old policy's insides went with it: the alibi of a job that names every failure, the learnt delay, a build that ends as its tree lands, a hypothesis that is chosen once, the shape and least number of lone scouts, and five expected failures. | They have no direct successors. The order of imports inside the policy is also checked less. |
 | The test and the mutation "only a pass clears another partner" went with their code. | The test that a failed change names its partner is unchanged. |
 | The reverse rolling upgrade takes the cells first. | Workers before cells is no longer played, since a new worker can't attach to an old cell. The runbook already had the cells first. |
-| No story of `test_ladders.py` notices the mutation "a red spell ends a complete ladder". | At 3643e55 one did. The check and the story are both still there. |
-| The audit of a short ladder does not look for two failed sentries in a row, or for different bases, and it trusts the record's number of machines. | It checks the first two for other ladders. The referee checks all three. |
+| No story of `test_ladders.py` notices the mutation "a red spell ends a complete ladder". | At 3643e55 one did. After the review, the story gained an assertion that notices it again. |
+| The audit of a short ladder does not look for two failed sentries in a row, or for different bases, and it trusts the record's number of machines. | It checks the first two for other ladders. The referee checks all three. After the review, the audit gained the first two. |
 | The masking test repeats two words a quarter as often, in the same two seconds (a263a5c). | On speed alone: masking them may be four times as slow. |
 
 ### As strict, or changed by the new rule

@@ -67,6 +67,7 @@ The old figures are from [the ladder's entry](ladder.md#results), on other seeds
 | `target` | 142, 172 | 1.44 (1.81), and 1.54 for the p50 | Unfinished | 1.3 at 1.9 runs | 2.24 |
 
 The last three rows were played before a few small later fixes. `field` was played twice, and its worst day was 1.81 before a fault that seed 1 had shown was mended.
+Played again at d68253c0 over ten seeds, with the lab's own generator, `field` gave 62 and 81 minutes, or 1.15 (1.33). Why that differs so much from the six days above was not traced.
 No good change was failed on any of these days. With 10,000 queued on 20,000 workers and a change of leader, the longest step took 92 ms (`python -m benchmarks.policies passes --workers 20000`).
 
 | Backlog, by `python -m benchmarks.backlog` | Seeds | Verdicts an hour |
