@@ -309,3 +309,7 @@ No test of a whole queue has a looser limit on waits, or on which changes fail, 
 | An upgrade compares debts by id and drops a removed field, a restore's time limit is rounded to 0.1 s, and shared looks ignore when they were read. | As strict. |
 | Renamed insides of the policy, two expected failures that now pass, rigs, stand-ins and added cases. | The assertions are the same, or more. |
 | Other reworded or replaced mutations. | Nineteen were run, and a test noticed each. The rest were only read. |
+
+## Moved after the review
+
+`test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone` is now the last of its file, with no other change. It deletes a branch, after which Gitea answers 500 for that pull request's commits. The gate takes that as a blind spell. The next test shared the gate, made its commit within that spell, and was asked to confirm it, so it failed in two full runs. Nobody else has reviewed this move.

@@ -288,17 +288,6 @@ def test_a_bottom_is_not_cleared_by_being_merged_into_another_branch(team):
     waits(top, bottom)
 
 
-def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(team):
-    base = team.project.branch("layer-base")
-    layer = team.open("layer", on=base, base="layer-base")
-    top = team.open("on-layer", on=layer.commit)
-    top.review()
-    waits(top, layer)
-    layer.review(event="REQUEST_CHANGES")
-    team.project.git("push", "origin", ":layer-base")
-    waits(top, layer)
-
-
 def test_a_stranger_cannot_stop_a_pull_request_by_proposing_its_first_commit(team):
     first = team.project.branch("first-half")
     pull = team.open("both-halves", on=first)
@@ -614,3 +603,15 @@ def test_one_that_landed_inside_another_is_not_closed_once_that_is_reverted(gith
     until(lambda: "draft" not in pull.status()["description"])
     assert "Merged" not in pull.status()["description"]
     assert pull.state() == "open"
+
+
+# Keep it last. Gitea can't list that layer's commits, so the shared gate doubts any that are made just then.
+def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(team):
+    base = team.project.branch("layer-base")
+    layer = team.open("layer", on=base, base="layer-base")
+    top = team.open("on-layer", on=layer.commit)
+    top.review()
+    waits(top, layer)
+    layer.review(event="REQUEST_CHANGES")
+    team.project.git("push", "origin", ":layer-base")
+    waits(top, layer)
