@@ -91,10 +91,12 @@ def test_a_worker_that_dies_is_started_again_and_none_outlives_the_command(deplo
     gate.start()
     until(lambda: gate.api.status()["workers"]["live"] == 4)
     parent = psutil.Process(gate.processes["worker"].pid)
+    # Four workers, and the machine's link.
+    assert len(parent.children()) == 5
     first = parent.children()[0]
 
     first.kill()
-    workers = until(lambda: first not in (now := parent.children()) and len(now) == 4 and now)
+    workers = until(lambda: first not in (now := parent.children()) and len(now) == 5 and now)
     until(lambda: gate.api.status()["workers"]["live"] == 4)
     parent.kill()
 
