@@ -22,6 +22,7 @@ from tollgate.runtime.tasks import Background
 from tollgate.runtime.tokens import Tokens
 
 BRANCH, JENKINS = "tollgate-ci/chain/main/1-abc", 90
+FINAL = "check_runs_are_final = true"
 
 
 @pytest.fixture(scope="module")
@@ -153,7 +154,7 @@ async def test_gitea_actions_skipped_and_cancelled_jobs_neither_pass_nor_fail(gi
     await checks.cancel(commit)
 
 
-@pytest.mark.parametrize(("files", "is_owner"), [(1, False), (2, False), (2, True)])
+@pytest.mark.parametrize(("files", "is_owner"), [(1, False), (2, True)])
 @pytest.mark.parametrize(("first", "last", "state"), [("a", "failure", "failed"), ("b", "success", "passed")])
 async def test_gitea_actions_jobs_that_share_a_name_must_all_pass(
     gitea_team, follow, files, is_owner, first, last, state
@@ -184,28 +185,41 @@ async def test_gitea_actions_jobs_that_share_a_name_must_all_pass(
     assert await read(checks, commit) == {"CI / test (push)": state}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Gitea 1.25 lists runs only for an owner")
-async def test_a_new_leader_waits_for_a_second_workflow_of_the_same_name(gitea_team, follow):
+@pytest.mark.parametrize(
+    ("folder", "second", "state"),
+    [
+        (".gitea/workflows", {}, "error"),
+        (".github/workflows/a b", {}, "error"),
+        (".gitea/workflows", {"on": {"pull_request": None}}, "passed"),
+        (".gitea/workflows", {"jobs": {"b": {"runs-on": "none", "steps": [{"run": "true"}]}}}, "passed"),
+    ],
+)
+async def test_a_second_workflow_that_could_write_the_status_unseen_is_refused(
+    gitea_team, follow, folder, second, state
+):
     runner, job = Runner(gitea_team), {"name": "test", "runs-on": LABEL, "steps": [{"run": "true"}]}
     texts = {
-        f".gitea/workflows/{id}.yml": json.dumps({"name": "CI", "on": "push", "jobs": {id: job}})
-        for id in "ab"
+        f"{folder}/{id}.yml": json.dumps({"name": "CI", "on": "push", "jobs": {id: job}} | more)
+        for id, more in (("a", {}), ("b", second))
     }
-    commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(2)
+    commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(1 if second else 2)
     checks = await follow(gitea_team, "CI / test (push)", account="gitea-actions")
     runner.end(tasks["a"], "success")
     await until(lambda: checks._source._announced)
     (result,) = await checks.read(commit)
-    assert result.state == "running" or result.doubt
+    assert result.state == state
+    assert second or f"{folder}/a.yml and {folder}/b.yml" in result.said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one job whose link has moved")
-async def test_two_jobs_that_write_one_status_must_both_pass(gitea_team, follow):
+async def test_the_first_of_two_jobs_that_write_one_status_passes_nothing(gitea_team, follow):
     commit = gitea_team.project.root
     for state, job in (("pending", 1), ("pending", 2), ("success", 2)):
         status = {"context": "test", "state": state, "target_url": f"https://ci.example/{job}"}
         gitea_team.call(gitea_team.owner, "POST", f"/statuses/{commit}", status)
-    assert await read(await follow(gitea_team, "test"), commit) != {"test": "passed"}
+    assert await read(await follow(gitea_team, "test"), commit) == {"test": "error"}
+    assert await read(await follow(gitea_team, "test", more="links_per_run = 2"), commit) == {
+        "test": "passed"
+    }
 
 
 async def test_nobody_passes_for_gitea_actions_by_copying_its_link(gitea_team, follow):
@@ -280,7 +294,7 @@ async def test_an_apps_rerun_is_no_pass_as_a_new_check_run_or_in_place(github_te
     report("anew", "success")
     report("twice", None)
     report("twice", "success")
-    checks = await follow(github_team, "anew", "in place", "twice", "anothers", account="jenkins")
+    checks = await follow(github_team, "anew", "in place", "twice", "anothers", account="jenkins", more=FINAL)
     states = watch(checks, commit)
     report("anothers", "failure", app=model.ACTIONS)
     first = report("in place", "failure")
@@ -289,13 +303,14 @@ async def test_an_apps_rerun_is_no_pass_as_a_new_check_run_or_in_place(github_te
     assert await read(checks, commit) == {"anew": "failed", "in place": "failed", "twice": "running"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="GitHub keeps no history of one check run")
 async def test_a_failure_that_an_app_overwrote_unseen_is_no_pass(github_team, follow):
     run = {"name": "test", "head_sha": github_team.project.branch("a")}
     first = github_team.repo.save_run(run | {"conclusion": "failure"}, None, JENKINS)
     github_team.repo.save_run(run | {"conclusion": "success"}, first["id"], JENKINS)
     checks = await follow(github_team, "test", account="jenkins")
-    assert await read(checks, run["head_sha"]) != {"test": "passed"}
+    assert await read(checks, run["head_sha"]) == {"test": "error"}
+    trusting = await follow(github_team, "test", account="jenkins", more=FINAL)
+    assert await read(trusting, run["head_sha"]) == {"test": "passed"}
 
 
 async def test_github_actions_passes_only_at_the_first_attempt_of_the_gates_own_run(

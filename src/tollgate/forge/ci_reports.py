@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 # Each build is pushed to a branch whose name starts so.
 CI_BRANCHES = "tollgate-ci/"
+TWO_RUNS = "two runs share this name, so give each job its own"
 State = Literal["running", "passed", "failed", "error"]
 _STATES: dict[str, State] = {"pending": "running", "success": "passed", "failure": "failed"}
 
@@ -30,9 +31,8 @@ class CheckResult(Struct, frozen=True, kw_only=True):
     def rules_out_a_pass(self) -> bool:
         return self.state in ("failed", "error")
 
-    def after_a_rerun(self) -> "CheckResult":
-        """A job that sums up others may pass at its first try, once a failed one has been run again."""
-        return replace(self, state="error", said="rerun") if self.state == "passed" else self
+    def as_no_pass(self, why: str) -> "CheckResult":
+        return replace(self, state="error", said=why, doubt="") if self.state == "passed" else self
 
 
 class CheckSource(Protocol):
@@ -63,6 +63,13 @@ def is_by(result: CheckResult, account: str) -> bool:
     """A GitHub App may be named with or without `[bot]`."""
     by = result.by.casefold()
     return account.casefold() in (by, by.removesuffix("[bot]"))
+
+
+def of_one_job(history: Sequence[CheckResult], links_per_run: int) -> list[CheckResult]:
+    """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued."""
+    begun = {each.url for each in history if each.url and not each.run and each.state == "running"}
+    why = f"{TWO_RUNS}, or set ci.links_per_run if one job's link moves as it starts"
+    return [each.as_no_pass(why) if len(begun) > links_per_run else each for each in history]
 
 
 def outcome(history: Sequence[CheckResult]) -> CheckResult:

@@ -11,6 +11,7 @@ from tollgate.base.config import Ci, Gitea
 from tollgate.forge.ci_reports import CheckResult, state_of
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
+from tollgate.forge.gitea.workflows import Workflows
 from tollgate.forge.interface import ForgeRefused
 
 ACTIONS = "gitea-actions"
@@ -76,6 +77,7 @@ class GiteaSource:
     def __init__(self, api: GiteaApi, settings: Gitea, ci: Ci) -> None:
         self._api, self._site, self._ci = api, URL(settings.url).origin(), ci
         self._announced: dict[int, _Run] = {}
+        self._workflows = Workflows(api)
 
     async def history(self, commit: str) -> list[CheckResult]:
         statuses = dict[int, _Status]()
@@ -91,7 +93,11 @@ class GiteaSource:
             return history
         # Jobs may share a name, and Gitea writes no status that repeats that name's last state. So only the
         # list of jobs shows which have yet to pass.
-        runs = await self._runs_of(commit)
+        if (runs := await self._runs_of(commit)) is None:
+            # Webhooks tell of runs too, but one may be lost. So the commit must leave room for no other.
+            runs = [run for run in self._announced.values() if run.head_sha == commit]
+            writers = await self._workflows.writers(commit, passed.keys() & self._ci.checks)
+            history = [_of_one_workflow(each, writers.get(each.name, [])) for each in history]
         waiting = await self._with_unpassed_jobs(runs, history)
         kept = [
             each
@@ -118,15 +124,15 @@ class GiteaSource:
                     names.update(each.name for each in own or fitting)
         return names
 
-    async def _runs_of(self, commit: str) -> list[_Run]:
+    async def _runs_of(self, commit: str) -> list[_Run] | None:
+        """None unless the gate's account may list them, which on release 1.25 takes an owner."""
         path = f"{self._api.repo}/actions/runs?head_sha={commit}"
         runs = self._api.paged(path, _Runs, lambda page: page.workflow_runs or [])
         try:
             return [run async for run in runs if run.head_sha == commit]
         except ForgeRefused as error:
-            # Release 1.25 lists runs only for an owner. The webhook tells of each one too.
             await self._api.confirm(error, 403)
-            return [run for run in self._announced.values() if run.head_sha == commit]
+            return None
 
     def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:
         delivery = msgspec.json.decode(body, type=_Delivery)
@@ -171,6 +177,11 @@ class GiteaSource:
         )
 
 
+def _of_one_workflow(result: CheckResult, files: list[str]) -> CheckResult:
+    why = f"{' and '.join(files)} can each write this status, so give each workflow its own name"
+    return result.as_no_pass(why) if len(files) > 1 else result
+
+
 def _without_reruns(history: list[CheckResult]) -> list[CheckResult]:
     """Once a job that did not pass has been run again, no later pass in its workflow run counts."""
     unpassed, rerun, results = set[tuple[str, str]](), set[str](), []
@@ -180,5 +191,5 @@ def _without_reruns(history: list[CheckResult]) -> list[CheckResult]:
                 rerun.add(each.run)
             if each.rules_out_a_pass:
                 unpassed.add((each.run, each.name))
-        results.append(each.after_a_rerun() if each.run in rerun else each)
+        results.append(each.as_no_pass("rerun") if each.run in rerun else each)
     return results

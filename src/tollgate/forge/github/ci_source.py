@@ -12,6 +12,10 @@ from tollgate.forge.interface import ForgeRefused
 from tollgate.runtime.tasks import both
 
 ACTIONS = "github-actions[bot]"
+OVERWRITABLE = (
+    "an App can overwrite a failed check run, so report by commit statuses,"
+    " or set ci.check_runs_are_final if each attempt gets a new check run"
+)
 
 
 class _App(Struct):
@@ -88,6 +92,8 @@ class GitHubSource:
             self._api.all(f"{path}/statuses", list[_Status]),
         )
         results = [self._of_run(each) for each in sorted(runs, key=lambda each: each.id)]
+        if not (self._is_actions or self._ci.check_runs_are_final):
+            results = [each.as_no_pass(OVERWRITABLE) for each in results]
         results += [
             self._of_status(each, each.creator) for each in sorted(statuses, key=lambda each: each.id)
         ]
@@ -165,4 +171,4 @@ def _vetted(result: CheckResult, suite: int | None, workflows: list[_WorkflowRun
     sources = [each for each in workflows if suite in (None, each.check_suite_id)]
     if not (sources and all(each.is_the_gates for each in sources)):
         return None
-    return result if all(each.run_attempt == 1 for each in sources) else result.after_a_rerun()
+    return result if all(each.run_attempt == 1 for each in sources) else result.as_no_pass("rerun")
