@@ -5,7 +5,14 @@ from msgspec import json
 from msgspec.structs import replace
 
 from tests.policy import traffic
-from tests.stories.test_ladder_rules import begin, ending, is_ever_proven, is_proven, reject  # noqa: F401
+from tests.stories.test_ladder_rules import (
+    begin,  # noqa: F401
+    ending,
+    fails_as_b,
+    is_ever_proven,
+    is_proven,
+    reject,
+)
 from tests.stories.timed import FAILS_AT, LARGE, RUN, SHORT_RUN, TimedStory
 from tollgate.audit.findings import Findings
 from tollgate.audit.record_checks import replay
@@ -142,11 +149,25 @@ def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by(gate, stru
     assert gate.world.state.passed(gate.tree("B"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two whole failures confirm a short ladder")
 def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by_two_flakes(gate):
     gate.is_lucky = lambda build: build in gate.world.state.chain_builds(gate.tree("B"))[2:]
     assert ending(gate, gate.accuses("B")) == "proved"
     assert not is_ever_proven(gate, within=2 * RUN)
+
+
+@pytest.mark.parametrize("is_known", [True, False], ids=["known to flake", "flakes in a sentry"])
+def test_nor_by_seven_flakes_of_an_unsteady_test(gate, is_known):
+    for name in "XY" * is_known:
+        gate.approve(name)
+        gate.promote(name)
+        fails_as_b(gate, gate.starts(name))
+        gate.lands(name)
+    gate.is_lucky = lambda build: build in gate.world.state.chain_builds(gate.tree("B"))[7:]
+    ladder = gate.accuses("B")
+    gate.is_down = lambda build: not is_known and build.id == ladder.builds[0]
+    assert ending(gate, ladder) == "proved"
+    assert not is_ever_proven(gate, within=3 * RUN)
+    assert gate.world.state.passed(gate.tree("B"))
 
 
 def test_one_whole_failure_is_not_enough_though_it_comes_late(gate):

@@ -11,7 +11,7 @@ from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, History, Ladder
 
 FAILURES, MORE_PER_FAILED_CONTROL, CHAIN_FAILURES = 12, 4, 2
-FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS = 5, 9
+FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, UNSTEADY_IN_PLACE = 5, 9, 8
 # As a share of a run: how far apart two starts must be.
 MARGIN = 0.2
 
@@ -212,11 +212,12 @@ class _ShortCheck(_Check):
             "its test did not pass without it and fail with it twice in turn",
         )
         self._require(self._fails(self._deciding), "that build did not fail as its ladder did")
+        in_place = max(terms.get("in_place", CHAIN_FAILURES), UNSTEADY_IN_PLACE if flakes else 0)
         own = (each for each in self._history.builds.values() if each.candidate is self._suspect)
         named = [at for each in own if each.planned["kind"] == "chain" and (at := _told(each, self._causes))]
         self._require(
-            len(named) >= CHAIN_FAILURES and max(named) > self._ended(turns[0]),
-            "its test did not fail two whole builds, one of them after a pass without it",
+            len(named) >= in_place and max(named) > self._ended(turns[0]),
+            f"its test did not fail {in_place} whole builds, one of them after a pass without it",
         )
         self._require(
             last in passes

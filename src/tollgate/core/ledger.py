@@ -2,7 +2,8 @@
 
 import functools
 import heapq
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from itertools import islice, takewhile
 from typing import Concatenate, ParamSpec, Protocol, TypeVar
 
@@ -28,6 +29,13 @@ CANCELLED_AT_ONCE = 1000
 
 class BrokenInvariant(Exception):
     """The core raised, so its state may differ from its record. The term must end."""
+
+
+def _failed_anywhere(builds: Iterable[Build]) -> set[str]:
+    """The tests that one tree has failed on so many machines that none is worth avoiding."""
+    places = {(each.failure.test, each.seat(each.failure.shard).machine) for each in builds if each.failure}
+    machines = Counter(test for test, _ in places if test)
+    return {test for test, count in machines.items() if count > AVOIDED_MACHINES}
 
 
 class Ledger:
@@ -197,11 +205,13 @@ class Ledger:
     def _dispatch_now(self, build: Build) -> None:
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
+        anywhere = _failed_anywhere(self.state.builds_of(candidate))
         machines = (
             other.lost_machine
             or other.aborted_on
             or (other.failure and other.seat(other.failure.shard).machine)
             for other in self.state.builds_of(candidate)
+            if not (other.failure and other.failure.test in anywhere)
         )
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))

@@ -41,6 +41,8 @@ class ShortTerms(Struct, frozen=True, gc=False):
 
     runs: int
     machines: int
+    # The verdict then takes so many failures of the test in its usual place among the others.
+    in_place: int = 2
 
 
 class Setup(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):

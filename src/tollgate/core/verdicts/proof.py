@@ -143,12 +143,7 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
         for each in own
     )
     own_runs = OWN_CONTROL_WEIGHT * (flakes + len(passed)) if flakes else 0
-    shares = [
-        (_count_failures(runs, cause) + OWN_CONTROL_WEIGHT * flakes) / (len(runs) + ASSUMED_PASSES + own_runs)
-        for runs in (state.good_runs, state.good_runs[-RECENT_RUNS:])
-    ]
-    # Most of those runs may not have selected the test, so each of its known flakes counts by itself too.
-    shares.append(min(SHARE_OF_A_FLAKE * state.flaky_tests.get(test, 0), 0.5))
+    shares = [share_of_flakes(state, test, cause, OWN_CONTROL_WEIGHT * flakes, own_runs)]
     if any(_has_flaked_alone(state, suspect, each) for each in failed_tests(deciding)):
         shares.append(SHARE_IF_MIXED)
     if cause != test and sum(bool(failed_tests(each)) for each in failed) > 1:
@@ -157,9 +152,24 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     if (share := max(shares)) < UNSTEADY_SHARE and not flakes:
         # A scout may have failed for want of a change ahead.
         return max(0, LEAST_FAILURES - len(failed)), 0
-    needed = min(math.ceil(math.log(BY_CHANCE, share)), MOST_FAILURES)
+    needed = beyond_chance(share)
     # What failed a control may as well have failed one of the suspect's builds.
     return max(0, needed + flakes - len(failed)), max(0, needed - len(passed))
+
+
+def share_of_flakes(state: State, test: str, cause: str, own_flakes: int = 0, own_runs: int = 0) -> float:
+    """The highest estimate of how often good trees fail so."""
+    lately = (
+        (_count_failures(runs, cause) + own_flakes) / (len(runs) + ASSUMED_PASSES + own_runs)
+        for runs in (state.good_runs, state.good_runs[-RECENT_RUNS:])
+    )
+    # Most of those runs may not have selected the test, so each of its known flakes counts by itself too.
+    return max(*lately, min(SHARE_OF_A_FLAKE * state.flaky_tests.get(test, 0), 0.5))
+
+
+def beyond_chance(share: float) -> int:
+    """How many failures it takes, of a test that fails this share of good runs."""
+    return min(math.ceil(math.log(BY_CHANCE, share)), MOST_FAILURES)
 
 
 def _has_flaked_alone(state: State, suspect: Candidate, test: str) -> bool:

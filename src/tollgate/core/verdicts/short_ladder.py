@@ -17,6 +17,7 @@ from itertools import cycle, islice, pairwise
 from tollgate.core.model import Build
 from tollgate.core.verdicts.ladder import ALIKE, FAILURES, names_nothing
 from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, ShortTerms
+from tollgate.core.verdicts.proof import SHARE_IF_MIXED, UNSTEADY_SHARE, beyond_chance
 
 TURNS = 4
 # In a small pool, for a test that has never flaked. With 4, chance would do it more often than in turn.
@@ -24,14 +25,19 @@ FEWEST_RUNS = 5
 # For one that has. Chance alone then does it under 20 times in a million, at any rate of flakes.
 UNSTEADY_RUNS = 9
 MACHINES = 3
+# As many as runs in turn give a steady test: two tries, and the deciding build.
+FEWEST_IN_PLACE = 3
 # It waits an outage out for so many runs. Only whole controls can find main red.
 LOST_TO_AN_OUTAGE = 14
 
 
-def terms(machines: int, *, thorough: bool, is_unsteady: bool, is_own: bool) -> ShortTerms:
+def terms(machines: int, flakes: float, *, thorough: bool, is_unsteady: bool, is_own: bool) -> ShortTerms:
     """Unless the first failure `is_own`, by this very tree, it may have had another cause."""
-    runs = FAILURES if thorough else UNSTEADY_RUNS if is_unsteady else FEWEST_RUNS + (not is_own)
-    return ShortTerms(runs, min(MACHINES, machines))
+    in_place = beyond_chance(flakes) if flakes >= UNSTEADY_SHARE else FEWEST_IN_PLACE
+    # Two more failures in place weigh as much as a pair of short runs.
+    if_unsteady = UNSTEADY_RUNS - (in_place - FEWEST_IN_PLACE) // 2
+    runs = FAILURES if thorough else max(is_unsteady * if_unsteady, FEWEST_RUNS + (not is_own))
+    return ShortTerms(runs, min(MACHINES, machines), in_place)
 
 
 class ShortEvidence:
@@ -44,12 +50,16 @@ class ShortEvidence:
         # A job may name a test whose failure it tolerates, so the run itself must fail.
         self.failures = [each for each in self.with_it if each.reason == "tests" and each.told_of(self.test)]
         self.passes = [each for each in self.sentries if each.state == "passed" and each.confirms(self.test)]
+        self._flakes = sum(bool(each.told_of(self.test)) for each in self.sentries)
 
     @property
     def runs_needed(self) -> int:
         """So many failures, and as many passes."""
-        flakes = sum(bool(each.told_of(self.test)) for each in self.sentries)
-        return max(self._terms.runs, UNSTEADY_RUNS) + flakes if flakes else self._terms.runs
+        return max(self._terms.runs, UNSTEADY_RUNS) + self._flakes if self._flakes else self._terms.runs
+
+    @property
+    def needed_in_place(self) -> int:
+        return max(self._terms.in_place, beyond_chance(SHARE_IF_MIXED) if self._flakes else 0)
 
     @property
     def is_spread(self) -> bool:

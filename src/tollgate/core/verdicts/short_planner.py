@@ -12,7 +12,7 @@ from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import HUNG, Base, Candidate, Focus, Span
 from tollgate.core.pauses import Pauses
-from tollgate.core.verdicts import short_ladder, short_rounds
+from tollgate.core.verdicts import proof, short_ladder, short_rounds
 from tollgate.core.verdicts.ladder_model import Ladder, Setback, Setup
 from tollgate.core.verdicts.leads import Lead, first_failures, holding
 from tollgate.core.verdicts.short_trial import ShortTrial
@@ -43,6 +43,7 @@ class ShortPlanner:
                 is_unsteady = suspect.id in state.ladders or lead.cause in state.flaky_tests
                 terms = short_ladder.terms(
                     self._pauses.machines,
+                    proof.share_of_flakes(state, lead.cause, lead.cause),
                     thorough=thorough,
                     is_unsteady=is_unsteady,
                     is_own=lead.build.candidate == suspect.id,

@@ -1,7 +1,7 @@
 """What a verdict needs besides a short ladder: whole builds that fail the test, and a sentry after that.
 
-A good change may make a test need the ones before it. So two chain builds must fail it, one of them after a
-sentry has passed, which neither one flake nor one outage explains.
+A good change may make a test need the ones before it. So it must also fail in its usual place, as often as
+runs in turn would ask, and once after a sentry has passed.
 """
 
 from collections import Counter
@@ -13,9 +13,9 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.ladder import is_a_defect
 from tollgate.core.verdicts.ladder_trial import LadderTrial
-from tollgate.core.verdicts.proof import LEAST_FAILURES, Proof
-from tollgate.core.verdicts.short_ladder import FEWEST_RUNS, ShortEvidence
-from tollgate.core.verdicts.trial import Needs
+from tollgate.core.verdicts.proof import Proof
+from tollgate.core.verdicts.short_ladder import FEWEST_IN_PLACE, FEWEST_RUNS, ShortEvidence
+from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs
 
 # The last control starts this share of its length before the deciding build is expected to fail.
 OVERLAP = 0.75
@@ -69,7 +69,7 @@ class ShortTrial:
         """How many more chain builds must name the test."""
         told = [at for each in self._tries() if (at := each.told_of(self._test))]
         passed_at = min((each.ended_index for each in self.evidence.passes), default=0)
-        return max(LEAST_FAILURES - len(told), max(told, default=0) < passed_at)
+        return max(self.evidence.needed_in_place - len(told), max(told, default=0) < passed_at)
 
     def _tries(self) -> list[Build]:
         builds = [each for each in self._state.chain_builds(self._suspect) if not each.excused]
@@ -109,7 +109,10 @@ class ShortTrial:
         # A large pool affords a spare, since a flake or a straggler would cost a run.
         wanted = 1 + (self.evidence.runs_needed > FEWEST_RUNS)
         awaited = sum(not each.told_of(self._test) for each in hopeful)
-        builds = max(0, 0 if is_told else wanted - awaited, self._lacking() - awaited)
+        # What an unsteady test adds waits for the first short runs, which mostly show a mere flake.
+        is_early = len(self.evidence.failures) < PROMPT_TRIES
+        put_off = is_early * (self.evidence.needed_in_place - FEWEST_IN_PLACE)
+        builds = max(0, 0 if is_told else wanted - awaited, self._lacking() - put_off - awaited)
         if not self._is_main_in_doubt:
             return Needs(builds)
         serving = sum(each.live for each in controls.of(self._state, self._suspect))

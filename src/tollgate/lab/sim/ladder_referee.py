@@ -8,6 +8,7 @@ from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 HUNG = "(a timeout)"
 FAILURES, MORE_PER_FAILED_SENTRY, MARGIN = 12, 4, 0.2
 FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, SHORT_MACHINES = 5, 9, 3
+FEWEST_IN_PLACE, UNSTEADY_IN_PLACE = 3, 8
 
 
 def told(build: Attempt, cause: str) -> int:
@@ -139,7 +140,9 @@ class LadderReferee:
             failed = deciding.reason == "tests" and ladder.told(deciding)
             promise(3, failed, f"build {deciding.id} did not fail its ladder's test")
             named = [at for each in own if each.kind == "chain" and (at := ladder.told(each))]
-            is_repeated = len(named) > 1 and max(named) > self._builds[record["control"]].ended
+            fewest = UNSTEADY_IN_PLACE if any(map(ladder.told, ladder.sentries)) else FEWEST_IN_PLACE
+            needed = max(fewest, ladder.setup["short"]["in_place"])
+            is_repeated = len(named) >= needed and max(named) > self._builds[record["control"]].ended
             promise(3, is_repeated, f"chance may have failed the whole builds of change {change}")
             is_last = last in ladder.sentries and last.confirmed and last.ended > failed
             promise(3, is_last, f"an outage may be going on since build {last.id}")

@@ -20,7 +20,11 @@ from tollgate.lab.verdicts.worlds import Setting, World
 def short_ladder_alone(world: World, setting: Setting, runs: Runs) -> Ending:
     now, records = START + runs.first.shown + runs.wait_for_prefix, itertools.count(1)
     terms = short_ladder.terms(
-        short_ladder.MACHINES, thorough=setting.has_ladders, is_unsteady=world.known, is_own=not world.story
+        short_ladder.MACHINES,
+        0,
+        thorough=setting.has_ladders,
+        is_unsteady=world.known,
+        is_own=not world.story,
     )
     setup = Setup(base=Base(0, ""), firsts=(FirstFailure(0, TEST, START, runs.first.shown),), short=terms)
     ladder, builds = Ladder(setup=setup, opened_at=now, opened_index=0), list[Build]()
