@@ -45,12 +45,12 @@ class FakeCi:
         listed = self.host.git("for-each-ref", "--format=%(refname:lstrip=2) %(objectname)", FOLDER)
         return [Pushed(*line.split()) for line in listed.splitlines()]
 
-    async def next(self, after: Pushed | None = None, kind: str = "chain") -> Pushed:
+    async def next(self, after: Pushed | None = None, kind: str | None = "chain") -> Pushed:
         found: list[Pushed] = []
 
         def look() -> list[Pushed]:
             later = (each for each in self.branches() if not after or each.build > after.build)
-            found.extend(each for each in later if each.kind == kind)
+            found.extend(each for each in later if kind in (None, each.kind))
             return found
 
         await until(look)

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 from types import SimpleNamespace
 from unittest import mock
 
@@ -11,7 +12,7 @@ from tests.ci.rig import Pushed, honest
 from tests.coordinator.rig import loop_runs_dry, until
 from tollgate.base.errors import NotFound, TollgateError
 from tollgate.ci import follower
-from tollgate.core.ci_runs import Check, CiRun
+from tollgate.core.ci_runs import NOT_STARTED, Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import ShardResult
 from tollgate.core.verdicts import ci_losses
@@ -207,6 +208,66 @@ async def test_an_outage_pauses_merging_and_blames_nobody(site, ci, policy):
     assert await ci.finish(1, 2) == ["merged", "merged"]
 
 
+@pytest.mark.parametrize("policy", ["classic", "scouted"])
+@pytest.mark.parametrize("way", ["filter", "rule"])
+async def test_builds_that_never_start_beside_a_healthy_main_pause_and_blame_nobody(site, ci, policy, way):
+    site.configure("queue", policy=policy)
+    site.configure("ci", start_seconds=1)
+    hook = site.host.hook("pre-receive", "! grep -q tollgate-ci/chain" if way == "rule" else "true")
+    ci.judge = lambda pushed, _: "passed" if pushed.kind == "main" else None
+    state = (await site.elect()).leader.engine.state
+    await site.approve(site.host.change("a"))
+    async with ci.serving():
+        await until(lambda: state.pauses or not state.queue)
+    assert "does not start the builds of change 1" in str(await site.paused())
+    hook.unlink()
+    ci.judge = honest
+    await site.ask(lambda service: service.resume())
+    assert await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize(
+    ("state", "said", "was_tried"),
+    [
+        ("expected", "", False),
+        ("error", "skipped", False),
+        ("running", NOT_STARTED, False),
+        ("running", "", True),
+    ],
+)
+def test_a_check_that_was_left_out_says_nothing_of_the_tree(state, said, was_tried):
+    assert CiRun("", "", (Check("lint", "passed"), Check("test", state, said=said))).was_tried == was_tried
+
+
+@pytest.mark.parametrize(("last", "ending"), [("running", "unbuildable"), ("passed", "merged")])
+async def test_only_the_first_and_last_tries_of_a_hang_take_the_whole_timeout(site, ci, last, ending):
+    pushed, limits = await ci.begin(max_builds=1), []
+    assert await ci.finish(1) == ["merged"]
+    await site.approve(site.host.change("slow"))
+    leader = site.current.leader
+    while len(limits) < 6:
+        pushed = await ci.next(pushed, kind=None)
+        followed = leader.pool._follower.builds[pushed.build]
+        await until(lambda: followed.pushed_at < math.inf)  # noqa: B023
+        if pushed.kind == "main":
+            await ci.report(pushed, "passed")
+            continue
+        limits.append(min(followed.hang_seconds, 7200))
+        await ci.report(pushed, last if len(limits) == 6 else "running")
+        leader.engine.now._offset += limits[-1]
+    assert limits == [7200, 600, 600, 600, 600, 7200]
+    await ci.ended(pushed)
+    assert await ci.finish(2) == [ending]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reports are those of a broken change")
+async def test_an_outage_that_controls_hide_by_running_no_test_fails_no_good_change(ci):
+    outage = iter(["failed"] * 50)
+    ci.judge = lambda pushed, _: "passed" if pushed.kind == "main" else next(outage, "passed")
+    await ci.begin()
+    assert await ci.finish(1) == ["merged"]
+
+
 async def test_a_ci_that_loses_most_builds_of_good_trees_fails_none_for_it(site, ci):
     site.configure("ci", max_builds=1)
     of_change, of_main = iter(["error"] * 9), itertools.cycle(["error", "error", "passed"])
@@ -279,11 +340,14 @@ def test_losses_and_passes_count_only_if_they_take_turns(order, is_confirmed):
             SimpleNamespace(started_index=a, ended_index=b, **facts) for a, b in zip(*places, strict=True)
         ]
 
+    erred = CiRun("commit", "branch", (Check("test", "error"),))
     state = SimpleNamespace(
         passed=lambda _: None,
         builds_of=lambda _: [],
         ci_lost_good=[False],
-        chain_builds=lambda _: builds("L", reason="unbuildable", excused=False, aborted_on="the CI"),
+        chain_builds=lambda _: builds(
+            "L", reason="unbuildable", excused=False, aborted_on="the CI", ci=erred
+        ),
         builds=dict(enumerate(builds("P", state="passed"))),
     )
     assert ci_losses.is_confirmed(state, None) == is_confirmed

@@ -1,5 +1,6 @@
 """`tollgate check` finds the usual mistakes in a CI. Here the CI is a function of each pushed commit."""
 
+from collections import Counter
 from dataclasses import dataclass, field
 
 import pytest
@@ -9,7 +10,7 @@ from tollgate.base.config import Ci
 from tollgate.base.errors import TollgateError
 from tollgate.ci import trial
 from tollgate.ci.cached_results import check_caches
-from tollgate.forge.ci_reports import CheckResult, state_of
+from tollgate.forge.ci_reports import TWO_RUNS, CheckResult, state_of
 
 TEST = "assert True\n"
 
@@ -94,6 +95,18 @@ async def test_a_sound_ci_passes(host, mirror):
 async def test_a_mistake_is_named(host, mirror, habits, finding, words):
     found = (await findings(mirror, FakeCi(host, **habits)))[finding]
     assert found.startswith("wrong: ") and words in found
+
+
+async def test_a_second_job_that_starts_after_the_first_has_passed_is_named(host, mirror):
+    ci, reads = FakeCi(host), Counter()
+
+    async def read(commit):
+        reads[commit] += 1
+        results = await FakeCi.read(ci, commit)
+        return [each.as_no_pass(TWO_RUNS) for each in results] if reads[commit] > 1 else results
+
+    ci.read = read
+    assert (await findings(mirror, ci))["builds"] == f"wrong: `test` can't count: {TWO_RUNS}"
 
 
 async def test_runs_that_have_not_ended_are_cancelled(host, mirror):

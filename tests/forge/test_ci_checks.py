@@ -222,6 +222,16 @@ async def test_the_first_of_two_jobs_that_write_one_status_passes_nothing(gitea_
     }
 
 
+async def test_a_second_pass_of_a_status_is_told_of_and_spoils_the_first(gitea_team, follow):
+    checks, commit, late = await follow(gitea_team, "test"), gitea_team.project.branch("a"), set()
+    checks.on_unwatched = lambda commit, result: late.add((commit, result.url))
+    for job, state in ((1, "passed"), (1, "passed"), (2, "error")):
+        status = {"context": "test", "state": "success", "target_url": f"https://ci.example/{job}"}
+        gitea_team.call(gitea_team.owner, "POST", f"/statuses/{commit}", status)
+        assert await read(checks, commit) == {"test": state}
+    await until(lambda: (commit, "https://ci.example/2") in late)
+
+
 async def test_nobody_passes_for_gitea_actions_by_copying_its_link(gitea_team, follow):
     status = {
         "context": "test",

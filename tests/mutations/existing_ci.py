@@ -12,6 +12,8 @@ LISTED = {
         ("losses and passes take turns", "each.started_index > index", "each.ended_index > index"),
         ("a CI's own losses call for more", "** losses <= BY_CHANCE", "** losses <= 1"),
         ("it takes four turns", "ROUNDS = 4", "ROUNDS = 3"),
+        ("an ignored build blames no tree", "filter(_was_tried, ", "filter(None, "),
+        ("a hang's last try is whole", "< LEAST_LOSSES - 1", "< LEAST_LOSSES"),
     ],
     "core/verdicts/ladder_planner.py": [("a pass on a CI is no witness", "if build.ci:", "if False:")],
     "ci/branches.py": [
@@ -19,13 +21,18 @@ LISTED = {
         ("a refusal is one tree's", "isinstance(error, PushRefused) and (half", "False and (half"),
     ],
     "ci/follower.py": [
-        ("a rerun is noticed after a failover", "if _may_be_a_rerun(followed, check, tests):", "if False:"),
-        ("jobs may not share a name", "check = of_one_run(followed.run, check)", "pass"),
+        ("a rerun is noticed after a failover", "is_late or is_inherited", "is_late"),
+        ("and under one leader", "(is_late or is_inherited)", "is_inherited"),
+        ("jobs may not share a name", "one_run.vetted(followed.run, check)", "check"),
         ("a posted pass waits for the forge", "(is_read or not self.forge)", "True"),
         ("a doubtful pass is none", "if result.doubt:", "if False:"),
         ("a link is http", "if _LINK.fullmatch(url) else", "if True else"),
     ],
-    "ci/inbox.py": [("a report is stored before its answer", "await self._listener.stored()", "pass")],
+    "ci/one_run.py": [("`run` tells runs apart", "_differ(known.run, posted.run) or ", "")],
+    "ci/inbox.py": [
+        ("a second ending pauses", "self._listener.pause(reason)", "pass"),
+        ("a report is stored before its answer", "await self._listener.stored()", "pass"),
+    ],
     "ci/executor.py": [
         (
             "an old leader sweeps nothing",
@@ -34,6 +41,7 @@ LISTED = {
         ),
         ("a commit is on record before its push", "()\n        await self._listener.stored()", "()"),
         ("a refused gate pushes nothing", "self.live and self._holds_branch()", "self.live"),
+        ("a refused name blames no tree", " and await self._branches.takes_name(run, self.inbox.trial)", ""),
         ("nor does a dry run", "0 if mirror.repo.dry_run else ", ""),
     ],
 }

@@ -6,6 +6,8 @@ LISTED = {
     "forge/ci_reports.py": [
         ("an unknown ending is no pass", '_STATES.get(said, "error")', '_STATES.get(said, "passed")'),
         ("a failure outlasts a rerun", "in history if each.rules_out_a_pass", "in history if False"),
+        ("a status begins once", 'links["running"] <= links_per_run and ', ""),
+        ("and passes once", ' and links["passed"] <= 1', ""),
         ("every run must have passed", 'if each.state == "running"', "if False"),
     ],
     "forge/ci_checks.py": [
@@ -20,6 +22,7 @@ LISTED = {
         ("a skipped job has not passed", ', "skip": "skipped"', ""),
         ("a link names no account", "writer.login if writer else", "writer.login if writer and not job else"),
         ("every job of a name must pass", "in passed.keys() & waiting]", "in ()]"),
+        ("one workflow may write a status", "if len(files) > 1", "if False"),
         ("a rerun spoils its workflow", "rerun.add(each.run)", "pass"),
     ],
     "forge/github/ci_source.py": [
@@ -27,6 +30,7 @@ LISTED = {
         ("only the first attempt passes", "each.run_attempt == 1", "True"),
         ("only a push's run passes", 'self.event == "push" and ', ""),
         ("only on the gate's branch", ".startswith(CI_BRANCHES)", ""),
+        ("a check run can be overwritten", "self._ci.check_runs_are_final", "True"),
         ("a fork reports nothing", " and self._api.is_own(news.repository.full_name)", ""),
     ],
 }

@@ -79,6 +79,7 @@ class CheckReport(Request, frozen=True):
     state: Annotated[str, Meta(extra_json_schema={"enum": REPORTED_STATES})]
     url: Annotated[str, Meta(description="The run's page. Only an http or https link is kept.")] | None = None
     tests: Annotated[list[str], Meta(description="Tests that have failed. The first 20 count.")] | None = None
+    run: Annotated[str, Meta(max_length=255, description="New for each job and each rerun.")] | None = None
 
     def __post_init__(self) -> None:
         if len(self.commit) != 40:

@@ -22,9 +22,10 @@ from tollgate.ci.branches import Branch, Branches
 from tollgate.ci.cancels import Cancels, run_command
 from tollgate.ci.follower import CiListener, Followed, Follower
 from tollgate.ci.inbox import Inbox
-from tollgate.core.ci_runs import CiRun
+from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
+from tollgate.core.verdicts import ci_losses
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
@@ -41,6 +42,7 @@ RETRY_SECONDS = 1.0
 FIRST_SWEEP_SECONDS, LAST_SWEEP_SECONDS = 2.0, 60.0
 # A listing may come from a replica that lacks the last pushes.
 LAG_SECONDS = 10.0
+REFUSED = "the host refused the tree"
 DRY_RUN = "a dry run pushes nothing, so the CI gets no builds"
 
 
@@ -70,7 +72,7 @@ class CiExecutor:
         self._trouble: str | None = None
 
     def read_from(self, forge: ForgeChecks) -> None:
-        self._follower.forge = forge
+        self._follower.forge, forge.on_unwatched = forge, self.inbox.heard_late
         self._cancels.ways.append(lambda branch: forge.cancel(branch.commit))
 
     @property
@@ -93,11 +95,16 @@ class CiExecutor:
     def adopt(self, builds: Iterable[Build]) -> None:
         for build in self._state.builds.values():
             if build.ci:
-                self.inbox.expect(build.ci.commit, build.id)
+                self.inbox.expect(build.ci.commit, build)
         for build in builds if self.live else ():
             if build.ci and (tree := self._state.candidates[build.candidate].tree):
                 running = {check.name for check in build.ci.having("running")}
-                self._follower.builds[build.id] = Followed(build, tree, inherited=running)
+                self._follow(build, tree).inherited = running
+
+    def _follow(self, build: Build, tree: str) -> Followed:
+        followed = Followed(build, tree, hang_seconds=ci_losses.hang_seconds(self._state, build))
+        self._follower.builds[build.id] = followed
+        return followed
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
         self._queued |= {each.build.id: each for each in builds if each.build.state == "waiting"}
@@ -181,9 +188,7 @@ class CiExecutor:
         for followed in batch:
             id, error = followed.build.id, errors.get(followed.run.branch)
             if isinstance(error, PushRefused):
-                self._follower.abort(followed, str(error))
-                # Someone's branch may be in the way, which is no tree's fault.
-                self._sweep_at = 0.0
+                await self._refused(followed, str(error))
             elif not error and id in self._follower.builds:
                 self._follower.watch(followed, self._listener.now())
             elif not error:
@@ -191,6 +196,14 @@ class CiExecutor:
         # The sweep that follows shows whether such a push happened.
         if unknown := next((each for each in errors.values() if not isinstance(each, PushRefused)), None):
             raise unknown
+
+    async def _refused(self, followed: Followed, why: str) -> None:
+        build, run = followed.build, followed.run
+        if build.kind == "chain" and await self._branches.takes_name(run, self.inbox.trial):
+            self._listener.check_reported(build.id, Check(run.checks[0].name, "error", said=REFUSED))
+        self._follower.abort(followed, why)
+        # Someone's branch may be in the way, which is no tree's fault.
+        self._sweep_at = 0.0
 
     def _next_batch(self) -> list[Followed]:
         room, batch = min(self._room, self._branches.room), []
@@ -202,7 +215,6 @@ class CiExecutor:
                 self._listener.build_lost(id, f"its commit could not be made: {error}", None)
                 continue
             if self._listener.sent_to_ci(id, run):
-                self._follower.builds[id] = followed = Followed(ready.build, ready.dispatch.tree)
-                self.inbox.expect(run.commit, id)
-                batch.append(followed)
+                self.inbox.expect(run.commit, ready.build)
+                batch.append(self._follow(ready.build, ready.dispatch.tree))
         return batch

@@ -8,12 +8,14 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from tollgate.base.config import Ci
 from tollgate.base.errors import TollgateError
 from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
-from tollgate.ci import wording
-from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
+from tollgate.ci import one_run, wording
+from tollgate.core.ci_runs import CI_MACHINE, NOT_STARTED, Check, CiRun
 from tollgate.core.model import MAX_SYMPTOMS, Build, ShardResult, Symptom
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
@@ -41,6 +43,7 @@ class CiListener(Protocol):
     def shard_ended(self, build: int, result: ShardResult) -> None: ...
     def build_lost(self, build: int, why: str, machine: str | None) -> None: ...
     def build_aborted(self, build: int, why: str, machine: str) -> None: ...
+    def pause(self, reason: str) -> None: ...
     async def stored(self) -> None: ...
 
 
@@ -52,6 +55,10 @@ class Followed:
     pushed_at: float = math.inf
     # The checks that were running when this leader took over, and have not ended since.
     inherited: set[str] = field(default_factory=set)
+    # When this leader first heard that each was running.
+    began_at: dict[str, float] = field(default_factory=dict)
+    # Finite for a retry of a tree that hung.
+    hang_seconds: float = math.inf
     # Why the last report that was refused does not count.
     stray: str = ""
     # Since when the forge has shown a pass that it can't vouch for.
@@ -97,9 +104,12 @@ class Follower:
         return followed
 
     def posted(self, followed: Followed, check: Check, tests: Sequence[str]) -> None:
-        check = of_one_run(followed.run, check)
-        if _may_be_a_rerun(followed, check, tests):
-            check = Check(check.name, "error", check.url, "rerun")
+        now, is_inherited, starts_again = self._listener.now(), check.name in followed.inherited, False
+        if check.state == "running":
+            is_late = now > followed.began_at.setdefault(check.name, now) + one_run.REPEAT_SECONDS
+            starts_again = (is_late or is_inherited) and not tests
+        known, check = followed.run.check(check.name), one_run.vetted(followed.run, check)
+        check = one_run.unless_rerun(known, check, starts_again=starts_again, is_inherited=is_inherited)
         if check.state != "running":
             followed.inherited.discard(check.name)
         if check.state in ("running", "failed"):
@@ -121,8 +131,9 @@ class Follower:
         self._has_heard |= bool(checks)
         # Passes go last, in case only some of these records are stored.
         for each in sorted(checks, key=lambda each: each.state == "passed"):
-            url = each.url or next(known.url for known in followed.run.checks if known.name == each.name)
-            self._listener.check_reported(followed.build.id, Check(each.name, each.state, url, each.said))
+            known = followed.run.check(each.name)
+            whole = replace(each, url=each.url or known.url, run=each.run or known.run)
+            self._listener.check_reported(followed.build.id, whole)
         self._settle(followed, is_read=is_read)
 
     def _settle(self, followed: Followed, *, is_read: bool = False) -> None:
@@ -158,7 +169,8 @@ class Follower:
 
     def _is_due(self, followed: Followed) -> bool:
         ci, run, now = self._ci, followed.run, self._listener.now()
-        limit = ci.timeout_seconds if run.has_begun else ci.start_seconds or ci.timeout_seconds
+        timeout = min(ci.timeout_seconds, followed.hang_seconds)
+        limit = timeout if run.has_begun else ci.start_seconds or ci.timeout_seconds
         is_late = now > max(followed.pushed_at + limit, self._began_at + min(limit, ADOPTION_SECONDS))
         is_late |= now >= followed.doubted_at + DOUBT_SECONDS
         return followed.build.live and (is_late or run.has_passed or bool(run.having("error")))
@@ -173,8 +185,8 @@ class Follower:
             self._lose(followed, strays)
 
     def _lose(self, followed: Followed, strays: list[str]) -> None:
-        why = wording.why_lost(self._ci, followed.run, [*strays, *filter(None, [followed.stray])])
-        self.abort(followed, why)
+        why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
+        self.abort(followed, "; ".join(filter(None, [why, *strays, followed.stray])))
 
     def abort(self, followed: Followed, why: str) -> None:
         self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
@@ -189,27 +201,10 @@ def _as_check(result: CheckResult, *, is_final: bool) -> Check:
         return (
             Check(result.name, "error", url, result.doubt) if is_final else Check(result.name, "running", url)
         )
+    if result.is_awaited:
+        return Check(result.name, "running", said=NOT_STARTED)
     return Check(result.name, result.state, url, result.said if result.state == "error" else "")
 
 
 def link(url: str) -> str:
     return redact(url) if _LINK.fullmatch(url) else ""
-
-
-def of_one_run(run: CiRun, posted: Check) -> Check:
-    """Of jobs that share a name, the first would pass the build. Waiting would miss one that is queued."""
-    if posted.state == "running" and _has_new_link(run, posted):
-        return Check(posted.name, "error", posted.url, "two runs share this name, so give each job its own")
-    return posted
-
-
-def _has_new_link(run: CiRun, check: Check) -> bool:
-    (known,) = (each for each in run.checks if each.name == check.name)
-    return bool(known.url and check.url) and known.url != check.url
-
-
-def _may_be_a_rerun(followed: Followed, check: Check, tests: Sequence[str]) -> bool:
-    """The first run may have failed with no leader to tell. A rerun starts anew, or has a new link."""
-    if check.name not in followed.inherited or check.state in ("failed", "error"):
-        return False
-    return _has_new_link(followed.run, check) or (check.state == "running" and not tests)

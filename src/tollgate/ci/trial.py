@@ -20,6 +20,8 @@ from tollgate.git.origin.push import PushRefused, push
 POLL_SECONDS = 1.0
 # Polls grow further apart, up to this, as a build takes longer.
 LONGEST_POLL_SECONDS = 20.0
+# A second job of one name may start only once the first has passed.
+LAST_POLLS = 10
 # Unless `ci.start_seconds` is set.
 START_SECONDS = 120.0
 _TEST_SOURCE = re.compile(
@@ -94,6 +96,9 @@ class CiTrial:
                     del pushed[first:]
                     raise TollgateError(f"let the gate push branches under tollgate-ci/: {error}") from None
             await self._wait_for(builds)
+            await asyncio.sleep(LAST_POLLS * POLL_SECONDS)
+            for build in filter(self._has_passed, builds):
+                build.results = await self._reports.read(build.commit)
         finally:
             await self._clear_away(pushed)
 
@@ -167,6 +172,9 @@ class CiTrial:
             if error.said == "error":
                 remedy = "If that is how the CI reports a failure, set ci.error_is_failure"
             problem = f"`{error.name}` ended as {error.said or 'error'} on {build.branch}{_link(error)}"
+            # More than one word is the gate's own objection, which names its remedy.
+            if " " in error.said:
+                raise TollgateError(f"`{error.name}` can't count{_link(error)}: {error.said}")
             raise TollgateError(f"{problem}. {remedy}")
         if running := build.first("running"):
             raise TollgateError(f"`{running.name}` did not end within ci.timeout_seconds{_link(running)}")

@@ -53,7 +53,7 @@ class TrialReports:
     async def _posted(self, commit: str) -> list[CheckResult]:
         shown = (await self._gate.call("PUT", f"/v1/checks/{commit}"))["checks"] if self._gate else []
         return [
-            CheckResult(name=each.name, state=each.state, url=each.url)
+            CheckResult(name=each.name, state=each.state, url=each.url, said=each.said)
             for each in msgspec.convert(shown, list[Check])
             if each.state != "expected"
         ]

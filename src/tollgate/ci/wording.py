@@ -29,14 +29,13 @@ def log_of(run: CiRun, *, has_ended: bool) -> str:
     return heading + summary(run) * has_ended
 
 
-def why_lost(ci: Ci, run: CiRun, strays: Sequence[str]) -> str:
+def why_lost(ci: Ci, run: CiRun, hang_seconds: float) -> str:
     if errors := run.having("error"):
         return f"the CI gave no verdict on {_line(errors[0])}"
     if run.has_begun:
-        waiting, seconds = run.having("expected", "running"), duration(ci.timeout_seconds)
-        why = f"{names(waiting)} did not end in {seconds} (ci.timeout_seconds)"
-    else:
-        key = "ci.start_seconds" if ci.start_seconds else "ci.timeout_seconds"
-        seconds = duration(ci.start_seconds or ci.timeout_seconds)
-        why = f"the CI reported no check on {run.branch} in {seconds} ({key})"
-    return "; ".join([why, *strays])
+        waiting, seconds = run.having("expected", "running"), min(ci.timeout_seconds, hang_seconds)
+        limit = "ci.timeout_seconds" if seconds == ci.timeout_seconds else "the limit for a retry of a hang"
+        return f"{names(waiting)} did not end in {duration(seconds)} ({limit})"
+    key = "ci.start_seconds" if ci.start_seconds else "ci.timeout_seconds"
+    seconds = ci.start_seconds or ci.timeout_seconds
+    return f"the CI reported no check on {run.branch} in {duration(seconds)} ({key})"

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 CheckState = Literal["expected", "running", "passed", "failed", "error"]
 # The gate sees none of the CI's machines, so all its builds are on this one.
 CI_MACHINE = "the CI"
+# Said of a running check that only waits for its turn, and may never get one.
+NOT_STARTED = "not started"
 
 
 class Check(Struct, frozen=True, gc=False):
@@ -16,6 +18,8 @@ class Check(Struct, frozen=True, gc=False):
     url: str = ""
     # The CI's own word for an error, such as "skipped".
     said: str = ""
+    # What the CI calls this run of it, if it says.
+    run: str = ""
 
 
 class CiRun(Struct, frozen=True, gc=False):
@@ -31,6 +35,14 @@ class CiRun(Struct, frozen=True, gc=False):
     @property
     def has_begun(self) -> bool:
         return any(check.state != "expected" for check in self.checks)
+
+    @property
+    def was_tried(self) -> bool:
+        """Whether the CI took up a check that gave no verdict. Otherwise a filter may have left them out."""
+        return any(check.said not in ("skipped", NOT_STARTED) for check in self.having("running", "error"))
+
+    def check(self, name: str) -> Check:
+        return next(check for check in self.checks if check.name == name)
 
     def having(self, *states: CheckState) -> list[Check]:
         return [check for check in self.checks if check.state in states]

@@ -37,7 +37,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, lost_shards, main_health
+from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
@@ -384,6 +384,8 @@ class Gate:
         else:
             ending = r.BuildEnded(now, build_id, "lost", note=why, aborted_on=machine)
         self._at(now).end(ending)
+        if build.ci and (pause := ci_losses.pause_if_ignored(self.state, build, now)):
+            self._at(now).write(pause)
 
     # Deciding.
 

@@ -35,6 +35,8 @@ class ForgeChecks:
         self._watched: dict[str, _Watch] = {}
         self._due = asyncio.Queue[str]()
         self._troubles = Troubles()
+        # Gets a webhook's news of a named check on any other commit.
+        self.on_unwatched: Callable[[str, CheckResult], None] = lambda commit, result: None
 
     @property
     def notices(self) -> list[str]:
@@ -75,8 +77,10 @@ class ForgeChecks:
         if not (news := self._source.in_webhook(body)):
             return
         commit, result = news
-        watch = self._watched.get(commit)
-        if not (watch and result.name in self._names and is_by(result, self._account)):
+        if not (result.name in self._names and is_by(result, self._account)):
+            return
+        if not (watch := self._watched.get(commit)):
+            self.on_unwatched(commit, result)
             return
         if result.state == "passed":
             watch.said_to_pass.add(result.name)

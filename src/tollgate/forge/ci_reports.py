@@ -1,5 +1,6 @@
 """What a team's CI has told the forge about a build's commit, and what that amounts to for each check."""
 
+from collections import Counter
 from collections.abc import Sequence
 from typing import Literal, Protocol
 
@@ -26,6 +27,8 @@ class CheckResult(Struct, frozen=True, kw_only=True):
     run: str = ""
     # Why a pass may not be that of every job of its name. A webhook may yet settle that.
     doubt: str = ""
+    # It has yet to show itself, and counts as running while a workflow that may have it does.
+    is_awaited: bool = False
 
     @property
     def rules_out_a_pass(self) -> bool:
@@ -67,9 +70,12 @@ def is_by(result: CheckResult, account: str) -> bool:
 
 def of_one_job(history: Sequence[CheckResult], links_per_run: int) -> list[CheckResult]:
     """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued."""
-    begun = {each.url for each in history if each.url and not each.run and each.state == "running"}
+    links = Counter(
+        state for state, _ in {(each.state, each.url) for each in history if each.url and not each.run}
+    )
+    is_one = links["running"] <= links_per_run and links["passed"] <= 1
     why = f"{TWO_RUNS}, or set ci.links_per_run if one job's link moves as it starts"
-    return [each.as_no_pass(why) if len(begun) > links_per_run else each for each in history]
+    return [each if is_one else each.as_no_pass(why) for each in history]
 
 
 def outcome(history: Sequence[CheckResult]) -> CheckResult:

@@ -1,11 +1,14 @@
 """Passes an executor's news to the core, and answers its questions from the core's view."""
 
+import contextlib
 from collections.abc import Sequence
 
+from tollgate.base.errors import Conflict
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.ci_runs import Check, CiRun
+from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
+from tollgate.core.requests import Requests
 from tollgate.core.verdicts.hangs import HangLimit
 
 
@@ -27,6 +30,12 @@ class PoolReports:
 
     def check_reported(self, build: int, check: Check) -> None:
         self._engine.submit(Gate.check_reported, build, check)
+
+    def pause(self, reason: str) -> None:
+        """Until an admin resumes. One such pause is enough to fetch them."""
+        if all(each.by != CI_MACHINE for each in self._engine.state.pauses):
+            with contextlib.suppress(Conflict):
+                self._engine.request(Requests.pause, reason, CI_MACHINE)
 
     def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
         self._engine.submit(Gate.shard_prepares, build, shard, preparing)

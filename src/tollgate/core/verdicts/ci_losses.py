@@ -8,11 +8,15 @@ neither, and an outage looks just like a tree that it won't run. So time stands 
 
 One outage can't strike two of those losses and spare the pass between them. A CI may also lose builds at
 random, as on one bad machine. So the more builds of good trees it has lost, the more losses it takes.
-See journal/existing-ci.md.
+A build that the CI never took up says nothing of its tree: a filter on branches or paths may spare the
+builds of main. Such losses end in a pause. See journal/existing-ci.md.
 """
+
+import math
 
 from tollgate.core.ci_runs import CI_MACHINE
 from tollgate.core.model import Build, Candidate
+from tollgate.core.records import Paused
 from tollgate.core.state import State
 
 # As on a pool's single machine. The first two are only retried.
@@ -22,6 +26,8 @@ ROUNDS = 4
 BY_CHANCE = 1e-5
 # A machine that has just gone bad shows only in the very last runs.
 RECENT_RUNS, KEPT_RUNS = 12, 100
+# Most retries of a hang get so many times the longest recent pass, with its wait in the CI's queue.
+HANG_FACTOR, LEAST_HANG_SECONDS = 2, 600.0
 
 
 def note_pass(state: State, passed: Build) -> None:
@@ -50,16 +56,55 @@ def _losses(state: State, candidate: Candidate) -> list[Build]:
     return [each for each in tries if each.reason == "unbuildable"]
 
 
-def is_confirmed(state: State, candidate: Candidate) -> bool:
-    losses, tries = _losses(state, candidate), len(_tries(state, candidate))
-    if tries < LEAST_LOSSES or not _is_beyond_chance(state, tries):
+def _is_no_outage(state: State, candidate: Candidate, tries: list[Build]) -> bool:
+    if len(tries) < LEAST_LOSSES or not _is_beyond_chance(state, len(tries)):
         return False
+    losses = [each for each in _losses(state, candidate) if each in tries]
     passes, index = [each for each in state.builds.values() if each.state == "passed"], 0
     for builds in (losses, passes) * ROUNDS:
         if not (ends := [each.ended_index for each in builds if each.started_index > index]):
             return False
         index = min(ends)
     return True
+
+
+def _was_tried(build: Build) -> bool:
+    return bool(build.ci and build.ci.was_tried)
+
+
+def is_confirmed(state: State, candidate: Candidate) -> bool:
+    return _is_no_outage(state, candidate, [*filter(_was_tried, _tries(state, candidate))])
+
+
+def pause_if_ignored(state: State, build: Build, now: float) -> Paused | None:
+    """The pause that is due after that loss, if the CI keeps leaving the first change's builds out."""
+    candidate = state.candidates[build.candidate]
+    if not (state.queue and candidate is state.child(state.root, state.queue[0])):
+        return None
+    tries = (each for each in _tries(state, candidate) if each.ended_index > state.resumed_index)
+    if not _is_no_outage(state, candidate, [each for each in tries if not _was_tried(each)]):
+        return None
+    reason = (
+        f"the CI builds main, but does not start the builds of change {candidate.change}: {build.note}."
+        " Remove any filter on branches or paths (try `tollgate check`) and resume, or withdraw the change"
+    )
+    return Paused(now, reason, candidate.change)
+
+
+def hang_seconds(state: State, build: Build) -> float:
+    """How long it may take, if that is less than the timeout.
+
+    The first and last tries show that a tree is not merely slow. Those between only rule out an outage.
+    """
+    tries = _tries(state, state.candidates[build.candidate]) if build.kind == "chain" else []
+    if not (0 < len(tries) < LEAST_LOSSES - 1 and all(map(_has_hung, tries))):
+        return math.inf
+    passes = (each.results[0].seconds for each in state.builds.values() if each.ci and each.state == "passed")
+    return max(HANG_FACTOR * max(passes, default=math.inf), LEAST_HANG_SECONDS)
+
+
+def _has_hung(build: Build) -> bool:
+    return bool(build.ci and build.ci.was_tried and not build.ci.having("error"))
 
 
 def stands(state: State, candidate: Candidate) -> bool:

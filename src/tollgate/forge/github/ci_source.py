@@ -107,7 +107,10 @@ class GitHubSource:
         results = [vetted for each in results if (vetted := _vetted(each, suites.get(each.run), workflows))]
         if any(each.is_the_gates and each.status != "completed" for each in workflows):
             # A job that needs others has no check run until they have ended.
-            results += [CheckResult(name=name, state="running", by=ACTIONS) for name in self._absent(results)]
+            results += [
+                CheckResult(name=name, state="running", is_awaited=True, by=ACTIONS)
+                for name in self._absent(results)
+            ]
         return results
 
     def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:

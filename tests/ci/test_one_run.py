@@ -1,0 +1,68 @@
+"""A second run under one check's name loses the build, or pauses the gate if it comes too late for that."""
+
+from unittest import mock
+
+import pytest
+
+from tollgate.ci.one_run import REPEAT_SECONDS
+from tollgate.forge.ci_checks import ForgeChecks
+from tollgate.forge.ci_reports import CheckResult
+
+ONE, TWO = "https://ci/1", "https://ci/2"
+
+
+@pytest.mark.parametrize(
+    ("first", "seconds", "then", "ending"),
+    [
+        ("a", 0, [("running", "b"), ("passed", "b")], "lost"),
+        ("a", 0, [("passed", "b")], "lost"),
+        ("a", 0, [("failed", "b")], "failed"),
+        ("a", REPEAT_SECONDS, [("running", "a"), ("passed", "a")], "passed"),
+        (None, REPEAT_SECONDS, [("running", None), ("passed", None)], "lost"),
+        (None, 0, [("running", None), ("passed", None)], "passed"),
+    ],
+)
+async def test_a_rerun_with_the_same_link_hides_no_lost_failure(site, ci, first, seconds, then, ending):
+    await ci.report(pushed := await ci.begin(), "running", url=ONE, run=first)
+    site.current.leader.engine.now._offset += seconds
+    for state, run in then:
+        await ci.report(pushed, state, url=ONE, run=run)
+    assert (await ci.ended(pushed)).state == ending
+
+
+@pytest.mark.parametrize("failover", [False, True])
+@pytest.mark.parametrize(("state", "url"), [("passed", TWO), ("failed", ONE)])
+async def test_a_second_ending_after_a_pass_pauses_the_gate_once(site, ci, failover, state, url):
+    await ci.report(pushed := await ci.begin(), "passed", url=ONE)
+    await site.verdict(1)
+    if failover:
+        await site.current.kill()
+        await site.elect()
+    for harmless in ("passed", "running", "error"):
+        await ci.report(pushed, harmless, url=ONE)
+    assert not site.current.leader.engine.state.pauses
+    await ci.report(pushed, state, url=url)
+    await ci.report(pushed, "failed", url="https://ci/3")
+    await site.approve(site.host.change("b"))
+    await ci.report(second := await ci.next(pushed), "passed")
+    await ci.ended(second)
+    assert f"`test` passed build {pushed.build}, and then another run of it {state}" in await site.paused()
+    assert (await site.change(2)).state == "queued"
+    await site.ask(lambda service: service.resume())
+    assert await ci.finish(2) == ["merged"]
+
+
+@pytest.mark.parametrize(("run", "pauses"), [("", 1), ("a listed run", 0)])
+async def test_so_does_a_second_status_on_the_forge(site, ci, run, pauses):
+    await ci.report(pushed := await ci.begin(), "passed", url=ONE)
+    site.current.leader.pool.read_from(forge := mock.Mock(ForgeChecks))
+    forge.on_unwatched(pushed.commit, CheckResult(name="test", state="passed", url=TWO, run=run))
+    assert len(site.current.leader.engine.state.pauses) == pauses
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows a run that has not reported")
+async def test_a_run_that_has_yet_to_report_keeps_its_change_from_landing(site, ci):
+    await ci.report(pushed := await ci.begin(), "passed", url=ONE)
+    await site.verdict(1)
+    await ci.report(pushed, "failed", url=TWO)
+    assert (await site.change(1)).state != "merged"
