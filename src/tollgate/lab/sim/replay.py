@@ -90,10 +90,10 @@ def sim_config(
 
 
 @contextmanager
-def _rare_collections() -> Iterator[None]:
-    """Most of what a run makes stays alive, so the collector would waste a quarter of its time."""
+def _no_collections() -> Iterator[None]:
+    """A run makes next to no cycles, so the collector would only go through what stays alive."""
     usual = gc.get_threshold()
-    gc.set_threshold(200_000)
+    gc.set_threshold(0)
     try:
         yield
     finally:
@@ -157,7 +157,7 @@ class Simulation:
 
     def run(self, until: float = math.inf) -> Report:
         # The scheduler logs each quarantine.
-        with capture_logs(), _rare_collections(), _THREADS.limit(limits=1):
+        with capture_logs(), _no_collections(), _THREADS.limit(limits=1):
             try:
                 self._run(until)
             except Breach as breach:

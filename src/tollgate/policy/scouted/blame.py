@@ -9,8 +9,6 @@ from dataclasses import dataclass, field
 from functools import partial
 from itertools import chain
 
-import numpy as np
-
 from tollgate.core.model import HUNG, Build
 from tollgate.policy.scouted.evidence import Evidence, Failure
 from tollgate.policy.scouted.job import Job
@@ -108,7 +106,7 @@ class Blame:
 
     def weigh(self, likelihood: Likelihood, now: float) -> Iterator[int]:
         """Yields the work done."""
-        line, job, self.found = self._line, likelihood.job, {}
+        job, self.found = likelihood.job, {}
         known: dict[str, list[int]] = {}
         for column in sorted(self._against):
             likely = [each for each in self._against[column] if each.finding.culprits[column] > 0.5]
@@ -118,7 +116,7 @@ class Blame:
                     each.anchor.sign == sign and each.finding.chances.get(column, 0) > 0.9 for each in likely
                 ):
                     known.setdefault(sign, []).append(column)
-        lands = np.array([line.columns[column].lands for column in range(self._evidence.first, line.end)])
+        lands = self._evidence.lands()
         for hunt in chain(self._due(job, now), self._new()):
             weighing = Weighing(
                 likelihood,

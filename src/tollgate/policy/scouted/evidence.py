@@ -33,6 +33,7 @@ COLUMNS_PER_SHIFT = 256
 # The changes of a tree are remembered at every so-manieth depth, for so many trees.
 MILESTONE, MOST_TREES = 16, 20_000
 FREE = -1
+_BITS = (1 << np.arange(8, dtype=np.uint8))[:, None]
 
 
 @dataclass(slots=True, eq=False)
@@ -75,6 +76,8 @@ class Evidence:
         self.reach = np.zeros((0, shards))
         # One bit for each column from `first` on, here and in the numbers below.
         self._holds = np.zeros((0, COLUMNS_PER_SHIFT // 8), np.uint8)
+        # The same bytes, transposed: a hunt reads a few columns of thousands of rows.
+        self._held_by = self._holds.T.copy()
         self.first = 0
         merged = (each.column for each in line.columns.values() if each.change.state == "merged")
         self._landed = self._landed_at_first = sum(1 << column for column in merged)
@@ -110,31 +113,53 @@ class Evidence:
         bits = self.bits(row) & ~self._landed
         return np.flatnonzero(np.unpackbits(_bytes(bits), bitorder="little")) + self.first
 
-    def holds(self, rows: Indexes, columns: Indexes) -> Flags:
-        places = columns - self.first
-        low, high = places.min() >> 3, places.max() >> 3
-        self._widen(high + 1)
-        masks = (1 << (places & 7)).astype(np.uint8)
-        return np.asarray(self._holds[rows, low : high + 1][:, (places >> 3) - low] & masks != 0)
+    def held(self, row: int, columns: range) -> Flags:
+        return self._flags(self.bits(row), columns)
 
-    def covers(self, rows: Indexes, columns: Indexes) -> Flags:
-        """Whether each holds all of these changes that are ahead of its last."""
+    def lands(self) -> Flags:
+        """By column, from `first`: whether it has landed, or is expected to."""
+        line = self._line
+        expected = np.array([line.columns[column].lands for column in range(line.head, line.end)], np.bool_)
+        return np.concatenate([self._flags(self._landed, range(self.first, line.head)), expected])
+
+    def _flags(self, bits: int, columns: range) -> Flags:
+        packed = _bytes(bits >> columns.start - self.first | 1 << len(columns))
+        return np.unpackbits(packed, count=len(columns), bitorder="little").view(np.bool_)
+
+    def _packed(self, columns: Indexes) -> NDArray[np.uint8]:
         wanted = np.zeros(8 * self._holds.shape[1], np.bool_)
         wanted[columns - self.first] = True
-        low = int(wanted.argmax()) >> 3
-        lacking = np.packbits(wanted, bitorder="little")[low:] & ~self._holds[rows, low:]
-        byte = (lacking != 0).argmax(axis=1)
-        bits = lacking[np.arange(len(rows)), byte]
-        first_lacking = self.first + 8 * (low + byte) + np.log2(np.maximum(bits & -bits, 1)).astype(np.intp)
-        return np.asarray((bits == 0) | (first_lacking > self.tops[rows]))
+        return np.packbits(wanted, bitorder="little")
+
+    def held_by(self, columns: Indexes, rows: Indexes) -> Flags:
+        """By column and row. The columns must be in order."""
+        places = columns - self.first
+        bytes_ = places >> 3
+        self._widen(int(bytes_[-1]) + 1)
+        is_new = np.ones(len(places), np.bool_)
+        is_new[1:] = bytes_[1:] != bytes_[:-1]
+        packed = self._held_by[bytes_[is_new]].take(rows, axis=1)[is_new.cumsum() - 1]
+        packed &= _BITS[places & 7]
+        return np.asarray(packed != 0)
+
+    def holds_any(self, rows: Indexes, columns: Indexes) -> Flags:
+        (bytes_,) = (wanted := self._packed(columns)).nonzero()
+        packed = self._held_by[bytes_].take(rows, axis=1) & wanted[bytes_, None]
+        return np.asarray(np.bitwise_or.reduce(packed) != 0)
+
+    def covers(self, rows: Indexes, columns: Indexes) -> Flags:
+        """Whether each holds all of these changes that are ahead of its last. They must be in order."""
+        (words,) = (wanted := self._packed(columns).view(np.uint64)).nonzero()
+        span = slice(words[0], words[-1] + 1) if len(words) else slice(0)
+        held = np.bitwise_count(self._holds.view(np.uint64)[rows, span] & wanted[span]).sum(axis=1)
+        return np.asarray(held == columns.searchsorted(self.tops[rows], "right"))
 
     def without(self, column: int, sign: str) -> tuple[int, int]:
         """Of the builds that lack this change: how many showed the sign, and how many could have."""
         failed = np.array([each.row for each in self.by_sign.get(sign, ())], np.intp)
         ended = np.flatnonzero((self.tops != FREE) & (self.reach.min(axis=1) == math.inf))
-        counts = [
-            int((~self.holds(rows, np.array([column]))).sum()) for rows in (failed, np.union1d(failed, ended))
-        ]
+        lacks = ~self.held_by(np.array([column]), np.arange(len(self.tops)))[0]
+        counts = [int(lacks[rows].sum()) for rows in (failed, np.union1d(failed, ended))]
         return counts[0], counts[1]
 
     def build(self, id: int) -> Build | None:
@@ -177,6 +202,7 @@ class Evidence:
         self._widen(len(packed := _bytes(bits)))
         self._holds[row] = 0
         self._holds[row, : len(packed)] = packed
+        self._held_by[:, row] = self._holds[row]
         self.tops[row], self.heads[row] = self.first + bits.bit_length() - 1, self._line.head
         self._builds[row], self.placed[row] = build, placed
         return True
@@ -187,14 +213,16 @@ class Evidence:
         self.tops = np.pad(self.tops, (0, more), constant_values=FREE)
         self.heads, self.began = np.pad(self.heads, (0, more)), np.pad(self.began, (0, more))
         self.placed = np.pad(self.placed, (0, more))
-        self.reach, self._holds = (
-            np.pad(self.reach, ((0, more), (0, 0))),
-            np.pad(self._holds, ((0, more), (0, 0))),
-        )
+        self.reach = np.pad(self.reach, ((0, more), (0, 0)))
+        self._holds = np.pad(self._holds, ((0, more), (0, 0)))
+        self._held_by = np.pad(self._held_by, ((0, 0), (0, more)))
 
     def _widen(self, width: int) -> None:
         if (lacking := width - self._holds.shape[1]) > 0:
-            self._holds = np.pad(self._holds, ((0, 0), (0, lacking + width // 4)))
+            # In whole words, for `covers`.
+            more = (lacking + width // 4 + 7) // 8 * 8
+            self._holds = np.pad(self._holds, ((0, 0), (0, more)))
+            self._held_by = np.pad(self._held_by, ((0, more), (0, 0)))
 
     def _replace_failures(self, row: int, failures: list[Failure]) -> list[Failure]:
         known = {each.key: each for each in self.failures.pop(row, ())}
@@ -235,7 +263,7 @@ class Evidence:
         if count or len(self._trees) > MOST_TREES:
             self._trees.clear()
         if count:
-            self._holds = self._holds[:, count // 8 :]
+            self._holds, self._held_by = self._holds[:, count // 8 :], self._held_by[count // 8 :]
             self.first, self._landed = self.first + count, self._landed >> count
         return range(self.first - count, self.first)
 

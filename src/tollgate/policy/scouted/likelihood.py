@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -68,20 +69,26 @@ class Likelihood:
             fits *= np.where([each.shard == anchor.shard for each in alike], 1, job.moving)
         return np.asarray(fits)
 
+    @cached_property
+    def _progress(self) -> tuple[Floats, Floats]:
+        """By shard and row: the logarithm of how long it has run, and the share of its tests still to run."""
+        reach = np.ascontiguousarray(self.evidence.reach.T)
+        reach = np.where(np.isnan(reach), self.heard_until - self.evidence.began, reach)
+        return np.log(np.maximum(reach, INSTANT)), np.interp(reach / self.job.run, (STARTUP, 1), (1, 0))
+
     def silences(self, anchor: Failure, pattern: Pattern, rows: Indexes) -> Floats:
         """For each build: the chance that the defect, if it is there, has not shown."""
-        evidence, job = self.evidence, self.job
-        reach = evidence.reach[rows]
-        reach = np.where(np.isnan(reach), self.heard_until - evidence.began[rows, None], reach)
-        quiet = np.interp(np.log(np.maximum(reach, INSTANT) / pattern.seconds) / job.blur, *SILENCE)
+        job, (reach, left), (blurs, chances) = self.job, self._progress, SILENCE
+        reach = reach.take(rows, axis=1)
+        quiet = np.interp(reach, [math.log(pattern.seconds) + each * job.blur for each in blurs], chances)
         if anchor.sign == HUNG:
             # Under a parallel runner, a hung test leaves its shard talking until the others have ended.
             quiet = np.maximum(quiet, 0.5)
         elif not pattern.is_broad:
-            quiet += job.shuffled * (np.interp(reach / job.run, (STARTUP, 1), (1, 0)) - quiet)
+            quiet += job.shuffled * (left.take(rows, axis=1) - quiet)
         quiet = np.where(reach == math.inf, MISSED, np.maximum(quiet, LATE))
         if pattern.is_broad:
-            return np.asarray(quiet.min(axis=1))
+            return np.asarray(quiet.min(axis=0))
         # Other shards pass before a silence shows, and nameless failures can't be told apart.
-        anywhere = quiet.max(axis=1) if anchor.sign in (HUNG, UNNAMED) else quiet.mean(axis=1)
-        return np.asarray(job.moving * anywhere + (1 - job.moving) * quiet[:, anchor.shard])
+        anywhere = quiet.max(axis=0) if anchor.sign in (HUNG, UNNAMED) else quiet.sum(axis=0) / len(quiet)
+        return np.asarray(job.moving * anywhere + (1 - job.moving) * quiet[anchor.shard])

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tollgate.core.model import HUNG
 from tollgate.policy.scouted.evidence import Evidence, Failure, Flags, Floats, Indexes
@@ -73,29 +74,27 @@ class Conditions:
         self._evidence, self._is_placed = evidence, bool(evidence.placed[anchor.row])
         first = max(int(evidence.heads[rows].min(initial=columns[0])), evidence.first)
         lands = lands[first - evidence.first : columns[-1] + NEAR // 2 - evidence.first]
-        every = np.arange(first, first + len(lands))
-        held = evidence.holds(np.array([anchor.row]), every)[0]
-        self._landing = every[held & lands]
-        counts = _sample(2 * held + lands, columns - first)
-        taken = counts > 0
-        self.others, self.held, lands, counts = every[taken], held[taken], lands[taken], counts[taken]
-        is_ahead, is_behind = self.others < columns[:, None], self.others > columns[:, None]
-        ahead = is_ahead * np.where(self.held, PAIR, NEED) / max(columns[-1] - first, SAMPLED // 2)
-        behind = (is_behind & ~self.held) * MENDED / NEAR
-        placed, each = self._is_placed, (len(columns), 1)
-        unsampled = UNSAMPLED * np.array([PAIR, PAIR] if placed else [NEED, 0])
+        held = evidence.held(anchor.row, range(first, first + len(lands)))
+        self._landing = (held & lands).nonzero()[0] + first
+        taken, counts = _sample(2 * held.view(np.int8) + lands, columns - first)
+        self.others, self.held, lands = taken + first, held[taken], lands[taken]
+        is_behind = self.others > columns[:, None]
+        ahead = counts * (np.where(self.held, PAIR, NEED) / max(columns[-1] - first, SAMPLED // 2))
+        behind = counts * (~self.held * MENDED / NEAR)
+        placed, shape = self._is_placed, (len(columns), 3 + len(taken))
         # By culprit and condition: the prior, and whether the culprit then fails where it stands.
-        self.priors = np.hstack([np.ones(each), np.tile(unsampled, each), counts * (ahead + behind)])
-        in_place = np.where(self.held, lands, is_behind | ~lands)
-        self.fails = np.hstack([np.tile([True, placed, True], each), in_place])
+        self.priors, self.fails = np.empty(shape), np.empty(shape, np.bool_)
+        self.priors[:, :3] = (1, UNSAMPLED * PAIR, UNSAMPLED * PAIR) if placed else (1, UNSAMPLED * NEED, 0)
+        self.priors[:, 3:] = np.where(is_behind, behind, ahead) * (self.others != columns[:, None])
+        self.fails[:, :3] = True, placed, True
+        self.fails[:, 3:] = (self.held == lands) | (is_behind & ~self.held)
 
     def met(self, rows: Indexes) -> Floats:
-        """By build and condition: 1 or 0."""
-        met = np.ones((len(rows), self.priors.shape[1]), np.float32)
-        met[:, 1] = self._evidence.placed[rows] == self._is_placed
-        if self._is_placed:
-            met[:, 2] = self._evidence.covers(rows, self._landing)
-        met[:, 3:] = self._evidence.holds(rows, self.others) == self.held
+        """By condition and build: 1 or 0."""
+        met = np.empty((self.priors.shape[1], len(rows)), np.float32)
+        met[0], met[1] = 1, self._evidence.placed[rows] == self._is_placed
+        met[2] = self._evidence.covers(rows, self._landing) if self._is_placed else 1
+        met[3:] = (self._evidence.held_by(self.others, rows) == self.held[:, None]).view(np.uint8)
         return met
 
     def partner(self, chances: Floats) -> tuple[float, int]:
@@ -140,23 +139,25 @@ class Weighing:
         rows = self._near(columns)
         weights = self._weights(rows)
         otherwise = self._otherwise(anchor, self._flake * (LATE if anchor.shards > 1 else 1))
-        gained = dict(zip(rows[weights > 0].tolist(), np.exp(weights[weights > 0]).tolist(), strict=True))
+        gains = weights > 0
+        gained = dict(zip(rows[gains].tolist(), np.exp(weights[gains]).tolist(), strict=True))
         gained[anchor.row] = 1 / otherwise
         outage, struck = self._outage(rows, weights)
 
         rows, weights = rows[weights != 0], weights[weights != 0].astype(np.float32)
-        held = evidence.holds(rows, columns)
-        told = held.any(axis=1)
         now_and_then = np.log1p(UNSTEADY_RATE * np.expm1(weights))
-        rows, weights, held = rows[told], weights[told], held[told]
+        told, behind = self._told(rows, columns)
+        rows, weights = rows[told], weights[told]
+        held = evidence.held_by(columns, rows).view(np.uint8).astype(np.float32)
         alone, placed, brought = (
-            np.array([weights, weights * evidence.placed[rows], now_and_then[told]]) @ held
+            held @ each for each in (weights, weights * evidence.placed[rows], now_and_then[told])
         )
         unsteady, shaken = self._unsteady(float(now_and_then.sum()), columns, brought)
-        kept = np.sort(np.argsort(np.maximum(alone, placed + math.log(PAIR)), kind="stable")[-SHORTLIST:])
-        columns, scores = columns[kept], held[:, kept] * weights[:, None]
+        if len(columns) > SHORTLIST:
+            kept = np.sort(np.argsort(np.maximum(alone, placed + math.log(PAIR)), kind="stable")[-SHORTLIST:])
+            columns, held = columns[kept], held[kept]
         conditions = Conditions(evidence, anchor, columns, rows, lands)
-        logs, excess = self._logs(rows, weights, scores, conditions.met(rows))
+        logs, excess = self._logs(behind, weights, held * weights, conditions.met(rows))
         general = np.array([math.log(otherwise), outage - excess * self._outage_gains, unsteady - excess])
 
         logs[conditions.priors == 0] = -np.inf
@@ -173,17 +174,29 @@ class Weighing:
 
         fires = general[1] * struck + general[2] * shaken
         if (likely := guesses.sum(axis=1) > NEGLIGIBLE).any():
-            held = evidence.holds(self._failed, columns[likely])
-            some = held.any(axis=1)
-            fires[some] += (held[some] @ guesses[likely] * conditions.met(self._failed[some])).sum(axis=1)
+            holds = evidence.held_by(columns[likely], self._failed)
+            some = holds.any(axis=0)
+            fires[some] += (guesses[likely].T @ holds[:, some] * conditions.met(self._failed[some])).sum(
+                axis=0
+            )
         self._claim(finding, fires, gained)
         return finding
 
     def _near(self, columns: Indexes) -> Indexes:
-        tops = self._evidence.tops
-        rows = np.flatnonzero((tops >= max(0, columns[0] - NEAR // 4)) & (tops <= columns[-1] + NEAR))
-        behind = tops[rows] - columns[np.maximum(np.searchsorted(columns, tops[rows], "right") - 1, 0)]
-        return np.asarray(rows[(behind <= NEAR) & (self._evidence.began[rows] < math.inf)])
+        # The first and the last of these stand for all that are further off.
+        tops = np.arange(max(0, columns[0] - NEAR // 4) - 1, columns[-1] + NEAR + 2)
+        is_near = tops - columns[columns[1:].searchsorted(tops, "right")] <= NEAR
+        is_near[0] = False
+        is_near = is_near.take(self._evidence.tops - tops[0], mode="clip")
+        return np.flatnonzero(is_near & (self._evidence.began < math.inf))
+
+    def _told(self, rows: Indexes, columns: Indexes) -> tuple[Indexes, int]:
+        """Which of the rows hold a possible culprit. From the given one on, they are behind the anchor."""
+        evidence = self._evidence
+        (told,) = evidence.holds_any(rows, columns).nonzero()
+        rows, top = rows[told], evidence.tops[self._anchor.row]
+        behind = evidence.placed[rows] & (evidence.tops[rows] > self._is_placed * top)
+        return np.concatenate([ahead := told[~behind], told[behind]]), len(ahead)
 
     def _otherwise(self, failure: Failure, chance: float) -> float:
         """The chance of this failure without the defect, from that of all but the other hunts' causes."""
@@ -195,34 +208,33 @@ class Weighing:
         ratios = self._likelihood.silences(self._anchor, self._pattern, rows)
         if self._known and self._anchor.sign and not self._pattern.is_broad:
             # The test would fail there anyway, so it has not run yet.
-            holds = self._evidence.holds(rows, np.array(self._known)).any(axis=1)
+            holds = self._evidence.holds_any(rows, np.array(self._known))
             ratios[holds & self._evidence.placed[rows] & (ratios >= LATE)] = 1
         if len(rows):
-            places = np.minimum(np.searchsorted(rows, self._failed), len(rows) - 1)
-            for index in np.flatnonzero(rows[places] == self._failed).tolist():
-                otherwise = self._otherwise(self._alike[index], self._flake + NEIGHBOURS * self._prior)
-                ratios[places[index]] = max(ratios[places[index]], self._fits[index] / otherwise)
+            places = np.minimum(rows.searchsorted(self._failed), len(rows) - 1)
+            (near,), chance = (rows[places] == self._failed).nonzero(), self._flake + NEIGHBOURS * self._prior
+            otherwise = [self._otherwise(self._alike[index], chance) for index in near.tolist()]
+            np.maximum.at(ratios, places[near], self._fits[near] / otherwise)
             ratios[rows == self._anchor.row] = 1
         return np.asarray(np.log(ratios).round(3))
 
-    def _logs(self, rows: Indexes, weights: Floats, scores: Floats, met: Floats) -> tuple[Floats, float]:
+    def _logs(self, behind: int, weights: Floats, scores: Floats, met: Floats) -> tuple[Floats, float]:
         """By culprit and condition: the weight of that guess, less the amount that comes with it.
 
         One more defect, behind the anchor, would explain all the failures there. That bounds their say.
         """
         evidence, top = self._evidence, int(self._evidence.tops[self._anchor.row])
-        behind = evidence.placed[rows] & (evidence.tops[rows] > self._is_placed * top)
-        logs = scores[~behind].T @ met[~behind] + np.float32(math.log(self._prior))
-        scores, met, weights = scores[behind], met[behind], weights[behind]
-        alone = scores.T @ met
+        logs = scores[:, :behind] @ met[:, :behind].T + np.float32(math.log(self._prior))
+        scores, met, weights = scores[:, behind:], met[:, behind:], weights[behind:]
+        alone = scores @ met.T
         ahead = top - int(evidence.heads[self._anchor.row])
         others = NEIGHBOURS if self._is_placed else min(NEAR, max(NEIGHBOURS, ahead))
         if (excess := float(alone.max()) + math.log(min(others * self._prior, 1))) <= 0:
             return logs + alone, 0.0
         culprit, condition = np.unravel_index(alone.argmax(), alone.shape)
         # Beside that defect, a guess still has to answer for the silent builds that lack it.
-        alibis = (weights < 0) & (scores[:, culprit] * met[:, condition] == 0)
-        return logs + np.maximum(alone - excess, scores[alibis].T @ met[alibis]), excess
+        alibis = (weights < 0) & (scores[culprit] * met[condition] == 0)
+        return logs + np.maximum(alone - excess, (scores * alibis) @ met.T), excess
 
     @property
     def _outage_gains(self) -> bool:
@@ -236,9 +248,9 @@ class Weighing:
             return -math.inf, self._failed == anchor.row
         if not self._outage_gains:
             weights = np.where(evidence.placed[rows], np.minimum(weights, 0), weights)
-        steps = np.clip(((evidence.began[rows] - began) / self._step).round(), -FURTHEST, FURTHEST)
+        steps = ((evidence.began[rows] - began) / self._step).round().clip(-FURTHEST, FURTHEST)
         sums = np.bincount(steps.astype(np.intp) + FURTHEST, weights, 2 * FURTHEST + 1)
-        earlier, later = np.cumsum(sums[FURTHEST::-1]), np.cumsum(sums[FURTHEST:])
+        earlier, later = sums[FURTHEST::-1].cumsum(), sums[FURTHEST:].cumsum()
         prior = 1 if anchor.build.excused and anchor.sign != HUNG else OUTAGE[self._pattern.is_broad]
         steps = ((evidence.began[self._failed] - began) / self._step).round()
         weight = float(earlier.max() + later.max() - sums[FURTHEST]) + math.log(prior * self._usual)
@@ -252,28 +264,34 @@ class Weighing:
         sign, prior = self._anchor.sign, math.log(UNSTEADY * UNSTEADY_RATE * self._usual)
         if sign != UNNAMED and self._likelihood.job.flake_rate(sign) > UNSTEADY_FROM:
             return max(in_main, float(brought.max())) + prior, self._failed >= 0
-        shaken = self._evidence.holds(self._failed, columns[brought.argmax(), None])[:, 0]
+        shaken = self._evidence.held_by(columns[brought.argmax(), None], self._failed)[0]
         return float(brought.max()) + prior if sign != UNNAMED else -math.inf, shaken
 
     def _claim(self, finding: Finding, fires: Floats, gained: dict[int, float]) -> None:
-        for index in np.flatnonzero(fires > 10 * NEGLIGIBLE).tolist():
-            failure, chance, fit = self._alike[index], min(float(fires[index]), 1.0), float(self._fits[index])
-            finding.fires[failure], finding.explains[failure] = chance, fit * chance
-            foreseen = (1 - NEGLIGIBLE) * fit * chance / (chance + (1 - chance) * gained.get(failure.row, 1))
-            # It rises slowly, or two hunts would hand the same failures back and forth.
-            finding.foresees[failure] = min(foreseen, (foreseen + self._before.foresees.get(failure, 1)) / 2)
+        (own,) = (fires > 10 * NEGLIGIBLE).nonzero()
+        failures, chances = [self._alike[index] for index in own.tolist()], np.minimum(fires[own], 1)
+        explains = self._fits[own] * chances
+        gains = [gained.get(each.row, 1.0) for each in failures]
+        foreseen = (1 - NEGLIGIBLE) * explains / (chances + (1 - chances) * gains)
+        # It rises slowly, or two hunts would hand the same failures back and forth.
+        before = [self._before.foresees.get(each, 1.0) for each in failures]
+        finding.fires, finding.explains, finding.foresees = (
+            dict(zip(failures, each.tolist(), strict=True))
+            for each in (chances, explains, np.minimum(foreseen, (foreseen + before) / 2))
+        )
 
 
-def _sample(kinds: Indexes, culprits: Indexes) -> Floats:
-    """For each place, how many of its kind it stands for. A possible culprit stands for itself."""
+def _sample(kinds: NDArray[np.int8], culprits: Indexes) -> tuple[Indexes, Floats]:
+    """Some places, and how many of its kind each stands for. A possible culprit stands for itself."""
     kinds[culprits], kinds[culprits[-1] + 1 :] = -1, 4
     counts = (kinds < 0).astype(float)
     for kind in range(5):
         # The nearest are the likeliest to tell builds apart.
-        if len(places := np.flatnonzero(kinds == kind)[::-1]):
+        if len(places := (kinds == kind).nonzero()[0][::-1]):
             taken = places[:: math.ceil(len(places) / SAMPLED)]
             counts[taken] = len(places) / len(taken)
-    return counts
+    (taken,) = (counts > 0).nonzero()
+    return taken, counts[taken]
 
 
 def _by_column(columns: Indexes, chances: Floats) -> dict[int, float]:
