@@ -11,8 +11,10 @@ from urllib.parse import urlsplit
 
 import msgspec
 from msgspec import Meta, field
+from msgspec.structs import asdict, replace
 
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path, repository_of
 from tollgate.base.plain_commands import only_runs_its_tool
 from tollgate.base.validation import explain, form
 
@@ -26,12 +28,16 @@ Name = Annotated[
 Url = Annotated[str, form(r"^https?://[^/\s]+\Z", "an address with no path, such as https://host:7410")]
 Link = Annotated[str, form(r"^https?://\S+\Z", "a URL that starts with http:// or https://")]
 Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with a letter and has no < or >")]
+Origin = Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
+Branch = Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")]
+Share = Annotated[float, Meta(ge=0.001, le=10**6)]
 Overrides = Mapping[str, Mapping[str, object]]
 
 CONFIG_FILE = "tollgate.toml"
 SQLITE_FILE = "store.sqlite"
 GITHUB_PUSHES_PER_MINUTE = 6.0
 HANG_AFTER_SECONDS = 3600.0
+FORGES = ("gitea", "github")
 
 
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -39,8 +45,11 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
 
 
 class Repo(Section, frozen=True, kw_only=True):
-    url: Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
-    branch: Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")] = "main"
+    url: Origin
+    branch: Branch = "main"
+    # As in `OtherGate`.
+    share: Share = 1.0
+    stopped: bool = False
     merge_method: Literal["merge", "squash"] = "merge"
     # Builds real changes and writes nothing, so a trial risks nothing. There is no gain to measure. It is off
     # since nothing lands. Turn it on to try the gate beside another queue. See journal/gate-identity.md.
@@ -286,6 +295,26 @@ class GitHub(ForgeSettings, frozen=True, kw_only=True):
     sync_seconds: Seconds = 15.0
 
 
+class OtherGate(Section, frozen=True, kw_only=True):
+    """One more branch, on the same nodes and workers. What it leaves out is as for the default gate."""
+
+    name: Name
+    branch: Branch
+    url: Origin | None = None
+    # Its weight, while the gates want more workers than there are.
+    share: Share = 1.0
+    # No coordinator runs it, so that it can be restored.
+    stopped: bool = False
+    merge_method: Literal["merge", "squash"] | None = None
+    dry_run: bool | None = None
+    jobs: tuple[Job, ...] = ()
+    ci: Ci | None = None
+    checkout: Checkout | None = None
+    queue: Queue | None = None
+    gitea: Gitea | None = None
+    github: GitHub | None = None
+
+
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
     jobs: tuple[Job, ...] = ()
@@ -297,6 +326,7 @@ class Config(Section, frozen=True, kw_only=True):
     retention: Retention = Retention()
     gitea: Gitea | None = None
     github: GitHub | None = None
+    gates: tuple[OtherGate, ...] = ()
 
     def __post_init__(self) -> None:
         if not (self.jobs or self.ci):
@@ -314,8 +344,95 @@ class Config(Section, frozen=True, kw_only=True):
         if self.gitea and self.github:
             raise ValueError("a gate has one forge: keep [gitea] or [github]")
         if self.github and not self.repo.pushes_per_minute:
-            paced = msgspec.structs.replace(self.repo, pushes_per_minute=GITHUB_PUSHES_PER_MINUTE)
+            paced = replace(self.repo, pushes_per_minute=GITHUB_PUSHES_PER_MINUTE)
             msgspec.structs.force_setattr(self, "repo", paced)
+
+    def check_gates(self) -> None:
+        if self.repo.stopped and not self.gates:
+            raise ValueError("repo.stopped is for one gate among [[gates]]: stop the coordinators instead")
+        names = [DEFAULT_GATE]
+        guards = {(repository_of(self.repo.url), self.repo.branch): "[repo]"}
+        for gate in self.gates:
+            if gate.name in names:
+                raise ValueError(f"two gates are named {gate.name}, and that of [repo] is {DEFAULT_GATE}")
+            names.append(gate.name)
+            first = guards.setdefault((self._repository_of(gate), gate.branch), gate.name)
+            if first != gate.name:
+                raise ValueError(f"gate {gate.name} guards {gate.branch}, as {first} does: keep one of them")
+            try:
+                self.for_gate(gate.name)
+            except ValueError as error:
+                raise ValueError(f"gate {gate.name}: {error}") from None
+
+    def for_gate(self, name: str) -> "Config":
+        """What one gate runs on. Adding or removing another changes it only if that one lists secrets."""
+        if name not in self.gate_names:
+            raise TollgateError(f"there is no gate named {name}, only {', '.join(self.gate_names)}")
+        if not self.gates:
+            return self
+        default = OtherGate(
+            name=DEFAULT_GATE, branch=self.repo.branch, share=self.repo.share, stopped=self.repo.stopped
+        )
+        gate = next((each for each in self.gates if each.name == name), default)
+        given = {key: value for key, value in asdict(gate).items() if value not in (None, ())}
+        tables, path = asdict(self), gate_path(name)
+        del tables["gates"]
+        if gate.jobs or gate.ci:
+            tables |= {"jobs": (), "ci": None}
+        forge = None if gate.gitea or gate.github else self._forge_of(gate)
+        tables |= {kind: forge for kind in FORGES if tables[kind]}
+        tables |= {key: given[key] for key in given.keys() & tables.keys()}
+        for kind in FORGES:
+            link = tables[kind] and (tables[kind].dashboard_url or (self.forge and self.forge.dashboard_url))
+            if link:
+                tables[kind] = replace(tables[kind], dashboard_url=link.rstrip("/") + path)
+        tables["repo"] = replace(self.repo, **{key: given[key] for key in given.keys() & asdict(self.repo)})
+        tables["cluster"] = replace(
+            self.cluster,
+            coordinators={node: url + path for node, url in self.cluster.coordinators.items()},
+            cells={node: url + path for node, url in self.cluster.cells.items()},
+        )
+        return _OneOfSeveral(**tables, gate=name, tenant=self._tenant(self._repository_of(gate)))
+
+    def _repository_of(self, gate: OtherGate) -> str:
+        return repository_of(gate.url or self.repo.url)
+
+    def _forge_of(self, gate: OtherGate) -> ForgeSettings | None:
+        """The default gate's serves every repository on its host."""
+        own, usual = (
+            each.rsplit("/", 2) for each in (self._repository_of(gate), repository_of(self.repo.url))
+        )
+        if own == usual or not self.forge:
+            return self.forge
+        return replace(self.forge, repo="/".join(own[1:])) if own[0] == usual[0] else None
+
+    def _tenant(self, repository: str) -> Tenant:
+        usual = repository_of(self.repo.url)
+        jobs = [
+            (usual, self.jobs),
+            *((self._repository_of(each), each.jobs) for each in self.gates if each.jobs),
+        ]
+        listed = {(owner, name) for owner, its_jobs in jobs for job in its_jobs for name in job.secrets}
+        own = {name for owner, name in listed if owner == repository}
+        id = "" if repository == usual else hashlib.sha256(repository.encode()).hexdigest()[:16]
+        return Tenant(id, tuple(sorted(own)) if id else (), tuple(sorted({name for _, name in listed} - own)))
+
+    @property
+    def gate_names(self) -> list[str]:
+        return [self.gate, *(gate.name for gate in self.gates)]
+
+    @property
+    def every_gate(self) -> "list[Config]":
+        return [self.for_gate(name) for name in self.gate_names]
+
+    @property
+    def gate(self) -> str:
+        return DEFAULT_GATE
+
+    @property
+    def tenant(self) -> Tenant | None:
+        """Set in what `for_gate` returns, if the gate shares its workers."""
+        return None
 
     def _check_ci(self, ci: Ci) -> None:
         if self.jobs:
@@ -357,11 +474,16 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def job_digest(self) -> str:
         """Names the job definitions. A build counts only under the digest that it ran with."""
-        contents = msgspec.structs.replace(self.checkout, local_folders=())
+        contents = replace(self.checkout, local_folders=())
         definition: object = self.jobs if contents == Checkout() else (self.jobs, contents)
         if self.ci:
             definition = (sorted(self.ci.checks), self.ci.account, self.ci.error_is_failure)
         return hashlib.sha256(msgspec.json.encode(definition, order="sorted")).hexdigest()[:16]
+
+
+class _OneOfSeveral(Config, frozen=True, kw_only=True):
+    gate: str
+    tenant: Tenant
 
 
 def _located(name: str, folder: Path) -> str:
@@ -380,8 +502,9 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
     """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
     try:
         tables = tomllib.loads(text)
-        if isinstance(tables.get("jobs"), dict):
-            raise TollgateError(f"{source}: start each job with [[jobs]], in two brackets")
+        for name in ("job", "gate"):
+            if isinstance(tables.get(f"{name}s"), dict):
+                raise TollgateError(f"{source}: start each {name} with [[{name}s]], in two brackets")
         for name, values in (overrides or {}).items():
             if name == "jobs" and "ci" in tables:
                 if values:
@@ -416,15 +539,30 @@ def load_config(path: Path, overrides: Overrides | None = None) -> Config:
     for name in ("hide_from_jobs", "show_to_jobs"):
         files[name] = tuple(_located(path, folder) for path in getattr(config.security, name))
     key = config.repo.signing_key and _located(config.repo.signing_key, folder)
-    return msgspec.structs.replace(
+
+    def located(checkout: Checkout) -> Checkout:
+        return replace(
+            checkout, local_folders=tuple(_located(each, folder) for each in checkout.local_folders)
+        )
+
+    config = replace(
         config,
-        repo=msgspec.structs.replace(config.repo, url=resolve_repo(config.repo.url, folder), signing_key=key),
-        checkout=msgspec.structs.replace(
-            config.checkout,
-            local_folders=tuple(_located(each, folder) for each in config.checkout.local_folders),
-        ),
-        security=msgspec.structs.replace(config.security, **files),
-        cluster=msgspec.structs.replace(
-            config.cluster, sqlite_file=_located(config.cluster.sqlite_file, folder)
+        repo=replace(config.repo, url=resolve_repo(config.repo.url, folder), signing_key=key),
+        checkout=located(config.checkout),
+        security=replace(config.security, **files),
+        cluster=replace(config.cluster, sqlite_file=_located(config.cluster.sqlite_file, folder)),
+        gates=tuple(
+            replace(
+                gate,
+                url=gate.url and resolve_repo(gate.url, folder),
+                checkout=gate.checkout and located(gate.checkout),
+            )
+            for gate in config.gates
         ),
     )
+    # Only now can two paths of one repository be told alike.
+    try:
+        config.check_gates()
+    except ValueError as error:
+        raise TollgateError(f"{path}: {error}") from None
+    return config

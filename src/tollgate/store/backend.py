@@ -48,8 +48,8 @@ class Backend(Protocol):
     async def commit(self, write: Write) -> bool:
         """Copies of a write may arrive at any later time, and False may mean that a copy came first."""
 
-    def dump(self) -> AsyncIterator[list[Row]]:
-        """Every row as of one moment, in pages."""
+    def dump(self, prefix: bytes = b"") -> AsyncIterator[list[Row]]:
+        """Every row with that prefix before `EVERY_KEY`, as of one moment, in pages."""
 
     async def close(self) -> None: ...
 
@@ -72,11 +72,12 @@ def just_after(key: bytes) -> bytes:
     return key + b"\x00"
 
 
-async def pages(scan: Scan, start: bytes, end: bytes, rows: int) -> AsyncIterator[list[Row]]:
+async def pages(
+    scan: Scan, start: bytes, end: bytes, rows: int, prefix: bytes = b""
+) -> AsyncIterator[list[Row]]:
     """Walks a range. etcd visits every key that a scan spans, whatever its limit, and holds up writes
     meanwhile. So each scan spans only the keys with the prefix that the last full page had in common.
     """
-    prefix = b""
     while start < end:
         # Keys are UTF-8, so no byte is 0xff.
         stop = min(end, prefix + b"\xff")
@@ -88,10 +89,10 @@ async def pages(scan: Scan, start: bytes, end: bytes, rows: int) -> AsyncIterato
             start, prefix = stop, prefix[:-1]
 
 
-async def every_page(scan: Scan) -> AsyncIterator[list[Row]]:
+async def every_page(scan: Scan, prefix: bytes) -> AsyncIterator[list[Row]]:
     start = EVERY_KEY[0]
     for end, rows in DUMP_PARTS:
-        async for page in pages(scan, start, end, rows):
+        async for page in pages(scan, prefix + start, prefix + end, rows, prefix):
             yield page
         start = end
 

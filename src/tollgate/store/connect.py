@@ -7,10 +7,15 @@ from tollgate.store.backend import Backend
 from tollgate.store.etcd import EtcdBackend, Members
 from tollgate.store.fenced import FencedStore
 from tollgate.store.interface import Store, StoreUnavailable
+from tollgate.store.prefixed import rows_of
 from tollgate.store.sqlite import SqliteBackend
 
 
 async def open_backend(config: Config) -> Backend:
+    return rows_of(config.gate, await _open_whole(config))
+
+
+async def _open_whole(config: Config) -> Backend:
     """An unusable SQLite file is refused at once. etcd members may come up later, so none is asked yet."""
     if config.cluster.stores:
         return EtcdBackend(Members(config.cluster.stores, config.security), [*config.cluster.stores])

@@ -194,14 +194,14 @@ class EtcdBackend:
         reply = await self.call("/v3/kv/txn", body, TxnReply, seconds)
         return reply.succeeded
 
-    async def dump(self) -> AsyncIterator[list[Row]]:
+    async def dump(self, prefix: bytes = b"") -> AsyncIterator[list[Row]]:
         revision = (await self.call("/v3/kv/range", {"key": EVERY_KEY[0]}, RangeReply)).header.revision
 
         async def scan(start: bytes, end: bytes, limit: int) -> list[Row]:
             body = {"key": start, "range_end": end, "limit": limit, "revision": revision}
             return await self._read("/v3/kv/range", lambda _: body, RangeReply, _rows, DUMP_PAGE_SECONDS)
 
-        async for page in every_page(scan):
+        async for page in every_page(scan, prefix):
             yield page
 
     async def close(self) -> None:

@@ -96,13 +96,13 @@ class SqliteBackend:
         request = engine.Commit(list(write.expect), list(write.put), list(write.delete))
         return (await self._call(request)).committed
 
-    async def dump(self) -> AsyncIterator[list[Row]]:
+    async def dump(self, prefix: bytes = b"") -> AsyncIterator[list[Row]]:
         frozen = SqliteBackend(self._path)
         try:
             await frozen._call(engine.Freeze())
             # Another process would see another moment.
             frozen._may_start = False
-            async for page in every_page(frozen.scan):
+            async for page in every_page(frozen.scan, prefix):
                 yield page
         finally:
             await frozen.close()

@@ -1,0 +1,31 @@
+"""How the gates of one installation are named, and what sets their repositories apart."""
+
+import re
+
+from msgspec import Struct
+
+# The gate of `[repo]`. It keeps the addresses, rows and folders of a gate that runs alone.
+DEFAULT_GATE = "default"
+GATE_ROUTE = "/gates/{gate:[A-Za-z0-9][A-Za-z0-9_.-]*}"
+
+
+def gate_path(gate: str) -> str:
+    """What follows the address of a coordinator or a cell."""
+    return "" if gate == DEFAULT_GATE else f"/gates/{gate}"
+
+
+def repository_of(url: str) -> str:
+    """The same for the usual ways to write one origin, and without its login."""
+    address = re.sub(r"^\w+://(?:[^/]*@)?|^[^/:]*@", "", url)
+    address = address if "://" in url or url.startswith("/") else address.replace(":", "/", 1)
+    return address.rstrip("/").removesuffix(".git")
+
+
+class Tenant(Struct, frozen=True, omit_defaults=True):
+    """A repository whose jobs share workers with those of others."""
+
+    # Empty for that of `[repo]`, whose jobs keep the account's own caches and unlisted secrets.
+    id: str = ""
+    # The variables that its own jobs list as secrets, and those that only other repositories' jobs do.
+    secrets: tuple[str, ...] = ()
+    withheld: tuple[str, ...] = ()

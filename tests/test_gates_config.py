@@ -1,0 +1,102 @@
+"""What each of several gates takes from the one file."""
+
+import pytest
+
+from tollgate.base.config import load_config
+from tollgate.base.errors import TollgateError
+from tollgate.base.gates import Tenant, repository_of
+
+BASE = """
+[repo]
+url = "https://bot:pw@git.example.com/team/mono.git"
+merge_method = "squash"
+share = 8
+[[jobs]]
+command = "make"
+secrets = ["DEPLOY", "BOTH"]
+[cluster]
+coordinators = { a = "http://127.0.0.1:1" }
+cells = { c = "http://127.0.0.1:2" }
+[gitea]
+url = "https://git.example.com"
+repo = "team/mono"
+dashboard_url = "https://gate.example.com/"
+"""
+RELEASE = '[[gates]]\nname = "rel"\nbranch = "release/1"\n'
+TOOLS = '[[gates]]\nname = "tools"\nbranch = "main"\nurl = "git@git.example.com:team/tools"\n'
+
+
+@pytest.fixture
+def load(tmp_path):
+    def load(text):
+        (tmp_path / "file").write_text(BASE + text)
+        return load_config(tmp_path / "file")
+
+    return load
+
+
+def test_a_gate_alone_runs_on_the_file_as_it_is(load):
+    config = load("")
+    assert config.for_gate("default") is config and config.tenant is None
+
+
+def test_a_gate_inherits_what_it_leaves_out_and_has_addresses_of_its_own(load):
+    config = load(RELEASE)
+    own = config.for_gate("rel")
+    assert (own.repo.branch, own.repo.merge_method, own.repo.share) == ("release/1", "squash", 1)
+    assert (own.repo.url, own.job_digest, own.gitea.repo) == (config.repo.url, config.job_digest, "team/mono")
+    assert own.cluster.coordinators == {"a": "http://127.0.0.1:1/gates/rel"}
+    assert own.dashboard_url == "https://gate.example.com/gates/rel"
+    assert config.for_gate("default").cluster == config.cluster
+    assert config.for_gate("default").repo == config.repo
+
+
+def test_another_gate_changes_nothing_that_this_one_runs_on(load):
+    assert load(RELEASE).every_gate == load(RELEASE + TOOLS).every_gate[:2]
+
+
+def test_the_forge_serves_the_repositories_on_its_host_and_no_others(load):
+    assert load(TOOLS).for_gate("tools").gitea.repo == "team/tools"
+    assert load(TOOLS.replace("git.example", "other.example")).for_gate("tools").forge is None
+
+
+def test_a_gate_may_use_a_ci_beside_one_with_workers(load):
+    own = load(RELEASE + '[gates.ci]\nchecks = ["test"]').for_gate("rel")
+    assert (own.jobs, own.ci.checks) == ((), ("test",))
+
+
+def test_a_repository_gets_only_the_secrets_that_its_own_jobs_list(load):
+    config = load(RELEASE + TOOLS + '[[gates.jobs]]\ncommand = "x"\nsecrets = ["NPM", "BOTH"]')
+    assert config.for_gate("default").tenant == config.for_gate("rel").tenant == Tenant(withheld=("NPM",))
+    tools = config.for_gate("tools").tenant
+    assert tools.id and (tools.secrets, tools.withheld) == (("BOTH", "NPM"), ("DEPLOY",))
+    assert load(TOOLS).for_gate("tools").tenant.withheld == ("BOTH", "DEPLOY")
+
+
+@pytest.mark.parametrize("url", ["https://u:p@w@h/a/b.git/", "ssh://git@h/a/b", "git@h:a/b.git", "h:a/b"])
+def test_the_ways_to_write_an_origin_name_one_repository(url):
+    assert repository_of(url) == "h/a/b"
+
+
+@pytest.mark.parametrize(
+    ("text", "words"),
+    [
+        (RELEASE * 2, "two gates are named rel"),
+        (RELEASE.replace('"rel"', '"default"'), "two gates are named default"),
+        (RELEASE + RELEASE.replace('"rel"', '"again"'), "again guards release/1, as rel does"),
+        (TOOLS.replace("team/tools", "team/mono"), r"tools guards main, as \[repo\] does"),
+        (RELEASE.replace('"rel"', '"../x"'), "name"),
+        (RELEASE + "share = 0", "share"),
+        (RELEASE + "share = nan", "share"),
+        ('[gates]\nname = "rel"', "two brackets"),
+        (RELEASE + '[[gates.jobs]]\ncommand = "a"\n' * 2, "gate rel: two jobs"),
+    ],
+)
+def test_gates_that_make_no_sense_are_refused(load, text, words):
+    with pytest.raises(TollgateError, match=words):
+        load(text)
+
+
+def test_a_wrong_name_lists_the_right_ones(load):
+    with pytest.raises(TollgateError, match="no gate named rl, only default, rel"):
+        load(RELEASE).for_gate("rl")
