@@ -72,18 +72,18 @@ async def test_an_ailing_cell_tells_its_workers(cell):
 async def test_a_leader_goes_with_its_token(cell, tmp_path):
     hub, dial = cell
     await dial("cluster", epoch=1, url=LEADER)
-    await until(lambda: hub.led, 10)
+    await until(lambda: hub.desks.default.leader, 10)
     (tmp_path / "cluster").write_text("a-longer-token-in-its-place")
-    await until(lambda: hub.drop_revoked() or not hub.led, 10)
+    await until(lambda: hub.drop_revoked() or not hub.desks.default.leader, 10)
 
 
 async def test_a_restarted_cell_obeys_a_leader_at_an_old_address_until_a_listed_one_comes(cell):
     hub, dial = cell
-    hub._unlisted_from = 0
+    hub.desks.default._unlisted_from = 0
     await dial("cluster", epoch=9, url="http://an-old-address:1")
-    await until(lambda: hub.led, 10)
+    await until(lambda: hub.desks.default.leader, 10)
     await dial("cluster", epoch=1, url=LEADER)
-    await until(lambda: hub.leader_url == LEADER, 10)
+    await until(lambda: hub.desks.default.leader_url == LEADER, 10)
     with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
         await dial("cluster", epoch=9, url="http://an-old-address:1")
 
@@ -93,7 +93,7 @@ async def test_a_coordinator_that_is_not_listed_does_not_take_the_cell(cell):
     await dial("cluster", epoch=1, url=LEADER)
     with pytest.raises(aiohttp.WSServerHandshakeError, match="409"):
         await dial("cluster", epoch=2, url="http://a-copy-of-the-gate:1")
-    assert (hub.led, hub.leader_url) == (True, LEADER)
+    assert (bool(hub.desks.default.leader), hub.desks.default.leader_url) == (True, LEADER)
 
 
 async def test_a_cell_passes_on_fields_and_skips_messages_of_a_later_release(cell):

@@ -49,7 +49,7 @@ LISTED = {
         ),
         ("a job gets no secret variable", "not name.startswith(WITHHELD_VARIABLES)", "True"),
         ("nor one that git signs in with", "if name not in given_to_git", ""),
-        ("no variable holds a token", "if not holds_any(value, secrets)", ""),
+        ("no variable holds a token", "holds_any(value, secrets) or ", ""),
         ("nor another gate's", ", *token_folders()}", "}"),
         ("a job has its own processes", '"--unshare-pid", ', ""),
         ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),

@@ -102,13 +102,17 @@ LISTED = {
             "seats.values())):\n            self._unseat(placement)\n",
             "seats.values())):\n",
         ),
-        ("an unwanted shard is stopped", "self._send(cell, name, Stop(build=held.build))", "pass"),
+        (
+            "an unwanted shard is stopped",
+            "self._send(cell, name, Stop(build=held.build, gate=held.gate))",
+            "pass",
+        ),
         ("an inherited offer has this tree and job", "self.orders.would_start(request, held)", "True"),
         ("an inherited offer is whole", "sorted(holders) == list(request.shards):", "bool(holders):"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen or", "if False or"),
         ("a worker that gave notice blames nothing", "if shard in placement.leaving:\n", "if False:\n"),
         ("nor does its abort", "held.error is not None and shard in placement.leaving", "False"),
-        ("a leaving worker gets no shard", "is_leaving or held is not None", "held is not None"),
+        ("a leaving worker gets no shard", " or is_leaving or ", " or "),
         ("a stand-in takes one shard", "self.roster.mark(worker, busy=True)", "pass"),
         (
             "the core decides a move",
@@ -116,7 +120,7 @@ LISTED = {
             "if False and self._listener.move_shard(",
         ),
         ("a holder is busy", "held is not None or wanted", "wanted"),
-        ("a worker with a Start on its way is busy", "busy=worker.awaited or ", "busy="),
+        ("a worker with a Start on its way is busy", "= worker.awaited or ", "= "),
         ("a wanted worker is busy", " or wanted is not None)", ")"),
         ("only its own cell detaches a worker", "if worker.cell != cell:", "if False:"),
         (
@@ -183,6 +187,10 @@ LISTED = {
         ("a result is stored before it is acknowledged", "await self._listener.stored()", "pass"),
         ("a new leader hears the cells first", "if not self._unheard_cells and counts", "if counts"),
     ),
+    "cell/desk.py": (
+        "tests/cell tests/pool",
+        ("an old leader is refused", "if epoch < self.epoch and", "if False and"),
+    ),
     "cell/hub.py": (
         "tests/cell tests/pool",
         (
@@ -201,7 +209,6 @@ LISTED = {
             "if (report.worker, report.boot) != (query.worker, query.boot):",
             "if False:",
         ),
-        ("an old leader is refused", "if query.epoch < self.epoch and", "if False and"),
         (
             "a link speaks only for its own workers",
             "if gone.worker in attachment.workers:",
@@ -214,14 +221,18 @@ LISTED = {
         ("a revoked worker is dropped", 'self._tokens.require(authorization, "worker")', "pass"),
         (
             "a revoked leader is dropped",
-            'self._tokens.require(self._leader.authorization, "cluster")',
+            'self._tokens.require(leader.authorization, "cluster")',
             "pass",
         ),
     ),
     "worker/node.py": (
         "tests/worker/test_node.py tests/pool",
         ("a worker holds one shard", "if self._held is None and not", "if not"),
-        ("a Stop is for the held build", " and self._held.build == order.build", ""),
+        (
+            "a Stop is for the held build",
+            " and (self._held.gate, self._held.build) == (order.gate, order.build)",
+            "",
+        ),
         (
             "a worker is free once its job is gone",
             "            else:\n                self._hold(None)",

@@ -9,9 +9,7 @@ LISTED = {
     ("git/origin/landing_commits.py", GIT): [("a landing is signed", "objects.signed(commit)", "commit")],
     ("git/merge/revert.py", GATE): [("a revert is signed", "objects.signed(", "(")],
     ("git/origin/host_check.py", GIT): [("a trial is signed", "self._objects.signed if", "str if")],
-    ("runtime/private_paths.py", GIT): [
-        ("jobs can't read the signing key", "names.append(config.repo.signing_key)", "pass")
-    ],
+    ("runtime/private_paths.py", GIT): [("jobs can't read the signing key", "config.repo.signing_key, ", "")],
     ("coordinator/approvals/admission.py", GATE): [
         ("signatures are put to the host", "await self._check_signatures(ready)", "pass")
     ],

@@ -170,7 +170,7 @@ async def test_clearing_up_after_a_job_counts_towards_no_timeout(node, monkeypat
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Tidy)
     monkeypatch.setattr(shard.Workspace, "after_job", clear_up)
-    node._host = dataclasses.replace(node._host, cache=SimpleNamespace(git_dir=tmp_path / "cache"))
+    node._quarters._host = dataclasses.replace(node._host, cache=SimpleNamespace(git_dir=tmp_path / "cache"))
     order = start(1)
     node.obey(replace(order, job=Job(command="true", timeout_seconds=3), ticket=Ticket("", "", "", 0, "")))
     assert (await until(lambda: node.report().held.ending, 30)).outcome == "passed"

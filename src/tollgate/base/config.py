@@ -422,6 +422,10 @@ class Config(Section, frozen=True, kw_only=True):
         return [self.gate, *(gate.name for gate in self.gates)]
 
     @property
+    def origins(self) -> set[str]:
+        return {self.repo.url, *(gate.url for gate in self.gates if gate.url)}
+
+    @property
     def every_gate(self) -> "list[Config]":
         return [self.for_gate(name) for name in self.gate_names]
 

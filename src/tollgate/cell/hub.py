@@ -1,10 +1,6 @@
-"""Joins a cell's machines to the leader. It absorbs their heartbeats, and passes on only what changed."""
+"""Joins a cell's machines to the leaders. It absorbs their heartbeats, and passes on only what changed."""
 
-import math
-import time
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import msgspec
 import structlog
@@ -12,21 +8,23 @@ from aiohttp import web
 
 from tollgate.base.config import Url
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.cell.desk import Attachment, Presence
+from tollgate.cell.desks import Desks
 from tollgate.protocol.connection import (
-    BEATS_PER_LEASE,
     LINK_ERRORS,
     MAX_BATCH_BYTES,
     Connection,
     describe,
     hang_up,
 )
-from tollgate.protocol.messages import Ailing, Forward, Gone, NameTaken, Report, Synced, Welcome
+from tollgate.protocol.messages import Ailing, Claim, Forward, Gone, NameTaken, Report, Welcome
+from tollgate.runtime.net import gate_in
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
 _reports = msgspec.msgpack.Decoder(Report)
 _news = msgspec.msgpack.Decoder(Report | Gone)
-_orders = msgspec.msgpack.Decoder(Forward)
+_orders = msgspec.msgpack.Decoder(Forward | Claim)
 
 MAX_REPORT_BYTES = 2**20
 
@@ -45,41 +43,18 @@ class LeaderQuery(msgspec.Struct):
     url: Url
 
 
-@dataclass(slots=True, eq=False)
-class Attachment:
-    link: Connection
-    authorization: str
-    # Those that it speaks for.
-    workers: set[str] = field(default_factory=set)
-    # It is one worker's own, so its orders need no address.
-    is_single: bool = False
-
-
-class Presence(NamedTuple):
-    attachment: Attachment
-    boot: str
-    report: Report | None = None
-    # As it came, with any fields that this release does not know.
-    encoded: msgspec.Raw | None = None
-
-
 class Hub:
     def __init__(self, tokens: Tokens, lease_seconds: float, coordinators: Collection[str]) -> None:
-        self.epoch = 0
-        self.leader_url: str | None = None
         self._closed = False
-        self._tokens, self._coordinators = tokens, coordinators
-        self._lease = lease_seconds
-        # A listed leader has until then to connect.
-        self._unlisted_from = time.monotonic() + lease_seconds / BEATS_PER_LEASE
+        self._tokens, self._lease = tokens, lease_seconds
         self._workers: dict[str, Presence] = {}
         self._attachments: set[Attachment] = set()
-        self._leader: Attachment | None = None
-        self._leader_left_at = time.monotonic()
+        self.desks = Desks(self._workers, lease_seconds, coordinators)
 
-    @property
-    def led(self) -> bool:
-        return self._leader is not None
+    def beat(self) -> None:
+        self.drop_revoked()
+        for order in self.desks.beat():
+            self._forward(order)
 
     def reports(self) -> Iterator[Report]:
         return (worker.report for worker in self._workers.values() if worker.report)
@@ -94,9 +69,8 @@ class Hub:
 
     def close(self) -> None:
         """The leader goes first, so that it takes this for the cell's end and not for its workers'."""
-        if self._leader:
-            self._leader.link.drop()
-            self._leader = None
+        for desk in self.desks:
+            desk.dismiss()
         self._closed = True
         for attachment in self._attachments:
             attachment.link.drop()
@@ -110,11 +84,11 @@ class Hub:
                 for attachment in self._attachments:
                     if attachment.authorization == authorization:
                         attachment.link.drop()
-        if self._leader:
+        for leader in (desk.leader for desk in self.desks if desk.leader):
             try:
-                self._tokens.require(self._leader.authorization, "cluster")
+                self._tokens.require(leader.authorization, "cluster")
             except TollgateError:
-                self._leader.link.drop()
+                leader.link.drop()
 
     async def serve_machine(self, request: web.Request) -> web.StreamResponse:
         self._admit(request)
@@ -186,8 +160,8 @@ class Hub:
             # It has dialled again, and this came by the link that it gave up.
             if known.report and report.serial < known.report.serial:
                 return
-        self._place(report.worker, Presence(attachment, report.boot, report, encoded))
-        self._tell_leader(encoded)
+        self._place(report.worker, presence := Presence(attachment, report.boot, report, encoded))
+        self.desks.show(presence)
 
     def _place(self, worker: str, presence: Presence) -> None:
         if known := self._workers.get(worker):
@@ -199,47 +173,36 @@ class Hub:
         if gone.worker in attachment.workers:
             attachment.workers.discard(gone.worker)
             del self._workers[gone.worker]
-            self._tell_leader(gone)
+            for desk in self.desks:
+                desk.show_gone(gone)
 
     async def serve_leader(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
         query = msgspec.convert(dict(request.query), LeaderQuery, strict=False)
-        self._require_own(query.url)
-        # An epoch is not honoured for ever: a gate that was set up afresh counts from the start again.
-        if query.epoch < self.epoch and (self.led or time.monotonic() - self._leader_left_at < self._lease):
-            raise Conflict(f"this cell obeys the leader of epoch {self.epoch}")
+        desk = self.desks.open(gate_in(request))
+        desk.admit(query.epoch, query.url)
+        desk.absent_beats = 0
         socket = await _accept(request, MAX_BATCH_BYTES)
         leader = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
-        if self._leader:
-            self._leader.link.drop()
-        self._leader, self.epoch, self.leader_url = leader, query.epoch, query.url
-        for message in (*(each.encoded for each in self._workers.values() if each.report), Synced()):
-            leader.link.send(message)
+        self.desks.seat(desk, leader, query.epoch, query.url)
         log.info("a leader connected", epoch=query.epoch, url=query.url)
+
+        def receive(message: Forward | Claim) -> None:
+            if isinstance(message, Claim):
+                self.desks.claimed(desk, message)
+            else:
+                desk.note_order(message.worker)
+                self._forward(message)
+
         try:
-            await leader.link.run(_orders.decode, self._forward)
+            await leader.link.run(_orders.decode, receive)
         except LINK_ERRORS as error:
             log.warning("dropped the leader", error=describe(error))
         finally:
-            if self._leader is leader:
-                self._leader, self._leader_left_at = None, time.monotonic()
+            if desk.leader is leader:
+                self.desks.vacate(desk)
         await hang_up(socket)
         return socket
-
-    def _require_own(self, url: str) -> None:
-        """A copy of the gate, such as a backup that is being looked at, has the token and a higher epoch.
-
-        But while the coordinators move to new addresses, a restarted cell is led from an old one.
-        """
-        if url in self._coordinators:
-            self._unlisted_from = math.inf
-            self.epoch = self.epoch if self.leader_url in self._coordinators else 0
-        elif time.monotonic() < self._unlisted_from:
-            raise Conflict(f"{url} is not in this cell's cluster.coordinators: it serves another gate")
-
-    def _tell_leader(self, news: msgspec.Raw | Gone) -> None:
-        if self._leader:
-            self._leader.link.send(news)
 
     def _forward(self, forward: Forward) -> None:
         # If the worker has left, the leader is about to hear of it.

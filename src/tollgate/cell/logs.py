@@ -13,9 +13,10 @@ from aiohttp import web
 
 from tollgate.base.config import Name, Retention
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.protocol.messages import LOG_CHUNK_BYTES, NO_SUCH_LOG
 from tollgate.runtime.disk_watch import is_full
-from tollgate.runtime.net import json_response
+from tollgate.runtime.net import gate_in, json_response
 from tollgate.runtime.tokens import Tokens
 
 Number = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
@@ -31,6 +32,7 @@ class Address(msgspec.Struct):
     shard: Number
     worker: Name
     offset: Number
+    gate: Name
 
 
 class LogStore:
@@ -96,8 +98,10 @@ class LogStore:
                     Path(name).parent.rmdir()
 
     def _locate(self, request: web.Request) -> tuple[Path, int]:
-        at = msgspec.convert({**request.query, **request.match_info}, Address, strict=False)
-        folder = self._folder / str(at.build // BUILDS_PER_FOLDER)
+        given = {**request.query, **request.match_info, "gate": gate_in(request)}
+        at = msgspec.convert(given, Address, strict=False)
+        suffix = "" if at.gate == DEFAULT_GATE else f".{at.gate}"
+        folder = self._folder / f"{at.build // BUILDS_PER_FOLDER}{suffix}"
         return folder / f"{at.build}.{at.shard}.{at.worker}.log", at.offset
 
 

@@ -9,14 +9,15 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, ProcessCollector, generate_latest
 
 from tollgate.base.config import Config
+from tollgate.base.gates import DEFAULT_GATE, GATE_ROUTE
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
-from tollgate.cell.relay import Relay
+from tollgate.cell.relays import Relays
 from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
 from tollgate.runtime.disk_watch import DiskWatch
-from tollgate.runtime.net import client_session, json_errors, json_response, serve
+from tollgate.runtime.net import client_session, gate_in, json_errors, json_response, serve
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
@@ -36,12 +37,22 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
     disk = DiskWatch(dir)
     logs = LogStore(dir / "logs-v1", config.retention, tokens)
 
-    def status() -> CellStatus:
-        workers, problem = hub.workers, disk.problem or relay.problem
-        return CellStatus(name, hub.led, hub.epoch, workers, problem, relay.out_of_reach)
+    def status(gate: str = DEFAULT_GATE) -> CellStatus:
+        if not (desk := hub.desks.get(gate)):
+            return CellStatus(name, False, 0, hub.workers, disk.problem)
+        relay, others = relays.of(desk), (each for each in hub.desks if each.leader and each is not desk)
+        return CellStatus(
+            name,
+            desk.leader is not None,
+            desk.epoch,
+            hub.workers,
+            disk.problem or relay.problem,
+            relay.out_of_reach,
+            serves_others=not disk.problem and any(not relays.of(each).problem for each in others),
+        )
 
     async def health(request: web.Request) -> web.Response:
-        response = json_response(now := status(), 503 if now.error else 200)
+        response = json_response(now := status(gate_in(request)), 503 if now.error else 200)
         response.headers.update(padding_for(request))
         return response
 
@@ -55,28 +66,28 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
         return web.Response(body=generate_latest(registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async with client_session(config.security.tls_ca) as session:
-        relay = Relay(dir / "packs", session, tokens, lambda: hub.leader_url)
-        registry = _metrics(hub, relay)
+        beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
+        coordinators = config.cluster.coordinators.values()
+        relays = Relays(hub.desks, dir / "packs", session, tokens, coordinators, beat_seconds)
+        registry = _metrics(hub, relays)
         app = web.Application(middlewares=[json_errors])
         app.router.add_get(MACHINE_PATH, hub.serve_machine)
         app.router.add_get(WORKER_PATH, hub.serve_worker)
-        app.router.add_get(LEADER_PATH, hub.serve_leader)
-        app.router.add_get(LOG_PATH, logs.read)
-        app.router.add_post(LOG_PATH, logs.append)
-        app.router.add_get("/packs/{tail:.*}", relay.handle)
-        app.router.add_get("/healthz", health)
+        for gate in ("", GATE_ROUTE):
+            app.router.add_get(gate + LEADER_PATH, hub.serve_leader)
+            app.router.add_get(gate + LOG_PATH, logs.read)
+            app.router.add_post(gate + LOG_PATH, logs.append)
+            app.router.add_get(gate + "/packs/{tail:.*}", relays.handle)
+            app.router.add_get(gate + "/healthz", health)
         app.router.add_get("/metrics", metrics)
         peers = [url for other, url in config.cluster.cells.items() if other != name]
-        beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
         async with serve(app, config.cluster.cells[name], config.security, BACKLOG):
             try:
                 await race(
                     logs.keep_tidy(),
                     disk.run(),
                     make_room(),
-                    relay.watch_leader(
-                        lambda: hub.led, {*config.cluster.coordinators.values()}, beat_seconds
-                    ),
+                    relays.run(),
                     _watch(hub, status, session, peers, beat_seconds),
                 )
             finally:
@@ -94,7 +105,7 @@ async def _watch(
     ailing = 0
     while True:
         await asyncio.sleep(beat_seconds)
-        hub.drop_revoked()
+        hub.beat()
         ailing = 0 if status().can_serve else ailing + 1
         if ailing >= AILING_BEATS:
             # A peer that is silent must not hold the workers up, so it has only part of a beat.
@@ -103,16 +114,16 @@ async def _watch(
                 hub.tell_workers_it_ails()
 
 
-def _metrics(hub: Hub, relay: Relay) -> CollectorRegistry:
+def _metrics(hub: Hub, relays: Relays) -> CollectorRegistry:
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
-    registry.register(relay.received)
-    registry.register(relay.sent)
+    registry.register(relays.received)
+    registry.register(relays.sent)
     for name, meaning, read in (
         ("workers", "Workers attached to this cell.", lambda: hub.workers),
         ("busy_workers", "Those that hold a shard.", lambda: sum(bool(each.held) for each in hub.reports())),
-        ("led", "1 while a leader is connected.", lambda: hub.led),
-        ("epoch", "The epoch of the last leader that connected.", lambda: hub.epoch),
+        ("led", "1 while a leader is connected.", lambda: any(desk.leader for desk in hub.desks)),
+        ("epoch", "The epoch of the last leader that connected.", lambda: hub.desks.default.epoch),
     ):
         Gauge(f"tollgate_cell_{name}", meaning, registry=registry).set_function(read)
     return registry

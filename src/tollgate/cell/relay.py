@@ -38,6 +38,13 @@ def _byte_counter(direction: str, meaning: str) -> Counter:
     return counter
 
 
+def byte_counters() -> tuple[Counter, Counter]:
+    return (
+        _byte_counter("received", "Bytes of packs from the leader."),
+        _byte_counter("sent", "Bytes of packs to machines. An answer that breaks off counts in full."),
+    )
+
+
 def _kind(path: str) -> str:
     return path.partition("?")[0].partition("/")[0]
 
@@ -57,6 +64,7 @@ class Relay:
         session: aiohttp.ClientSession,
         tokens: Tokens,
         leader_url: Callable[[], str | None],
+        counters: tuple[Counter, Counter] | None = None,
     ) -> None:
         self._folder = folder
         self._session = session
@@ -67,10 +75,7 @@ class Relay:
         self._streams: dict[str, _Copy] = {}
         self._trees = ResponseCache[TreeRequest](self._download_whole)
         self._sources = ResponseCache[SourceRequest](self._download_whole)
-        self.received = _byte_counter("received", "Bytes of packs from the leader.")
-        self.sent = _byte_counter(
-            "sent", "Bytes of packs to machines. An answer that breaks off counts in full."
-        )
+        self.received, self.sent = counters or byte_counters()
 
     @property
     def problem(self) -> str | None:

@@ -12,8 +12,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
+from tollgate.core import giving_way, rules, stalls
 from tollgate.core import records as r
-from tollgate.core import rules, stalls
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
 from tollgate.core.diffs.slow_bases import leave_slow_bases
@@ -373,6 +373,11 @@ class Gate:
             for other in state.live():
                 if pause.change == r.MAIN or pause.change in state.members(other):
                     ledger.cancel(other, pause.reason)
+
+    def give_way(self, now: float, workers: int) -> None:
+        """Another gate is owed so many of this one's workers."""
+        for build in giving_way.most_speculative(self.state, workers):
+            self._at(now).cancel(build, giving_way.WHY)
 
     def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""

@@ -26,6 +26,7 @@ from tollgate.protocol.messages import (
     LEADER_PATH,
     LOG_PATH,
     NO_SUCH_LOG,
+    Claim,
     Forward,
     Gone,
     Order,
@@ -46,8 +47,8 @@ class LogReply(NamedTuple):
     data: bytes
 
 
-News = Report | Gone | Synced | LinkEnded
-_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced)
+News = Report | Gone | Synced | Claim | LinkEnded
+_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced | Claim)
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
@@ -77,6 +78,10 @@ class Cells:
         # Without a link the order is dropped, and the next link begins with a report from every worker.
         if link := self._links.get(cell):
             link.send(Forward(worker=worker, order=msgspec.Raw(msgspec.msgpack.encode(order))))
+
+    def claim(self, cell: str, claim: Claim) -> None:
+        if link := self._links.get(cell):
+            link.send(claim)
 
     async def dial(self, cell: str, heard: Callable[[str, News], None]) -> None:
         """Stays connected to `cell` for good."""

@@ -66,7 +66,7 @@ def _pick(
     """
     if stock.free < count:
         return []
-    barred = _barred(dispatch, roster, copies)
+    barred = barred_machines(dispatch, roster, copies)
     live, free = stock.outside(barred)
     if free < count <= live:
         return []
@@ -94,7 +94,7 @@ def choose_stand_in(
     return next(iter(_pick(again, roster, others, roster.stock().able_to(request.needs(shard)), 1)), None)
 
 
-def _barred(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> set[str]:
+def barred_machines(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> set[str]:
     doubtful = doubtful_machines(roster) if dispatch.attempt > 1 else ()
     hanging = (machine for copy in copies for machine in copy.silent_on)
     # A failing machine's trial is one build.

@@ -32,6 +32,9 @@ class PoolListener(Protocol):
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""
 
+    def give_way(self, workers: int) -> None:
+        """Another gate is owed so many of this one's workers. Builds should be cancelled to free them."""
+
     def hang_limit(self, shard: int) -> HangLimit:
         """By the passes of that shard that were reported so far."""
 

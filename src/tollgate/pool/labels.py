@@ -15,6 +15,10 @@ def as_abilities(labels: Iterable[str]) -> Abilities:
     return Abilities(f"label:{label}" for label in labels)
 
 
+def labels_in(needs: Abilities) -> tuple[str, ...]:
+    return tuple(sorted(need.removeprefix("label:") for need in needs if need.startswith("label:")))
+
+
 def wanted_by_label(jobs: Sequence[Job], workers: float) -> dict[str, int]:
     """Each label's share of so many workers, in whole builds."""
     shards = [job for job in jobs for _ in range(job.shards)]

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import cached_property
 
-from msgspec.structs import fields
+from msgspec.structs import fields, replace
 
 from tollgate.base.config import Config, Job
 from tollgate.core.effects import Dispatch
@@ -41,8 +41,9 @@ class Orders:
             job_digest=self._job_digest,
             epoch=self._epoch,
             limit=self._limits[shard],
+            gate=self._config.gate,
         )
-        return Start(
+        order = Start(
             held=held,
             attempt=dispatch.attempt,
             job=job,
@@ -53,6 +54,7 @@ class Orders:
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
         )
+        return replace(order, tenant=tenant) if (tenant := self._config.tenant) else order
 
     def request(self, dispatch: Dispatch, ticket: Ticket) -> Request:
         request = Request(dispatch, ticket)
@@ -79,7 +81,7 @@ class Orders:
         limit = self._limits[held.shard]
         if held.limit is None or held.ending or held.limit == limit or held.limit.is_close(limit):
             return None
-        return Limit(build=held.build, limit=limit)
+        return Limit(build=held.build, limit=limit, gate=held.gate)
 
     def relearn_limit(self, shard: int) -> bool:
         """Whether it changed. Only a marked change counts: it goes to every worker that runs that shard."""

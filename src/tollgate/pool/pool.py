@@ -2,6 +2,7 @@
 
 import asyncio
 import codecs
+import time
 from collections import deque
 from collections.abc import Iterable
 
@@ -13,10 +14,11 @@ from tollgate.core.effects import Dispatch
 from tollgate.core.model import Build, LabelLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.cells import Cells, News
+from tollgate.pool.fairness import Fairness
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.roster import MachineSummary
 from tollgate.pool.scheduler import Scheduler
-from tollgate.protocol.messages import LOG_CHUNK_BYTES, Gone, Report, Synced
+from tollgate.protocol.messages import LOG_CHUNK_BYTES, Claim, Gone, Report, Synced
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 
@@ -49,6 +51,7 @@ class Pool:
         self._cells = Cells(config.cluster, tokens, session, epoch, url)
         self._scheduler = Scheduler(config, epoch, listener, self._cells.send)
         self._reconciler, self._roster = self._scheduler.reconciler, self._scheduler.roster
+        self._fairness, self._drained = self._scheduler.fairness, set[str]()
         self._cell_names = tuple(config.cluster.cells)
         self._unheard_cells = set(self._cell_names)
         self._age_seconds, self._lease_seconds = 0.0, config.cluster.worker_lease_seconds
@@ -91,6 +94,8 @@ class Pool:
             notices.append(
                 f"builds wait for workers that understand {', '.join(unmet)}: upgrade more of them"
             )
+        if self._fairness and (notice := self._fairness.notice):
+            notices.append(notice)
         sick, machines = self._roster.sick(), self._roster.machines.values() if self._roster.required else ()
         outdated = [(machine.name, why) for machine in machines if (why := self._roster.outdated(machine))]
         for is_out, what in ((True, "out of service"), (False, "avoided")):
@@ -119,7 +124,8 @@ class Pool:
 
     def set_drained(self, machines: set[str]) -> None:
         """These finish what they hold, and get nothing new."""
-        self._roster.set_drained(machines)
+        self._drained = machines
+        self._roster.set_drained(machines | self._fairness.drained if self._fairness else machines)
         self._woken.set()
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
@@ -151,8 +157,24 @@ class Pool:
             self._reconciler.gone(cell, news.worker, silent=news.silent)
         elif isinstance(news, Synced):
             self._unheard_cells.discard(cell)
+            if self._fairness:
+                self._cells.claim(cell, self._fairness.claim)
+        elif isinstance(news, Claim):
+            if self._fairness:
+                self._fairness.heard(cell, news)
+                self.set_drained(self._drained)
         else:
             self._reconciler.cut(cell, silent=news.silent)
+            if self._fairness:
+                self._fairness.cut(cell)
+
+    def _share(self, fairness: Fairness) -> None:
+        if fairness.revise(time.time(), self._scheduler.wanted, self._drained):
+            for cell in self._cell_names:
+                self._cells.claim(cell, fairness.claim)
+        # Until it has heard of them all, its part seems smaller than it is.
+        if self.knows_all_machines and (workers := fairness.to_give_up(TICK_SECONDS, self._scheduler.held)):
+            self._listener.give_way(workers)
 
     async def _keep_time(self) -> None:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""
@@ -162,11 +184,16 @@ class Pool:
             if self._age_seconds >= ROLL_CALL_SECONDS and not self._inbox:
                 self._unheard_cells.clear()
             self._reconciler.tick(TICK_SECONDS, blind=not self._cells.connected)
+            if self._fairness:
+                self._share(self._fairness)
             self._announce()
             self._woken.set()
 
     def _announce(self) -> None:
-        counts = (self._roster.live, self._roster.live_machines, self._roster.label_limit())
+        limit = self._roster.label_limit()
+        if self._fairness:
+            limit = self._fairness.limit(limit)
+        counts = (self._roster.live, self._roster.live_machines, limit)
         if not self._unheard_cells and counts != self._announced:
             self._announced = counts
             self._listener.pool_changed(*counts)

@@ -180,15 +180,18 @@ class WorkerReconciler:
             self._follow(wanted[0], held)
         elif cell:
             if held and not self.handover.spares(name, held, self._now):
-                self._send(cell, name, Stop(build=held.build))
+                self._send(cell, name, Stop(build=held.build, gate=held.gate))
             if wanted and wanted[0].awaits(wanted[1]):
                 self._missing(*wanted, worker, cell)
         # If that freed the worker, it is listed to be compared again.
-        self.roster.mark(worker, busy=worker.awaited or is_leaving or held is not None or wanted is not None)
+        is_spoken_for = worker.awaited or is_leaving or worker.report.taken
+        self.roster.mark(worker, busy=is_spoken_for or held is not None or wanted is not None)
 
     def _missing(self, placement: Placement, shard: int, worker: Worker, cell: str) -> None:
         is_offered = placement.stage is Stage.OFFERED or shard in placement.moved
-        if shard not in placement.unseen or (worker.report.leaving and is_offered):
+        if worker.report.taken and (is_offered or shard not in placement.unseen):
+            self._lose_shard(placement, shard, f"another gate took worker {worker.name}", died=False)
+        elif shard not in placement.unseen or (worker.report.leaving and is_offered):
             self._worker_lost(placement, shard, "came back without its shard")
         elif not is_offered:
             # Not at once: the report may be an old one, from a cell that was paused.

@@ -46,6 +46,7 @@ class Roster:
         self.workers: dict[str, Worker] = {}
         # With those that lost their last worker a short while ago.
         self.machines: dict[str, Machine] = {}
+        # Not those that another gate has taken.
         self.busy: set[str] = set()
         # By name, the machines whose last few builds may all have gone wrong. `machine_health` keeps it.
         self.on_a_streak: set[str] = set()
@@ -119,7 +120,7 @@ class Roster:
 
     def mark(self, worker: Worker, *, busy: bool) -> None:
         name, bay = worker.name, worker.bay
-        if busy:
+        if busy and not worker.report.taken:
             self.busy.add(name)
         else:
             self.busy.discard(name)
@@ -132,6 +133,20 @@ class Roster:
 
     def stock(self, withheld: frozenset[Worker] = frozenset()) -> Stock:
         return Stock(list(self._racks.values()), self.machines, withheld)
+
+    def learn_labels(self, labels: Set[str]) -> None:
+        """Another gate's jobs ask for these, so the workers that have them are used last."""
+        if labels <= self._labels:
+            return
+        self._labels.update(labels)
+        for machine in self.machines.values():
+            for name, worker in machine.workers.items():
+                old, worker.bay = worker.bay, self._bay_for(machine, worker.report)
+                old.workers -= 1
+                worker.bay.workers += 1
+                if old.free.pop(name, None):
+                    worker.bay.free[name] = worker
+            self._recount(machine)
 
     def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
         stock = self.stock()
@@ -183,7 +198,7 @@ class Roster:
             name=machine.name,
             cell=next((worker.cell for worker in machine.workers.values() if worker.cell), None),
             workers=len(machine.workers),
-            busy=sum(name in self.busy for name in machine.workers),
+            busy=sum(name in self.busy or each.report.taken for name, each in machine.workers.items()),
             drained=machine.name in self._drained,
             quarantined=why if machine.out_of_service else self.outdated(machine),
             slow=None if machine.out_of_service else why,
@@ -197,13 +212,16 @@ class Roster:
         if machine is None:
             machine = self.machines[report.machine] = Machine(report.machine)
         self._vacant_until.pop(machine, None)
-        if (rack := self._rack_for(report)) not in machine.bays:
-            machine.bays[rack] = Bay(machine, rack)
-        worker = Worker(report.worker, machine, machine.bays[rack], report, cell)
+        worker = Worker(report.worker, machine, self._bay_for(machine, report), report, cell)
         self.workers[worker.name] = machine.workers[worker.name] = worker
         worker.bay.workers += 1
         self._recount(machine)
         return worker
+
+    def _bay_for(self, machine: Machine, report: Report) -> Bay:
+        if (rack := self._rack_for(report)) not in machine.bays:
+            machine.bays[rack] = Bay(machine, rack)
+        return machine.bays[rack]
 
     def _rack_for(self, report: Report) -> Rack:
         labels = self._labels.intersection(report.labels)

@@ -5,7 +5,8 @@ import heapq
 from tollgate.base.config import Config
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
-from tollgate.pool.choice import choose_workers, waits_for_another_machine
+from tollgate.pool.choice import barred_machines, choose_workers, waits_for_another_machine
+from tollgate.pool.fairness import Fairness
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
@@ -22,9 +23,18 @@ class Scheduler:
     def __init__(self, config: Config, epoch: int, listener: PoolListener, send: Send) -> None:
         self.reconciler = WorkerReconciler(config, epoch, listener, send, requeue=self._enqueue)
         self.roster = self.reconciler.roster
+        self.fairness = Fairness(config, epoch, self.roster) if config.tenant else None
         self._queued: dict[int, Request] = {}
         # By what their builds need.
         self._lines: dict[tuple[Abilities, ...], Line] = {}
+
+    @property
+    def held(self) -> int:
+        return len(self.reconciler.placements.by_worker)
+
+    @property
+    def wanted(self) -> int:
+        return self.held + sum(len(request.shards) for request in self._queued.values())
 
     def dispatch(self, dispatch: Dispatch, ticket: Ticket) -> None:
         if dispatch.build not in self.reconciler.placements.by_build:
@@ -50,8 +60,11 @@ class Scheduler:
         Only builds with other needs go past one that has to wait, on workers that it can spare. A copy that
         waits for another machine is passed over too, while its twin runs.
         """
+        fairness, waits = self.fairness, False
         if not self._queued:
             self._lines.clear()
+            if fairness:
+                fairness.ends_wait()
             return False
         reconciler = self.reconciler
         for build in reconciler.handover.inherited.keys() & self._queued.keys():
@@ -59,7 +72,7 @@ class Scheduler:
                 self._queued[build] = request
         lines, served = dict(self._lines), 0
         passed_over: list[Request] = []
-        withheld = frozenset[Worker]()
+        withheld = fairness.withheld() if fairness else frozenset[Worker]()
         while served < BUILDS_PER_CALL and (waiting := [needs for needs, line in lines.items() if line]):
             line = lines[needs := min(waiting, key=lambda each: lines[each][0])]
             priority, build = line[0]
@@ -68,6 +81,8 @@ class Scheduler:
                 heapq.heappop(line)
                 served += 1
                 continue
+            if fairness and fairness.must_wait(self.held):
+                break
             stock = self.roster.stock(withheld)
             copies = reconciler.placements.of_tree(queued.dispatch.tree)
             if waits_for_another_machine(queued, stock, copies):
@@ -77,9 +92,16 @@ class Scheduler:
                 heapq.heappop(line)
                 reconciler.offer(self._queued.pop(build), choice.workers)
                 served += 1
+                if fairness and not waits and fairness.ends_wait():
+                    withheld = fairness.withheld()
             else:
                 withheld = withheld.union(choice.kept)
                 del lines[needs]
+                if fairness and not waits:
+                    waits = True
+                    fairness.waits(queued, barred_machines(queued.dispatch, self.roster, copies), self.held)
+        if fairness and not waits:
+            fairness.ends_wait()
         for request in passed_over:
             self._enqueue(request)
         return served == BUILDS_PER_CALL

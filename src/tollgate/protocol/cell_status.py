@@ -20,10 +20,12 @@ class CellStatus(msgspec.Struct, omit_defaults=True):
     error: str | None = None
     # While it can't connect to the leader: the addresses of all the coordinators that it can't connect to.
     out_of_reach: tuple[str, ...] = ()
+    # The fields above concern the gate that was asked about. This is whether it can serve any other.
+    serves_others: bool = False
 
     @property
     def can_serve(self) -> bool:
-        return self.led and not self.error
+        return (self.led and not self.error) or self.serves_others
 
 
 def padding_for(request: web.Request) -> dict[str, str]:

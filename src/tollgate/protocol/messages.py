@@ -6,6 +6,8 @@ closer to what it wants. So a message may be lost or repeated: the next report p
     machine ──Report, Gone──> cell ──Report, Gone, Synced──> leader
     machine <──Forward, NameTaken, Ailing── cell <──Forward── leader
 
+Leaders of gates that share the cells also send each other a `Claim` through them.
+
 Releases may be mixed. A new field has a default, a cell passes on fields that it does not know, and any
 node skips a message that it can't read. `abilities.py` keeps a `Start` from workers that would misread it.
 A worker may put a new kind of value in an old field only if its order asked for that.
@@ -16,6 +18,7 @@ from typing import Literal
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
+from tollgate.base.gates import DEFAULT_GATE, Tenant
 from tollgate.core.model import Focus, Outcome, Symptom
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
@@ -30,6 +33,8 @@ NO_SUCH_LOG = 204
 LOG_CHUNK_BYTES = 256 * 1024
 # A job that begins within this time is not worth two more reports.
 PREPARING_SECONDS = 1.0
+# Stands in the place of a label.
+ANY_WORKER = ""
 
 
 class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, gc=False):
@@ -74,6 +79,7 @@ class Held(Message, frozen=True, kw_only=True):
     aborted: bool = False
     # The cell, the leader or a server behind them is the cause of `error`.
     server_at_fault: bool = False
+    gate: Name = DEFAULT_GATE
 
     @property
     def fault(self) -> Literal["tree", "machine", "server"]:
@@ -93,6 +99,8 @@ class Report(Message, frozen=True, kw_only=True):
     # See `abilities.py`.
     abilities: frozenset[str] = frozenset()
     labels: tuple[Name, ...] = ()
+    # A cell puts this in the place of `held`, for the leaders of the other gates.
+    taken: bool = False
 
 
 class Gone(Message, frozen=True, kw_only=True):
@@ -117,12 +125,14 @@ class Start(Message, frozen=True, kw_only=True):
     patience: int = 1
     # A worker that does not know this field confirms no test, like a job that ignores it.
     focus: Focus | None = None
+    tenant: Tenant = Tenant()
 
 
 class Stop(Message, frozen=True, kw_only=True):
     """Cancels a shard that is running, and acknowledges one that has ended."""
 
     build: int
+    gate: str = DEFAULT_GATE
 
 
 class Limit(Message, frozen=True, kw_only=True):
@@ -130,9 +140,36 @@ class Limit(Message, frozen=True, kw_only=True):
 
     build: int
     limit: HangLimit
+    gate: str = DEFAULT_GATE
 
 
 Order = Start | Stop | Limit
+
+
+class Need(Message, frozen=True, kw_only=True):
+    """A gate's most urgent build, which is within its share and has found no workers."""
+
+    # Only puts the gates' needs in order.
+    since: float
+    # Labels, and how many workers must have them.
+    groups: tuple[tuple[tuple[str, ...], int], ...]
+    # Machines that it won't use.
+    avoid: frozenset[str] = frozenset()
+    # Other gates should cancel builds for it, if they hold more than their shares.
+    is_owed: bool = False
+
+
+class Claim(Message, frozen=True, kw_only=True):
+    """All that a gate asks of a shared pool. A cell sends an empty one for a leader that has gone."""
+
+    gate: str
+    # Its leader's epoch, and a serial.
+    version: tuple[int, int] = (0, 0)
+    share: float = 1.0
+    # By label: the workers that its builds hold or wait for.
+    wanted: dict[str, int] = {}
+    need: Need | None = None
+    drained: frozenset[str] = frozenset()
 
 
 class Ailing(Message, frozen=True):

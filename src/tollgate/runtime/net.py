@@ -17,6 +17,7 @@ from yarl import URL
 
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 
 # A request's head must arrive within this time, which also bounds an idle connection. It is longer than
 # aiohttp's clients keep one. Its body must then grow by LEAST_BODY_BYTES in each such period.
@@ -134,6 +135,11 @@ def proxy_for(url: URL) -> str | None:
     return (
         None if urllib.request.proxy_bypass(url.host or "") else urllib.request.getproxies().get(url.scheme)
     )
+
+
+def gate_in(request: web.Request) -> str:
+    """For a handler that is routed both with `GATE_ROUTE` and without."""
+    return request.match_info.get("gate", DEFAULT_GATE)
 
 
 def json_response(body: object, status: int = 200) -> web.Response:

@@ -21,12 +21,13 @@ _INIT_FILES = (CONFIG_FILE, SQLITE_FILE, "tokens", "tls", "worker.env")
 
 
 def gate_paths(config_file: Path, config: Config) -> list[Path]:
-    """The configuration and what it names: tokens, the key, the embedded store and a local origin."""
-    security, url, folder = config.security, config.repo.url, config_file.resolve().parent
-    origin = unquote(url.removeprefix("file://")) if url.startswith("file://") else url
-    # Git also finds a repository by its name without `.git`.
-    names = [security.tokens_dir, security.tls_key, origin, f"{origin}.git", *security.hide_from_jobs]
-    names.append(config.repo.signing_key)
+    """The configuration and what it names: tokens, the key, the embedded store and local origins."""
+    security, folder = config.security, config_file.resolve().parent
+    names = [security.tokens_dir, security.tls_key, config.repo.signing_key, *security.hide_from_jobs]
+    for url in config.origins:
+        origin = unquote(url.removeprefix("file://")) if url.startswith("file://") else url
+        # Git also finds a repository by its name without `.git`.
+        names += [origin, f"{origin}.git"]
     if not config.cluster.stores:
         names += [config.cluster.sqlite_file + suffix for suffix in ("", "-wal", "-shm")]
     # A whole folder stays hidden while its files are replaced, but another's files must stay in sight.

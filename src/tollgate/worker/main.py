@@ -19,10 +19,10 @@ from tollgate.worker.link.channel import Door
 from tollgate.worker.link.switchboard import Switchboard
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
+from tollgate.worker.quarters import CACHE
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 from tollgate.worker.shard import Host
 
-CACHE = "cache"
 ISOLATED = Isolation()
 
 

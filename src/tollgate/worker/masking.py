@@ -7,8 +7,8 @@ from collections.abc import Iterable, Mapping
 from tollgate.base.config import Job
 from tollgate.base.redaction import SIGNED_LINK
 from tollgate.runtime.logins import SHORTEST_TOKEN
-from tollgate.worker.job_secrets import SHORTEST_SECRET, secrets_among, secrets_set_by
 from tollgate.worker.printed_secrets import MASK, PrintedSecrets
+from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, secrets_among, secrets_set_by
 
 LONGEST_URL_BYTES = 8192
 # Each costs a search of all output, and a job may trace ever new ones.

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import functools
 import secrets
 
 import structlog
@@ -13,8 +12,8 @@ from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol import abilities
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
-from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.link.tether import Tether
+from tollgate.worker.quarters import Quarters
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.shard import Host, Shard
 
@@ -54,10 +53,7 @@ class Node:
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
         self._last_was_servers = False
-
-    @functools.cached_property
-    def workspace(self) -> Workspace:
-        return Workspace(self._host.cache, self._host.dir / self._name)
+        self._quarters = Quarters(name, host)
 
     async def run(self, drain: asyncio.Event) -> None:
         """Once `drain` is set, it says that it is leaving, and returns when it is done with its shard."""
@@ -102,13 +98,12 @@ class Node:
         if isinstance(order, Start):
             if self._held is None and not self._leaving.is_set():
                 self._held, self._stopped = order.held, False
-                self._shard = Shard(
-                    order, self._host, self.workspace, self._name, self._tether, self._report_news
-                )
+                host, workspace = self._quarters.enter(order.held.gate, order.tenant)
+                self._shard = Shard(order, host, workspace, self._name, self._tether, self._report_news)
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))
                 self._work.add_done_callback(self._work_ended)
             self._tether.send(self.report())
-        elif self._held and self._held.build == order.build:
+        elif self._held and (self._held.gate, self._held.build) == (order.gate, order.build):
             if isinstance(order, Limit):
                 self._set_limit(order.limit)
                 return
@@ -120,7 +115,7 @@ class Node:
 
     def left(self, cell: str) -> None:
         # A download from a frozen cell would keep this machine's other fetches waiting.
-        self._host.cache.downloads.abandon(cell)
+        self._quarters.abandon(cell)
 
     def interrupt(self) -> None:
         """Kills the job, if one is running. Only once: a second cancellation would cut its clean-up short."""
@@ -160,6 +155,7 @@ class Node:
         self._shipments.add(shipment)
         shipment.add_done_callback(self._shipments.discard)
         try:
+            await self._quarters.make_room()
             self._amend(ending=await self._run(shard))
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)

@@ -5,7 +5,7 @@ import re
 from collections.abc import Callable, Collection, Iterable, Iterator
 from typing import NamedTuple
 
-from tollgate.worker.job_secrets import SHORTEST_SECRET, is_secret
+from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, is_secret
 
 MASK = b"***"
 MOST_HELD_BYTES, LONGEST_LABEL_BYTES = 2**16, 100

@@ -5,13 +5,14 @@ import contextlib
 import os
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
 from tollgate.core.model import Outcome
@@ -60,6 +61,9 @@ class Host:
     session: aiohttp.ClientSession
     tokens: Tokens
     sandbox: Sandbox
+    # For `Quarters`.
+    sandboxes: dict[tuple[str, Tenant], Sandbox] = field(default_factory=dict)
+    other_caches: dict[Path, ObjectCache] = field(default_factory=dict)
 
 
 class Shard:
@@ -113,6 +117,8 @@ class Shard:
         await self._prepare_or_blame(runner)
         held = self._order.held
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
+        if held.gate != DEFAULT_GATE:
+            facts["gate"] = held.gate
         self._history.note("start", **facts)
         logged = "error"
         runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
@@ -168,7 +174,11 @@ class Shard:
 
     async def _ship_to(self, cell: str) -> bool:
         held = self._order.held
-        url = cell + LOG_PATH.format(build=held.build, shard=held.shard, worker=self._worker)
+        url = (
+            cell
+            + gate_path(held.gate)
+            + LOG_PATH.format(build=held.build, shard=held.shard, worker=self._worker)
+        )
 
         async def upload(offset: int, data: bytes) -> int:
             async with self._host.session.post(
@@ -276,7 +286,7 @@ class Shard:
 
     async def _fetch_from_any_cell(self, fetch: Fetch) -> None:
         async def fetch_from(cell: str) -> bool:
-            await fetch(cell)
+            await fetch(cell + gate_path(self._order.held.gate))
             return True
 
         give_up_at = None

@@ -127,6 +127,9 @@ class Leader:
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         self.gate.build_aborted(self._clock(), build, why, machine)
 
+    def give_way(self, workers: int) -> None:
+        self.gate.give_way(self._clock(), workers)
+
     def hang_limit(self, shard: int) -> HangLimit:
         return self.gate.hang_limit(shard)
 

@@ -23,7 +23,8 @@ def gate_secrets(tokens_dir: Path) -> set[str]:
             # A password in a malformed line may hold what looks like a comment.
             words += (word for word in tokens.text(path.name).split() if "://" in word)
     with contextlib.suppress(TollgateError):
-        words += login_secrets(load_config(tokens_dir.parent / CONFIG_FILE).repo.url)
+        for url in load_config(tokens_dir.parent / CONFIG_FILE).origins:
+            words += login_secrets(url)
     return {
         secret for word in words for secret in (login_secrets(word) if "://" in word else [word]) if secret
     }

@@ -10,6 +10,7 @@ import pwd
 import subprocess
 import tempfile
 from pathlib import Path
+from urllib.parse import quote
 
 from tollgate.base.errors import TollgateError
 from tollgate.worker.sandbox.mounts import Mounts
@@ -48,7 +49,8 @@ def require_separate_homes(user: str | None) -> None:
                 )
 
 
-def give_own_home(mounts: Mounts, user: str | None) -> None:
+def give_own_home(mounts: Mounts, user: str | None) -> list[Path]:
+    """Returns the caches."""
     home = home_of(user)
     homes = {home} if user else {each.resolve() for each in account_homes()}
     _prepare_home(user)
@@ -68,6 +70,17 @@ def give_own_home(mounts: Mounts, user: str | None) -> None:
     mounts.exempt(
         path for path in (*shared, Path(tempfile.gettempdir())) if Path(os.path.realpath(path)) not in homes
     )
+    return shared
+
+
+def swap_caches(mounts: Mounts, caches: list[Path], folder: Path, user: str | None) -> None:
+    """The account's caches hold one repository's sources and outputs. Another's are kept in `folder`."""
+    folder.parent.mkdir(mode=0o700, exist_ok=True)
+    for cache in {path.resolve() for path in caches if path.is_dir()} - {home_of(user)}:
+        (stand_in := folder / quote(str(cache), safe="")).mkdir(parents=True, exist_ok=True)
+        if user:
+            os.chown(stand_in, *pwd.getpwnam(user)[2:4])
+        mounts.swap(cache, stand_in)
 
 
 def own_places(mounts: Mounts, user: str | None) -> dict[str, str]:

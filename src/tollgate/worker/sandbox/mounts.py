@@ -21,13 +21,15 @@ class Access(Enum):
     SCRATCH = "scratch"
     # A new folder of the job's own, on disk. See `freeze_entries`.
     OWN = "own"
+    # Another folder takes its place. See `swap`.
+    SWAPPED = "swap"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
     READ = "read"
     WRITE = "write"
 
 
-EMPTIED = (Access.HIDDEN, Access.SCRATCH, Access.OWN)
+EMPTIED = (Access.HIDDEN, Access.SCRATCH, Access.OWN, Access.SWAPPED)
 UNMOVABLE = ("/sys/", "/proc/")
 
 
@@ -48,6 +50,7 @@ class Mounts:
         self._texts: dict[str, str] = {}
         self._guarded: set[str] = set()
         self._exempt: set[str] = set()
+        self._stand_ins: dict[str, str] = {}
         self._frozen: set[str] = set()
         self._fixed_links: set[str] = set()
         self._fixed_folders: set[str] = set()
@@ -63,6 +66,10 @@ class Mounts:
     def exempt(self, paths: Iterable[Path]) -> None:
         """Lets the job write these for good, where only a `guard` would keep it from that."""
         self._exempt.update(self._existing(paths))
+
+    def swap(self, folder: Path, stand_in: Path) -> None:
+        """If the job could write `folder` for good, it finds `stand_in` there instead."""
+        self._stand_ins |= dict.fromkeys(self._existing([folder]), str(stand_in))
 
     def fix_links(self, links: Iterable[Path]) -> None:
         """The job can't point them elsewhere."""
@@ -100,6 +107,7 @@ class Mounts:
         steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
             is_large = f"{path}/".startswith(self._on_disk)
+            steps += [("use_layer", self._stand_ins[path], "")] if own == Access.SWAPPED else []
             for action in self._actions(path, own, around[path], path in roomy):
                 steps += [("copy_on_disk" if action == "copy" and is_large else action, path, "")]
         steps += [("link", link, target) for link, target in self._links.items()]
@@ -139,6 +147,7 @@ class Mounts:
         }
         access |= dict.fromkeys(guarded, Access.COPY)
         access |= {path: Access.WRITE for path in exempt if self._access_to(path) == Access.COPY}
+        access |= {path: Access.SWAPPED for path in self._stand_ins if self._access_to(path) == Access.WRITE}
         for folder in sorted(self._frozen):
             if (inherited := self._access_to(folder)) == Access.COPY or (
                 inherited == Access.WRITE and folder not in access
@@ -170,7 +179,7 @@ class Mounts:
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
         is_file = path in self._files
         if access in EMPTIED and is_file:
-            if path in self._texts or inherited in (Access.HIDDEN, Access.SCRATCH):
+            if path in self._texts or inherited in (Access.HIDDEN, Access.SCRATCH, Access.SWAPPED):
                 return []
             return ["put" if inherited == Access.OWN else "blank"]
         if inherited == Access.OWN and (access == Access.SCRATCH or (access == Access.COPY and is_file)):

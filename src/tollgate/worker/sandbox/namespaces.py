@@ -228,6 +228,10 @@ class _Mounter:
     def use_layer(self, folder: str) -> None:
         self._layer = self._original(folder)
 
+    def swap(self, folder: str) -> None:
+        """Shows the layer alone, which the job may write."""
+        _bind(str(self._layer), folder)
+
     def lay_over(self, folder: str) -> None:
         """Shows the layer beneath what `folder` holds. Whatever the job writes stays in `folder`."""
         (work := self._new_name(self._disk)).mkdir()

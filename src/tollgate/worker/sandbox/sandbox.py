@@ -6,6 +6,7 @@ its network, stay as they are, since jobs keep their caches and services there.
 """
 
 import contextlib
+import copy
 import os
 import pwd
 import re
@@ -24,6 +25,7 @@ from msgspec import Struct
 import tollgate
 from tollgate.base.config import CONFIG_FILE, load_config
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE, Tenant
 from tollgate.runtime.logins import login_secrets
 from tollgate.runtime.private_paths import (
     declare_private,
@@ -39,7 +41,14 @@ from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
-from tollgate.worker.sandbox.home import give_own_home, home_of, own_places, require_separate_homes
+from tollgate.worker.sandbox.home import (
+    give_own_home,
+    home_of,
+    own_places,
+    require_separate_homes,
+    swap_caches,
+)
+from tollgate.worker.sandbox.job_secrets import is_anothers
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
@@ -104,6 +113,8 @@ class Sandbox:
             nodes = config.cluster.coordinators | config.cluster.cells | config.cluster.stores
             self._hidden |= {*gate_paths(config_file, config), *(dir.parent / name for name in nodes)}
         self._tokens_dir = tokens_dir
+        self._gate, self._tenant = DEFAULT_GATE, Tenant()
+        self._own_caches: Path | None = None
         self._credentials: Credentials | None = None
         require_separate_homes(self.user)
         if not isolation.enabled:
@@ -114,6 +125,13 @@ class Sandbox:
         self._own_programs = own_programs(self._bwrap)
         self._programs = None if self.user else account_programs()
         self._disks = list(_open_disks())
+
+    def for_gate(self, gate: str, tenant: Tenant, dir: Path, own_caches: Path | None) -> "Sandbox":
+        """Both folders are inside this sandbox's own, and so are hidden from jobs."""
+        other = copy.copy(self)
+        vars(other).pop("layers", None)
+        other._gate, other._tenant, other._dir, other._own_caches = gate, tenant, dir.resolve(), own_caches
+        return other
 
     def declare(self) -> None:
         if self._isolation.enabled and not self.user:
@@ -185,8 +203,10 @@ class Sandbox:
             for name, value in os.environ.items()
             if name not in given_to_git
             if not name.startswith(WITHHELD_VARIABLES) or name.startswith(HARMLESS_VARIABLES)
-            if not holds_any(value, secrets)
+            if not (holds_any(value, secrets) or is_anothers(name, value, self._tenant))
         }
+        if self._gate != DEFAULT_GATE:
+            variables["TOLLGATE_GATE"] = self._gate
         if self.user:
             account = pwd.getpwnam(self.user)
             # These name the worker's own folders, which that account can't write.
@@ -266,7 +286,9 @@ class Sandbox:
         mounts = Mounts(
             private_folder(), {each.mountpoint for each in psutil.disk_partitions(all=True)}, scratch
         )
-        give_own_home(mounts, self.user)
+        caches = give_own_home(mounts, self.user)
+        if self._own_caches:
+            swap_caches(mounts, caches, self._own_caches, self.user)
         credentials = self._credentials
         assert credentials, "only isolated jobs have mounts"
         credentials.refresh()

@@ -7,6 +7,9 @@ import re
 from collections.abc import Collection, Iterator, Mapping
 from urllib.parse import quote
 
+from tollgate.base.gates import Tenant
+from tollgate.runtime.logins import login_secrets
+
 # Masking a shorter password would garble ordinary words. In a URL it is masked all the same.
 SHORTEST_SECRET = 6
 _SECRET_NAME = re.compile(
@@ -21,6 +24,13 @@ _ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;
 
 def is_secret(name: str, listed: Collection[str]) -> bool:
     return name in listed or bool(_SECRET_NAME.search(name) and not _ABOUT_A_SECRET.search(name))
+
+
+def is_anothers(name: str, value: str, tenant: Tenant) -> bool:
+    """Of a worker's variable. A secret that no job lists belongs to the default gate's repository."""
+    if not tenant.id or name in tenant.secrets:
+        return name in tenant.withheld
+    return is_secret(name, tenant.withheld) or any(any(login_secrets(word)) for word in value.split())
 
 
 def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iterator[str]:

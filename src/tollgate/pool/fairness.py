@@ -1,0 +1,160 @@
+"""One gate's part of a pool that several share. It does no I/O.
+
+Every leader sees every worker, says what it wants in a `Claim`, and keeps two rules. While another gate
+waits, it starts nothing beyond its share. And it leaves room for a build of each gate that has waited longer.
+Only fairness rests on them: a worker takes one order at a time, whoever sends it.
+"""
+
+import math
+from collections.abc import Iterable, Set
+from itertools import islice
+
+from msgspec.structs import replace
+
+from tollgate.base.config import Config
+from tollgate.core.model import LabelLimit
+from tollgate.pool.labels import as_abilities, labels_in, wanted_by_label
+from tollgate.pool.placement import Request
+from tollgate.pool.roster import Roster
+from tollgate.pool.stock import Worker
+from tollgate.protocol.messages import ANY_WORKER, Claim, Need
+
+
+def fair_part(supply: float, share: float, others: Iterable[tuple[float, float]]) -> float:
+    """What a gate may have if it wants all. `others` are the share of each rival, and what it wants."""
+    rivals = sorted(others, key=lambda rival: rival[1] / rival[0])
+    shares = share + sum(each for each, _ in rivals)
+    for its_share, wanted in rivals:
+        if wanted * shares > supply * its_share:
+            return supply * share / shares
+        supply, shares = supply - wanted, shares - its_share
+    return supply
+
+
+class Fairness:
+    def __init__(self, config: Config, epoch: int, roster: Roster) -> None:
+        self._jobs, self._shards, self._roster = config.jobs, config.shards, roster
+        self._patience = config.cluster.worker_lease_seconds
+        self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share)
+        # In workers.
+        self._part = 0.0
+        # By gate and then by cell, and the latest for each gate.
+        self._heard: dict[str, dict[str, Claim]] = {}
+        self._others: dict[str, Claim] = {}
+        self._need: Need | None = None
+        self._now = 0.0
+        # How long each other gate has been owed the workers for one and the same build.
+        self._owed_seconds: dict[tuple[str, float], float] = {}
+
+    @property
+    def drained(self) -> set[str]:
+        """By the other gates."""
+        return {machine for claim in self._others.values() for machine in claim.drained}
+
+    @property
+    def notice(self) -> str | None:
+        most, live = self._builds * self._shards, self._roster.live
+        if self.claim.wanted.get(ANY_WORKER, 0) < most or most + self._shards > live:
+            return None
+        return f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
+
+    def heard(self, cell: str, claim: Claim) -> None:
+        self._heard.setdefault(claim.gate, {})[cell] = claim
+        if claim != self._others.get(claim.gate):
+            self._roster.learn_labels(claim.wanted.keys() - {ANY_WORKER})
+            self._choose(claim.gate)
+
+    def cut(self, cell: str) -> None:
+        for gate, by_cell in self._heard.items():
+            if by_cell.pop(cell, None):
+                self._choose(gate)
+
+    def _choose(self, gate: str) -> None:
+        claims = self._heard[gate].values()
+        self._others[gate] = max(claims, key=lambda claim: claim.version, default=Claim(gate=gate))
+        if not (self._others[gate].wanted or self._others[gate].drained):
+            del self._others[gate]
+        self._divide()
+
+    def _divide(self) -> None:
+        """Each label is shared out by itself, and the scarcest decides."""
+        stock, parts = self._roster.stock(), []
+        for label, of_a_build in self._by_label(self._shards).items():
+            supply = stock.able_to(as_abilities({label} - {ANY_WORKER})).outside(frozenset())[0]
+            rivals = ((claim.share, claim.wanted.get(label, 0)) for claim in self._others.values())
+            parts.append(fair_part(supply, self.claim.share, rivals) * self._shards / of_a_build)
+        self._part = round(min(parts), 6)
+
+    def _by_label(self, workers: int) -> dict[str, int]:
+        return {ANY_WORKER: workers, **wanted_by_label(self._jobs, workers)} if workers else {}
+
+    @property
+    def _builds(self) -> int:
+        """Rounded up, so that gates take turns with the workers that their parts leave over."""
+        return max(1, math.ceil(self._part / self._shards))
+
+    def limit(self, by_labels: LabelLimit | None) -> LabelLimit | None:
+        """What the policy should plan for."""
+        self._divide()
+        limit = by_labels or LabelLimit(live := self._roster.live, live // self._shards, "")
+        return replace(limit, builds=self._builds) if self._builds < limit.builds else by_labels
+
+    # For the scheduler.
+
+    def must_wait(self, held: int) -> bool:
+        return held > 0 and held >= self._part and any(claim.need for claim in self._others.values())
+
+    def withheld(self) -> frozenset[Worker]:
+        own_turn = (self._need.since if self._need else math.inf, self.claim.gate)
+        stock = self._roster.stock()
+        for gate, claim in self._others.items():
+            if (need := claim.need) and (need.since, gate) < own_turn:
+                for labels, count in need.groups:
+                    able = stock.able_to(as_abilities(labels))
+                    bays = (bay for bay in able.best_fits(1) if bay.machine.name not in need.avoid)
+                    stock = stock.after(list(islice(able.free_in(bays), count)))
+        return stock.withheld
+
+    def waits(self, request: Request, barred: Set[str], held: int) -> None:
+        """Its most urgent build is within its part, and finds no workers."""
+        stock, groups = self._roster.stock(), request.groups.items()
+
+        def fits_outside(machines: Set[str]) -> bool:
+            return all(stock.able_to(needs).outside(machines)[0] >= len(shards) for needs, shards in groups)
+
+        unfit = {machine.name for machine, sickness in self._roster.sick() if sickness.out_of_service}
+        need = Need(
+            since=self._need.since if self._need else self._now,
+            groups=tuple((labels_in(needs), len(shards)) for needs, shards in groups),
+            avoid=frozenset(unfit.union(barred) if fits_outside(barred) else unfit),
+            is_owed=not held or held + len(request.shards) <= self._part,
+        )
+        self._need = need if fits_outside(frozenset()) else None
+
+    def ends_wait(self) -> bool:
+        """Returns whether it had been waiting. Its next wait is behind every other gate's."""
+        had_need, self._need = self._need is not None, None
+        return had_need
+
+    # For the pool.
+
+    def revise(self, now: float, workers: int, drained: Set[str]) -> bool:
+        """`workers` are those that its builds hold or wait for. Returns whether `claim` has changed."""
+        self._divide()
+        # A wrong clock must not put this gate ahead of those that already wait.
+        self._now = max([now, *(each.need.since + 1e-3 for each in self._others.values() if each.need)])
+        wanted = self._by_label(min(workers, self._builds * self._shards))
+        claim = replace(self.claim, wanted=wanted, need=self._need, drained=frozenset(drained))
+        if has_changed := claim != self.claim:
+            self.claim = replace(claim, version=(claim.version[0], claim.version[1] + 1))
+        return has_changed
+
+    def to_give_up(self, seconds: float, held: int) -> int:
+        """Time has passed. In a large pool builds end often enough that none has to be cancelled."""
+        needs = ((gate, claim.need) for gate, claim in self._others.items())
+        waits = ((gate, need.since) for gate, need in needs if need and need.is_owed)
+        self._owed_seconds = {wait: self._owed_seconds.get(wait, 0) + seconds for wait in waits}
+        if held <= self._part or max(self._owed_seconds.values(), default=0) < self._patience:
+            return 0
+        self._owed_seconds.clear()
+        return math.ceil(held - self._part)

@@ -1,0 +1,75 @@
+"""Where a worker keeps the files of each gate that it serves. No job sees those of another gate.
+
+The default gate's are in the machine's folder. Each other gate has a folder of the same shape inside that.
+"""
+
+import contextlib
+import time
+from dataclasses import replace
+from functools import partial
+from pathlib import Path
+
+from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
+from tollgate.packs.room import is_nearly_full
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.leftovers import clear
+from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.checkout.workspace import Workspace
+from tollgate.worker.shard import Host
+
+CACHE = "cache"
+GATES, REPOSITORIES = ".gates", ".repositories"
+UNUSED_SECONDS = 7 * 86400
+
+
+class Quarters:
+    """One worker's. It keeps two checkouts at most: the default gate's, and that of the last other gate."""
+
+    def __init__(self, worker: str, host: Host) -> None:
+        self._worker, self._host = worker, host
+        # Of the gate that it serves now.
+        self._folder = host.dir
+        self._workspaces: dict[Path, Workspace] = {}
+
+    def enter(self, gate: str, tenant: Tenant) -> tuple[Host, Workspace]:
+        host = self._host
+        self._folder = folder = host.dir if gate == DEFAULT_GATE else host.dir / GATES / f"{gate}@{tenant.id}"
+        caches = host.dir / REPOSITORIES / tenant.id if tenant.id else None
+        if (gate, tenant) not in host.sandboxes:
+            host.sandboxes[gate, tenant] = host.sandbox.for_gate(gate, tenant, folder, caches)
+        if folder not in self._workspaces:
+            self._workspaces[folder] = self._workspace_in(folder)
+        return replace(host, sandbox=host.sandboxes[gate, tenant]), self._workspaces[folder]
+
+    def abandon(self, cell: str) -> None:
+        self._host.cache.downloads.abandon(cell)
+        for folder, cache in self._host.other_caches.items():
+            cache.downloads.abandon(cell + gate_path(folder.name.partition("@")[0]))
+
+    async def make_room(self) -> None:
+        machine, own = self._host.dir, self._folder
+        if own != machine:
+            own.mkdir(parents=True, exist_ok=True)
+            own.touch()
+        if not (others := {machine, *machine.glob(f"{GATES}/*@*")} - {own}):
+            return
+        is_tight = is_nearly_full(machine)
+        for folder in others:
+            # Another worker may be deleting it.
+            with contextlib.suppress(OSError):
+                if is_tight or machine not in (own, folder):
+                    await self._erase_checkout(folder)
+                if folder != machine and time.time() - folder.stat().st_mtime > UNUSED_SECONDS:
+                    await self._erase_checkout(folder)
+                    await to_the_end(partial(clear, folder.parent, [folder]))
+
+    async def _erase_checkout(self, folder: Path) -> None:
+        workspace = self._workspaces.pop(folder, None)
+        if (folder / self._worker / "checkout").exists():
+            await to_the_end((workspace or self._workspace_in(folder)).erase)
+
+    def _workspace_in(self, folder: Path) -> Workspace:
+        host = self._host
+        if folder != host.dir and folder not in host.other_caches:
+            host.other_caches[folder] = ObjectCache(folder / CACHE, host.session, host.tokens)
+        return Workspace(host.other_caches.get(folder, host.cache), folder / self._worker)
