@@ -60,7 +60,6 @@ def test_a_wait_for_workers_is_still_one_when_the_pool_has_grown():
     assert (worst.cause, worst.wait_seconds) == ("workers", pytest.approx(700))
 
 
-@pytest.mark.xfail(strict=True, reason="a stall counts the time of a pause")
 def test_a_pause_that_has_ended_is_no_stall():
     story = Story("classic")
     story.approve("A")

@@ -1,8 +1,9 @@
 """The bodies of the API's requests and replies. Times are Unix seconds."""
 
+from datetime import datetime
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, field
 
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
@@ -14,6 +15,10 @@ REPORTED_STATES = ["running", "passed", "failed", "error"]
 
 Text = Annotated[str, Meta(max_length=1000)]
 Ref = Annotated[str, Meta(max_length=256, pattern=r"^(?!-)[^\x00-\x20\x7f]*$(?!\n)")]
+LAST_MOMENT = 2**33
+Moment = Annotated[
+    float | Annotated[datetime, Meta(tz=True)], Meta(description="Unix seconds, or RFC 3339 with a zone.")
+]
 # Only a suspect is ever `failing`.
 Phase = Literal["waiting", "scouting", "building", "passed", "failing", "landing"]
 Direction = Literal["growing", "steady", "shrinking"]
@@ -55,6 +60,20 @@ class PromoteRequest(Request, frozen=True):
 
 class PauseRequest(Request, frozen=True):
     reason: Text = ""
+    start: Moment | None = field(default=None, name="from")
+    until: Moment | None = None
+
+    @property
+    def times(self) -> tuple[float | None, float | None]:
+        start, until = (at.timestamp() if isinstance(at, datetime) else at for at in (self.start, self.until))
+        return start, until
+
+    def __post_init__(self) -> None:
+        start, until = self.times
+        if not all(at is None or 0 <= at < LAST_MOMENT for at in self.times):
+            raise ValueError("a pause's times must be between the years 1970 and 2240")
+        if start is not None and until is not None and until <= start:
+            raise ValueError("a pause must end after it begins")
 
 
 class ResumeRequest(Request, frozen=True):
@@ -335,14 +354,17 @@ class Backlog(Struct, kw_only=True):
 
 
 class PauseView(Struct, kw_only=True):
-    """A pause that waits for an admin."""
+    """A pause that an admin can end."""
 
     id: int
     kind: PauseKind
     reason: str
     by: str
-    # Null if it began before release 0.5.0.
+    # When it began or will begin. Null if that was before release 0.5.0.
     since: float | None
+    # When it ends by itself.
+    until: float | None = None
+    in_force: bool = True
 
 
 class Status(Struct, kw_only=True):
@@ -352,9 +374,9 @@ class Status(Struct, kw_only=True):
     paused: str | None
     # Who paused it, if someone did.
     paused_by: str = ""
-    # The id of the last of `pauses`. In the answer to a `pause`, the id of that pause.
+    # The id of the newest pause in force. In the answer to a `pause`, the id of that pause.
     pause_id: int | None = None
-    # Oldest first. A pause that ends with its cause is only in `paused`.
+    # Those in force, oldest first, then the planned ones. One that ends with its cause is only in `paused`.
     pauses: list[PauseView] = []
     # Why the first change of the queue has not moved for three run times, if it has not.
     stalled: str | None = None

@@ -1,6 +1,7 @@
 """Why a change failed, in the words that the command line, the dashboard and a pull request all use."""
 
 from collections.abc import Sequence
+from datetime import UTC, datetime
 
 FAILURES = {
     "tests": "its tests failed",
@@ -23,6 +24,10 @@ def duration(seconds: float) -> str:
     if seconds < 100:
         return f"{max(seconds, 0):.0f}s"
     return f"{seconds / 60:.0f}m" if seconds < 6000 else f"{seconds / 3600:.1f}h"
+
+
+def moment(at: float) -> str:
+    return f"{datetime.fromtimestamp(at, UTC):%Y-%m-%d %H:%M:%S} UTC"
 
 
 def named_changes(ids: Sequence[int]) -> str:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Mapping
+from datetime import datetime
 from typing import Any
 from urllib.parse import quote
 
@@ -10,22 +11,39 @@ import click
 from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, gate_command
 from tollgate.cli.output import print_json, print_table, say
+from tollgate.cli.wording import pause_times
 from tollgate.core import id_lists
+
+
+def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
+    try:
+        return None if text is None else datetime.fromisoformat(text).timestamp()
+    except (ValueError, OverflowError):
+        raise click.BadParameter(f"{text!r} is no ISO 8601 time, such as 2030-12-24T18:00+01:00") from None
 
 
 @click.command()
 @click.option("--reason", default="", help="Shown to everyone who asks why nothing merges.")
+@click.option("--from", "start", metavar="TIME", callback=_unix_time, help="When it begins.  [default: now]")
+@click.option("--until", metavar="TIME", callback=_unix_time, help="When it ends by itself.")
 @gate_command
-async def pause(gate: Gate, reason: str) -> None:
+async def pause(gate: Gate, reason: str, start: float | None, until: float | None) -> None:
     """Stop landing and failing changes. Approvals are still taken, and builds still run.
 
-    Each reason is a pause of its own, with an id for `resume`.
+    Each reason is a pause of its own, with an id for `resume`. A TIME is in ISO 8601, such as
+    2030-12-24T18:00Z. Without a zone, it is this machine's local time.
     """
+    # An earlier release refuses these fields.
+    times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}
     async with gate.client() as client:
-        status = await client.call("POST", "/v1/pause", {"reason": reason})
+        status = await client.call("POST", "/v1/pause", {"reason": reason, **times})
     _print_merging(gate, status)
-    if not gate.as_json and "pauses" in status:
-        say(f"End this pause with `tollgate resume {status['pause_id']}`.")
+    for own in () if gate.as_json else status.get("pauses", ()):
+        if own["id"] == status["pause_id"]:
+            if span := pause_times(own):
+                say(f"Pause {own['id']} lasts {span}.")
+            verb = "End" if own.get("in_force", True) else "Cancel"
+            say(f"{verb} this pause with `tollgate resume {own['id']}`.")
 
 
 @click.command()
@@ -39,7 +57,7 @@ async def pause(gate: Gate, reason: str) -> None:
 )
 @gate_command
 async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
-    """End the pause ID, or the only one that waits for an admin. Others end when their cause does."""
+    """End or cancel the pause ID, or end the only one in force. Others end when their cause does."""
     if not re.match(id_lists.PATTERN, confirm):
         raise click.UsageError("--confirm takes ids of changes, such as 3,7-9")
     if id and every:
@@ -48,9 +66,14 @@ async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
         # Unlike the status, this is answered only by a leader that knows all of its pauses.
         await client.get("/v1/changes", limit=0)
         status = await client.get("/v1/status")
+        is_planned = any(
+            each["id"] == id and not each.get("in_force", True) for each in status.get("pauses", ())
+        )
         # Each request names its pause, so that a copy which arrives late ends no other.
         for body in _resumes(status, id, confirm, every=every):
             status = await client.call("POST", "/v1/resume", body)
+    if is_planned and not gate.as_json:
+        say(f"Pause {id} is cancelled.")
     _print_merging(gate, status)
 
 
@@ -63,7 +86,7 @@ def _resumes(
         body = {"pause": status.get("pause_id"), "confirm": confirm}
         # It may refuse a field.
         return [{name: value for name, value in body.items() if value}]
-    pauses = {each["id"]: each for each in status["pauses"]}
+    pauses = {each["id"]: each for each in status["pauses"] if each.get("in_force", True) or each["id"] == id}
     listing = ", ".join(f"{each['id']} ({each['reason']})" for each in pauses.values())
     restored = [each["id"] for each in pauses.values() if confirm and each["kind"] == "restored"]
     if id and id not in pauses:

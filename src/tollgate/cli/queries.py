@@ -10,7 +10,18 @@ import click
 from tollgate.base.errors import Unavailable
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
-from tollgate.cli.wording import expected, failed_tests, few, has_failed, outcome, prefix, standing, tests_of
+from tollgate.cli.wording import (
+    expected,
+    failed_tests,
+    few,
+    has_failed,
+    local_time,
+    outcome,
+    pause_times,
+    prefix,
+    standing,
+    tests_of,
+)
 
 TITLE_WIDTH = 60
 EXCERPT_LINES = 40
@@ -116,7 +127,7 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
 
 def _pause_row(pause: Mapping[str, Any]) -> tuple[str, str]:
     by = f" (by {pause['by']})" if pause["by"] else ""
-    return f"pause {pause['id']}", f"{pause['reason']}{by}"
+    return f"pause {pause['id']}", ", ".join(filter(None, [f"{pause['reason']}{by}", pause_times(pause)]))
 
 
 def _backlog_rows(backlog: Mapping[str, Any] | None) -> list[tuple[str, str]]:
@@ -153,7 +164,7 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
         "covers": len(covers) > 1 and " ".join(commit[:8] for commit in covers[:8]) + more,
         "after": change["after"] and f"change {change['after']}",
         "urgent": change["urgent"] and "yes",
-        "approved": time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(change["approved_at"])),
+        "approved": local_time(change["approved_at"]),
         "approved by": change["approved_by"],
         "promoted by": change["promoted_by"],
         "waited": _waited(change),

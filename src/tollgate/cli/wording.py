@@ -56,3 +56,13 @@ def few(items: Sequence[object]) -> str:
     if len(items) <= 6:
         return ", ".join(map(str, items))
     return f"{items[0]}, {items[1]}, ..., {items[-1]} ({len(items)} in all)"
+
+
+def local_time(at: float) -> str:
+    return time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(at))
+
+
+def pause_times(pause: Mapping[str, Any]) -> str:
+    """Those that are yet to come."""
+    times = {"from": None if pause.get("in_force", True) else pause["since"], "until": pause.get("until")}
+    return " ".join(f"{word} {local_time(at)}" for word, at in times.items() if at)

@@ -176,14 +176,18 @@ def apply(state: State, record: r.Record) -> None:
             _skip_ids(state, record)
         case r.Paused():
             apply_orders.pause(state, record)
+        case r.PausePlanned():
+            apply_orders.plan_pause(state, record)
+        case r.PauseCancelled():
+            apply_orders.unplan_pause(state, record.id)
+            apply_orders.note_order(state)
         case r.Resumed():
             apply_orders.resume(state, record)
         case r.PoolLost():
             apply_orders.end_pause_over(state, record.change)
             state.resumed_index, state.pool_lost_over = state.index, record.change
         case r.PauseChanged():
-            state.paused_at = state.paused_at if state.announced_pause else record.at
-            state.announced_pause = record.kind
+            apply_orders.pause_changed(state, record)
         case r.Drained():
             (state.drained.add if record.drained else state.drained.discard)(record.machine)
             apply_orders.note_order(state)
@@ -208,7 +212,7 @@ def _approve(state: State, record: r.Approved) -> None:
     change = Change(**msgspec.structs.asdict(record.approval), approved_at=at, place=record.approval.id)
     state.changes[change.id] = change
     if not state.queue:
-        state.progress_at = record.at
+        state.progress_at, state.paused_seconds = record.at, 0.0
     state.queue.insert(state.position(change), change.id)
     state.indexes.queued = state.indexes.queued.plus(IdSet(change.id, 1))
     state.trend.add_approval(at, _queue_length(state))
@@ -274,7 +278,7 @@ def _promote(state: State, record: r.Promoted) -> None:
             state.changes[id].urgent, state.changes[id].promoted_by = record.urgent, record.by
     if tuple(state.queue[:count]) == record.changes:
         return
-    state.progress_at = record.at
+    state.progress_at, state.paused_seconds = record.at, 0.0
     first = min(0, state.changes[state.queue[0]].place) - count
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
@@ -323,7 +327,7 @@ def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
 def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_landed: bool = False) -> Change:
     change = state.changes[id]
     if state.queue[0] == id:
-        state.progress_at = at
+        state.progress_at, state.paused_seconds = at, 0.0
     del state.queue[state.position(change)]
     state.indexes.queued = state.indexes.queued.minus(IdSet(id, 1))
     change.state, change.ended_at, change.next_change = ending, at, state.next_change

@@ -23,9 +23,33 @@ def pause(state: State, record: r.Paused) -> None:
     if record.replaces:
         state.pauses = [each for each in state.pauses if each.kind != kind]
     id, since = record.first_id or state.event_index(state.index), record.first_at or record.at
-    state.pauses.append(Pause(kind, record.reason, record.change, record.by, id, since))
-    if kind == "admin":
+    state.pauses.append(
+        Pause(kind, record.reason, record.change, record.by, id, since, record.start, record.until)
+    )
+    if record.start is not None:
+        unplan_pause(state, id)
+    elif kind == "admin":
         note_order(state)
+
+
+def plan_pause(state: State, record: r.PausePlanned) -> None:
+    id, start = record.first_id or state.event_index(state.index), record.start
+    state.planned_pauses.append(
+        Pause("admin", record.reason, None, record.by, id, start, start, record.until)
+    )
+    note_order(state)
+
+
+def unplan_pause(state: State, id: int) -> None:
+    state.planned_pauses = [each for each in state.planned_pauses if each.id != id]
+
+
+def pause_changed(state: State, record: r.PauseChanged) -> None:
+    if not state.announced_pause:
+        state.paused_at = record.at
+    elif not record.kind:
+        state.paused_seconds += max(0.0, record.at - max(state.paused_at, state.progress_at))
+    state.announced_pause = record.kind
 
 
 def resume(state: State, record: r.Resumed) -> None:
@@ -36,7 +60,7 @@ def resume(state: State, record: r.Resumed) -> None:
     else:
         state.pauses = [each for each in state.pauses if each.kind not in ended]
     state.resumed_index = state.index
-    if "admin" in ended or ("restored" in ended and state.untraced):
+    if ("admin" in ended and not record.expired) or ("restored" in ended and state.untraced):
         note_order(state)
     if "restored" in ended:
         state.untraced.clear()

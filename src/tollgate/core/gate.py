@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import giving_way, rules, stalls
+from tollgate.core import giving_way, rules, stalls, timed_pauses
 from tollgate.core import records as r
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
@@ -400,8 +400,9 @@ class Gate:
         self._main_is_fresh = False
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
+        pause_due = timed_pauses.follow_clock(ledger)
         self._note_records()
-        wakes, error = [ledger.dispatch_due()], None
+        wakes, error = [ledger.dispatch_due(), pause_due], None
         if ledger.cancel_doomed():
             # No policy sees a void chain build that is live.
             wakes.append(now)

@@ -68,6 +68,9 @@ class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
     # If it waits for an admin: the index of the event that began it, and its time.
     id: int = 0
     since: float | None = None
+    # For an admin's pause that was set in advance, or that ends by itself.
+    start: float | None = None
+    until: float | None = None
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -364,9 +364,12 @@ class Paused(Fact, frozen=True):
     came_back: bool = False
     # Whether it takes the place of any other of its kind. Before format 5 an admin's did too.
     replaces: bool = True
-    # The id and the time that it had in those records. Otherwise they are this event's.
+    # The id and the time that it had in those records, or in its plan. Otherwise they are this event's.
     first_id: int = 0
     first_at: float | None = None
+    # Set if it was planned.
+    start: float | None = None
+    until: float | None = None
 
     @property
     def kind(self) -> PauseKind:
@@ -375,12 +378,32 @@ class Paused(Fact, frozen=True):
         return "restored" if self.restored else "admin" if self.change is None else "deadly_builds"
 
 
+class PausePlanned(Fact, frozen=True):
+    """An admin has set a pause in advance. It holds nothing back until its `Paused`."""
+
+    reason: str
+    by: str
+    start: float
+    until: float | None
+    # As in `Paused`.
+    first_id: int = 0
+
+
+class PauseCancelled(Fact, frozen=True):
+    """A planned pause will not begin."""
+
+    id: int
+    by: str = ""
+
+
 class Resumed(Fact, frozen=True):
     by: str = ""
     # Before format 4 it named none, and ended all but a restore's pause that was not the newest.
     ended: tuple[PauseKind, ...] = ()
     # The id of each. Before format 5 there was one pause of a kind.
     ids: tuple[int, ...] = ()
+    # Their `until` has come, so this is nobody's new order.
+    expired: bool = False
 
     @staticmethod
     def of(at: float, pauses: Sequence[Pause], by: str = "") -> "Resumed":
@@ -476,6 +499,8 @@ Record = (
     | Landed
     | LandingCancelled
     | Paused
+    | PausePlanned
+    | PauseCancelled
     | Resumed
     | PoolLost
     | PauseChanged

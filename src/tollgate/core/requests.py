@@ -6,6 +6,7 @@ from itertools import chain
 import msgspec
 
 from tollgate.base.errors import Conflict
+from tollgate.base.wording import moment
 from tollgate.core import records as r
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
@@ -80,16 +81,28 @@ class Requests:
         self._ledger.cancel_void()
 
     @fatal_errors
-    def pause(self, now: float, reason: str, by: str = "") -> Pause:
-        """The same words from the same admin are the same pause, so the request is safe to repeat."""
-        pauses = self._state.pauses
-        for each in pauses:
-            if (each.kind, each.detail, each.by) == ("admin", reason, by):
+    def pause(
+        self, now: float, reason: str, by: str = "", start: float | None = None, until: float | None = None
+    ) -> Pause:
+        """The same words and times from the same admin are the same pause, so it is safe to repeat."""
+        state = self._state
+        if until is not None and until <= now:
+            raise Conflict(f"that pause would already be over: by the gate's clock it is {moment(now)}")
+        start = start if start and start > now else None
+        for each in state.planned_pauses if start else state.pauses:
+            is_alike = (each.kind, each.detail, each.by, each.until) == ("admin", reason, by, until)
+            if is_alike and start in (None, each.start):
                 return each
-        if len(pauses) >= MOST_PAUSES:
-            raise Conflict(f"{len(pauses)} pauses are in force, which is the most: end one, then add this")
-        self._write(r.Paused(now, reason, by=by, replaces=False))
-        return self._state.pauses[-1]
+        # Each has its own limit, so that a full calendar never keeps an admin from pausing now.
+        if start:
+            if len(state.planned_pauses) >= MOST_PAUSES:
+                raise Conflict(f"{MOST_PAUSES} pauses are planned, which is the most: add this one later")
+            self._write(r.PausePlanned(now, reason, by, start, until))
+            return state.planned_pauses[-1]
+        if (count := len(state.pauses)) >= MOST_PAUSES:
+            raise Conflict(f"{count} pauses are in force, which is the most: end one, then add this")
+        self._write(r.Paused(now, reason, by=by, replaces=False, until=until))
+        return state.pauses[-1]
 
     @fatal_errors
     def resume(
@@ -98,7 +111,11 @@ class Requests:
         """Ends the pause of that id, or every one, or else the only one. An id that has ended is no error.
 
         A restore's pause stays until `confirm` lists each change that the restore found no trace of.
+        A pause that has not begun is cancelled only by its id.
         """
+        if pause and any(each.id == pause for each in self._state.planned_pauses):
+            self._write(r.PauseCancelled(now, pause, by))
+            return
         meant = self._state.pauses if every else self._meant(pause, confirms=bool(confirm))
         if unconfirmed := not_named(self._state.untraced, confirm):
             if confirm and any(each.kind == "restored" for each in meant):

@@ -17,8 +17,10 @@ STEP_SECONDS = 15
 
 
 def seconds_without_progress(state: State, now: float) -> float:
-    """For how long the first change has been first."""
-    return max(0.0, now - (state.progress_at or state.head.approved_at)) if state.head else 0.0
+    """For how long the first change has been first, without the pauses that have ended."""
+    if state.head is None:
+        return 0.0
+    return max(0.0, now - (state.progress_at or state.head.approved_at) - state.paused_seconds)
 
 
 def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) -> str | None:

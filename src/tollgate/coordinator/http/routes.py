@@ -199,8 +199,8 @@ async def get_overview(service: GateService, _: Parameters, __: None) -> object:
 
 @route("POST /v1/pause", ADMIN, views.Status)
 async def pause(service: GateService, _: Parameters, body: views.PauseRequest, by: Caller) -> object:
-    """Stop landings and verdicts, by a pause of its own. Approvals and builds go on."""
-    return await service.commands.pause(body.reason, by)
+    """Stop landings and verdicts, now or between two times. Approvals and builds go on."""
+    return await service.commands.pause(body.reason, by, *body.times)
 
 
 @route("POST /v1/resume", ADMIN, views.Status)

@@ -46,7 +46,7 @@ from tollgate.coordinator.storage.snapshots import Snapshots
 from tollgate.core import effects
 from tollgate.core.gate import Gate
 from tollgate.core.model import Change
-from tollgate.core.records import Drained, Record
+from tollgate.core.records import Drained, Paused, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
@@ -218,6 +218,9 @@ class Leader:
         self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))
+        if any(isinstance(record, Paused) and record.start for record in records):
+            # Later, since `due` may hold that landing's push.
+            asyncio.get_running_loop().call_soon(self._lander.call_off_landing, "a planned pause began")
         for effect in due:
             match effect:
                 case effects.Release():

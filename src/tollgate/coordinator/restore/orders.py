@@ -12,23 +12,26 @@ from tollgate.git.origin.fence import Freeze, Orders, Promotion
 def orders_of(state: State) -> Orders:
     promoted = itertools.takewhile(_is_promoted, map(state.changes.__getitem__, state.queue))
     runs = itertools.groupby(promoted, lambda change: (change.urgent, change.promoted_by))
-    freezes = tuple(_freezes(state))
+    freezes = list(_freezes(state))
+    oldest = freezes.pop(0) if state.pause_of("admin") else None
     return Orders(
         state.orders_index,
-        freezes[0] if freezes else None,
+        oldest,
         tuple(sorted(state.drained)),
         tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
         tuple(sorted(state.untraced)),
         state.forced_off,
         state.main,
         dict(state.widened),
-        freezes[1:],
+        tuple(freezes),
     )
 
 
 def _freezes(state: State) -> dict[Freeze, Pause]:
-    admins = (each for each in state.pauses if each.kind == "admin")
-    return {Freeze(each.detail, each.by, each.id, each.since): each for each in admins}
+    admins = (each for each in (*state.pauses, *state.planned_pauses) if each.kind == "admin")
+    return {
+        Freeze(each.detail, each.by, each.id, each.since, each.start, each.until): each for each in admins
+    }
 
 
 def lack_something(saved: Orders, state: State) -> bool:
@@ -63,17 +66,26 @@ def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
 def _catching_up_pauses(state: State, told: Sequence[Freeze], now: float) -> Iterator[r.Record]:
     own = _freezes(state)
     # Another gate's admins have not ended a pause that was given to this one.
-    if not state.took_over and (ended := [pause for freeze, pause in own.items() if freeze not in told]):
-        yield r.Resumed.of(now, ended)
+    ended = [] if state.took_over else [pause for freeze, pause in own.items() if freeze not in told]
+    yield from (r.PauseCancelled(now, each.id) for each in ended if each in state.planned_pauses)
+    if begun := [each for each in ended if each in state.pauses]:
+        yield r.Resumed.of(now, begun)
     for freeze in itertools.filterfalse(own.__contains__, told):
         # Another gate's id may be in use here.
         id = 0 if state.took_over else freeze.id
-        yield r.Paused(
-            now,
-            freeze.reason,
-            by=freeze.by,
-            came_back=True,
-            replaces=False,
-            first_id=id,
-            first_at=freeze.since,
-        )
+        if freeze.until and freeze.until <= now:
+            continue
+        if freeze.start:
+            # If its time has come, the next step begins it before anything is decided.
+            yield r.PausePlanned(now, freeze.reason, freeze.by, freeze.start, freeze.until, id)
+        else:
+            yield r.Paused(
+                now,
+                freeze.reason,
+                by=freeze.by,
+                came_back=True,
+                replaces=False,
+                first_id=id,
+                first_at=freeze.since,
+                until=freeze.until,
+            )

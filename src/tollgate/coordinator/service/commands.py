@@ -57,13 +57,18 @@ class Commands:
             await self._pins.outbox.require_orders()
             return self._views.change(change)
 
-    async def pause(self, reason: str, by: Caller = THE_GATE) -> Status:
+    async def pause(
+        self, reason: str, by: Caller = THE_GATE, start: float | None = None, until: float | None = None
+    ) -> Status:
         async with self._guard.changing():
-            pause = self._engine.request(Requests.pause, reason or "paused by an admin", by.name)
+            pause = self._engine.request(
+                Requests.pause, reason or "paused by an admin", by.name, start, until
+            )
+            state = self._engine.state
             # Once this is answered, main stays put: let a push that is under way finish first.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(LANDING_SECONDS):
-                    if self._engine.state.landing and not self._lander.call_off_landing():
+                    if pause in state.pauses and state.landing and not self._lander.call_off_landing():
                         await self._lander.outcome_known.wait()
             return replace(await self._status_once_saved(), pause_id=pause.id)
 

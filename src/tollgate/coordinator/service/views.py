@@ -21,7 +21,7 @@ from tollgate.coordinator.status.describe import (
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Change, Pause
+from tollgate.core.model import Change
 from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.pool.executor import Executor
 from tollgate.store.interface import Term
@@ -70,9 +70,20 @@ class Views:
             view.note = ""
         return view
 
-    def _pause(self, pause: Pause) -> PauseView:
-        reason = self._engine.view.pauses.in_words(pause)
-        return PauseView(id=pause.id, kind=pause.kind, reason=reason, by=pause.by, since=pause.since)
+    def _pauses(self) -> list[PauseView]:
+        state = self._engine.state
+        return [
+            PauseView(
+                id=pause.id,
+                kind=pause.kind,
+                reason=self._engine.view.pauses.in_words(pause),
+                by=pause.by,
+                since=pause.since,
+                until=pause.until,
+                in_force=pause in state.pauses,
+            )
+            for pause in (*state.pauses, *sorted(state.planned_pauses, key=lambda each: each.start or 0))
+        ]
 
     def status(self) -> Status:
         other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
@@ -86,7 +97,7 @@ class Views:
             stalled=(stalled := self._stall()),
             paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
             pause_id=pause_ids[-1] if pause_ids else None,
-            pauses=list(map(self._pause, state.pauses)),
+            pauses=self._pauses(),
             window=self._engine.view.policy.window,
             queued=len(state.queue) + len(state.unsaved),
             backlog=backlog(self._engine.view, self._forecast, self._engine.now(), bool(stalled)),

@@ -33,13 +33,15 @@ class Owner(Struct, frozen=True):
     copy: str = ""
 
 
-class Freeze(Struct, frozen=True):
-    """An admin's pause. Before format 5 it had no id or time."""
+class Freeze(Struct, frozen=True, omit_defaults=True):
+    """An admin's pause, which may be planned or have run out. Before format 5 it had no id or time."""
 
     reason: str
     by: str
     id: int = 0
     since: float | None = None
+    start: float | None = None
+    until: float | None = None
 
 
 class Promotion(Struct, frozen=True):
@@ -53,7 +55,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
 
     # The event of the last order.
     index: int
-    # The oldest. The others are in `more_freezes`.
+    # The oldest that is in force, which release 0.4.0 reads too. The others are in `more_freezes`.
     freeze: Freeze | None = None
     drained: tuple[str, ...] = ()
     # The front of the queue, in order.
@@ -70,7 +72,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
 
     @property
     def freezes(self) -> tuple[Freeze, ...]:
-        return (self.freeze, *self.more_freezes) if self.freeze else ()
+        return (self.freeze, *self.more_freezes) if self.freeze else self.more_freezes
 
 
 class Fence(Struct, frozen=True):
