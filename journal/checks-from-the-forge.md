@@ -37,10 +37,33 @@ The first ending other than a pass stands for good. That is not enough for a fin
 So with GitHub Actions a pass counts only from the first attempt of a run that a push to the gate's branch started. That also settles the doubt about reruns, and is why the App needs the permission for Actions.
 With Gitea Actions, a pass does not count once any job of that run has been run again after not passing.
 
+## One check, one run
+
+The first version passed a check when nothing in sight spoke against it, and [gave three false passes](bugs/new-second-run-of-a-check.md). In each, another run of the check was out of sight. The rule is now that a check stands for one run, unless the
+forge lists them all, and that a source which could hide a run passes nothing. The build is lost, with the remedy in its note.
+
+| Source | Chosen | Dropped, on paper |
+| --- | --- | --- |
+| A plain status | It may begin under one link, and pass under one. | Waiting for an ending under each link. That misses a third job that is still queued. And Buildbot's reporter writes `pending` for a run whose worker died, so the wait would last until the timeout. |
+| Gitea 1.25's Actions, whose runs only an owner may list | The commit's workflow files are read, and at most one may be able to write the status. That costs a listing for each reading that shows a pass, and one fetch of each version of a file. | An owner's token, which could also lift main's protection. Counting webhooks, since a lost one leaves no gap. |
+| A check run of a GitHub App other than Actions | It passes only with `check_runs_are_final`. | Trusting a leader that saw the run begin, since the failure's webhook can still be lost. GitHub's log of deliveries, which may lag by minutes. |
+| `POST /v1/checks` | Each report may name its `run`, which is exact. Without that, a `running` report with a new link is a second run. So is one that names no test, over 30 s after the first. | An attempt number, which two jobs of a matrix share. Refusing every second `running`, which a repeated request sends. |
+
+The cost falls on two sound set-ups, which each need a line of configuration that the note names. One is a CI that links first to its queue and then to its run: its statuses are the same as those of two jobs. Telling them apart by the shape of the links would be a guess.
+The other is an App that never overwrites a check run.
+
+### The run that has not reported
+
+Say that two jobs share a name, and the CI starts the second after the first has passed. At the pass, the gate has seen exactly what one sound job sends. A rule that refuses this refuses every CI, and no wait is long enough for every queue.
+So the gate looks before and after. `check` reads its builds again ten seconds after the last has ended. A leader keeps its last 10,000 builds, and if a webhook or a request brings a failure, or another run's pass, for one that passed,
+it pauses and names the check. Such a CI does that on every build, so the first good change should give it away.
+
+Only an ending pauses, since webhooks of starts come late and out of order. Only a build that passed does, since people often rerun all jobs of one that failed. A rerun by hand of a passed build can cost a needless pause.
+
+A failure that never arrives, from a run that never said that it began, is hidden in the same way. The manual's script therefore runs no test until its start is on record.
+
 ## What is left
 
-- A GitHub App may overwrite a failed check run with a pass. The gate remembers the failure if a webhook or a poll showed it, and otherwise can't know. GitHub's log of failed deliveries would tell, but
-  at one call for every check of every pull request, in the way of a new leader's start. Commit statuses and GitHub Actions have no such gap.
 - Every workflow of a repository reports as the same account. Whoever can push a workflow can report on any commit.
 - Gitea 1.25 has no call to cancel a run. The call of later releases is made as their pull request describes it, and has not met a real one.
 - Statuses name no tests, so blame has only the check's name to go by.

@@ -32,14 +32,29 @@ In `core/verdicts/ci_losses.py`, time stands in for machines. After two plain re
 So the gate now learns the share of lost builds among those of trees that went on to pass, and demands so many losses that chance would give them once in 100,000, as the proof does for a flaky test.
 With 70% of runs lost, a trial then failed a broken change as `unbuildable` and not for its tests. So only losses since a tree's last real result count.
 
-The cost is time: a change that hangs takes six timeouts, so the manual asks for a time limit in the tests themselves.
+That argument assumed that the CI treats a control as it does any other build. A filter on branches or paths breaks that, and [good changes failed](bugs/new-ignored-builds-blamed.md). So a loss now counts against a tree only if the CI took up the check that gave no verdict.
+The same run of other losses pauses the gate and names the change. That is the last option of the table, with its cost: a change that deletes the workflow stops the queue until it is withdrawn, which its author can do.
+Pushing the tree under a control's name would have told the two apart, but a CI that treats controls differently might then pass it untested. A refused push can be told apart safely: the gate offers main's tree under the same name, and blames the tree only if the host takes that.
+
+### Hangs
+
+A change that hung took six timeouts. These figures are arithmetic, for tests of five minutes and the default timeout of two hours, without the controls.
+
+| Option | The queue waits | A good change fails after |
+| --- | --- | --- |
+| Six whole timeouts, as before | 12 h | Four separate accidents |
+| Three whole timeouts | 6 h | One long outage and one accident |
+| One whole timeout, and five short ones | 2 h 50 min | One accident, if the change makes the tests over twice as slow |
+| Whole timeouts first and last, and four short ones: chosen | 4 h 40 min | Four accidents, or two if it is that slow |
+
+A short try gets twice the longest recent pass, and at least ten minutes. With tests of an hour it gains nothing. The manual still asks for a time limit in the tests themselves, which makes a hang a plain failure.
 
 ## Smaller choices
 
 - **No pass on a CI is a witness.** A gate with `[ci]` counts as running every test, so that no base is made. In the first version that also let [ladders](ladder.md) cite other passes as witnesses. Reading the rule again showed the mistake: only controls must turn caches off, so another pass may have replayed the very test that an outage fails.
 - **The record comes before the push.** A report can then never precede its build, and a new leader knows every commit that counts. It adopts a build whose branch is there, loses the others without blame, and deletes the rest of its gate's branches. It lists them first, and then proves by a write that it still leads. In the other order, a leader that had been paused would delete its successor's branches.
 - **`start_seconds` is unset by default.** Any default would lose every build of a CI that reports only at its end. The cost is that a lost webhook takes a whole timeout, so the manual's example sets it.
-- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. Doing that at all times was rejected: a repeated `curl`, or an ending that links to a report, would lose every build. A CI that sends only endings, and gives up on a failed request, can still pass by a rerun. The pass is then a true one of that tree, as the gate's own retry would have been.
+- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. At other times an ending may link to a report, so [other signs](checks-from-the-forge.md#one-check-one-run) tell.
 - **A CI that loses every build gets a rest** of up to 15 s between pushes. The core slows the retries of each tree, but tries many trees: an independent, model-run tester saw 177 builds pushed in 17 s at a CI that answered `error` at once.
 - **A refused push is halved** until the refused branches are known, since a host may object to one tree, as for a leaked secret.
 - **The hook is a command, not a URL.** Buildbot takes three calls to cancel a commit's build, and no CI takes a request of our design.
@@ -51,6 +66,9 @@ Buildbot counted 151 failures where the gate counted 96. The others are builds t
 A second run, with `--seed 9401` on a far busier machine, gave only right verdicts too, with 45 of 397 builds lost.
 
 ## What it leaves open
+
+A CI whose controls select no test, or replay results, passes them in an outage that fails every other build. A broken change on a sound CI gives the very same reports, so no rule on reports can tell. Giving a control the suspect's diff would help only where
+tests are selected by the parent commit, and not by main or by a cache. Distrusting quick controls would need run times, and the gate's times include the CI's queue. It stays a strict xfail, and `check` looks for it.
 
 The order of two endings is the order in which the gate heard of them. After lost webhooks, that can be wrong by one round of polling.
 

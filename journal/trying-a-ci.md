@@ -21,7 +21,7 @@ The three run side by side:
 | A control, whose diff is empty | Pass | The CI has a path filter, or main is red. |
 | A control whose test files are garbled, in its parent too | Fail | The CI selects tests by the diff, or its pass does not depend on them. An `error` here points to `ci.error_is_failure`. |
 
-A CI may run one build at a time, so a silent build is given up only once nothing has run or changed for `start_seconds`, or two minutes.
+A CI may run one build at a time, so a silent build is given up only once nothing has run or changed for `start_seconds`, or two minutes. Those that passed are read once more at the end, for a second job of the same name.
 
 Garbling changes a test's inputs, so a tool that keeps results would run it anyway. No trial from outside shows a replay. For that, `check` reads the usual definition files on main, and fails if they run Go, Bazel, Gradle, Nx, Turborepo or Pants and
 never mention its switch.
