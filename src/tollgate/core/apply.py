@@ -37,8 +37,19 @@ def apply(state: State, record: r.Record) -> None:
     _ = state.indexes
     state.index += 1
     # A clock that went back must not hide a stall.
-    state.progress_at = min(state.progress_at, record.at)
+    if record.at < state.progress_at:
+        state.progress_at = record.at
+    # The commonest come first.
     match record:
+        case r.Extended():
+            _extend(state, record)
+        case r.Assembled():
+            candidate = state.candidates[record.candidate]
+            _set_tree(state, candidate, record.tree)
+            for build in state.builds_of(candidate):
+                _count_attempt(state, build)
+        case r.Planned():
+            _plan(state, record)
         case r.ShardEnded():
             _end_shard(state, state.builds[record.build], record.result)
         case r.ShardPrepares():
@@ -50,15 +61,6 @@ def apply(state: State, record: r.Record) -> None:
             _note_sign(state, state.builds[record.build], record.symptom.test or HUNG)
             if record.symptom.test:
                 _note_failure(state, state.builds[record.build], record.symptom.test)
-        case r.Extended():
-            _extend(state, record)
-        case r.Assembled():
-            candidate = state.candidates[record.candidate]
-            _set_tree(state, candidate, record.tree)
-            for build in state.builds_of(candidate):
-                _count_attempt(state, build)
-        case r.Planned():
-            _plan(state, record)
         case r.Prioritized():
             state.builds[record.build].priority = record.priority
         case r.Started():
@@ -446,16 +448,18 @@ def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> N
 
 def _extend(state: State, record: r.Extended) -> None:
     parent, id = state.candidates[record.parent], record.candidate
-    state.candidates[id] = Candidate(id=id, parent=parent.id, change=record.change, depth=parent.depth + 1)
-    state.candidates[id].broken = "parent" if record.lacks_parent else None
-    inherited = 1 if parent is state.root else parent.patience
-    state.candidates[id].patience = max(inherited, state.patience.get(state.changes[record.change].commit, 1))
+    change = state.changes[record.change]
+    candidate = Candidate(id=id, parent=parent.id, change=change.id, depth=parent.depth + 1)
+    state.candidates[id] = candidate
+    candidate.broken = "parent" if record.lacks_parent else None
+    inherited = 1 if parent.id == state.root_id else parent.patience
+    candidate.patience = max(inherited, state.patience.get(change.commit, 1))
     if record.probe:
-        state.candidates[id].probe, state.candidates[id].void = record.probe, "its change has failed"
+        candidate.probe, candidate.void = record.probe, "its change has failed"
     else:
         parent.children[record.change] = id
     parent.branches += 1
-    state.changes[record.change].candidates.append(id)
+    change.candidates.append(id)
     state.next_candidate = id + 1
 
 

@@ -47,7 +47,7 @@ REACHED_AT_ONCE = 5000
 # The last builds of main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
 # After these the policy is made anew.
-_UPHEAVALS = (r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Recovered, r.Arrived)
+_UPHEAVALS = {r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Recovered, r.Arrived}
 
 
 class Ready(Struct):
@@ -439,11 +439,18 @@ class Gate:
 
     def _note_records(self) -> None:
         fresh, self._noted = self._ledger.records[self._noted :], len(self._ledger.records)
-        self._unobserved += (each for each in fresh if not is_about_a_probe(self.state, each))
-        self.planner.ladders.observe(fresh)
-        self._dropped.update(each.change for each in fresh if isinstance(each, r.Rejected | r.Withdrawn))
-        self._explained.update(record.change for record in fresh if isinstance(record, r.Explained))
-        self._policy_is_stale |= any(isinstance(record, _UPHEAVALS) for record in fresh)
+        if not fresh:
+            return
+        self.planner.ladders.observe([each for each in fresh if type(each) not in r.OF_MERGES])
+        for record in fresh:
+            if not is_about_a_probe(self.state, record):
+                self._unobserved.append(record)
+            if type(record) is r.Rejected or type(record) is r.Withdrawn:
+                self._dropped.add(record.change)
+            elif type(record) is r.Explained:
+                self._explained.add(record.change)
+            elif type(record) in _UPHEAVALS:
+                self._policy_is_stale = True
 
     def _plan(self) -> list[float | None]:
         state, planner = self.state, self.planner

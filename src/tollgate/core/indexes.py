@@ -19,6 +19,8 @@ class Indexes:
         self.unbuilt: set[str | None] = set()
         # Those of the kind `main`, oldest first.
         self.main_builds: dict[int, Build] = {}
+        # Those of the kind `chain`, by candidate, oldest first.
+        self.chain_builds: dict[int, tuple[Build, ...]] = {}
         # The live builds whose candidates may have become void, or main, since the ledger last looked.
         self.upset_builds: set[int] = set()
         # The builds that were excused since the gate last looked.
@@ -53,11 +55,15 @@ class Indexes:
         self.bases[build.base_depth] += 1
         if build.kind == "main":
             self.main_builds[build.id] = build
+        elif build.kind == "chain":
+            self.chain_builds[build.candidate] = (*self.chain_builds.get(build.candidate, ()), build)
 
     def remove(self, build: Build, tree: str | None) -> None:
         self._leave(tree)
         _count_down(self.bases, build.base_depth)
         self.main_builds.pop(build.id, None)
+        if others := tuple(each for each in self.chain_builds.pop(build.candidate, ()) if each is not build):
+            self.chain_builds[build.candidate] = others
 
     def move(self, old_tree: str | None, new_tree: str | None) -> None:
         """For one build."""

@@ -75,6 +75,8 @@ class Ledger:
         except Exception as error:
             raise self.broken(error) from error
         self.records.append(record)
+        if type(record) in r.OF_MERGES:
+            return
         self.looks.observe(record)
         if isinstance(record, (r.ShardEnded, r.BuildEnded)):
             self.probe_news += self.state.builds[record.build].purpose == "partner"

@@ -372,6 +372,9 @@ class Symptom(Struct, frozen=True, gc=False):
     test: str | None
 
 
+_LIVE = frozenset({"waiting", "running"})
+
+
 class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     id: int
     kind: BuildKind
@@ -437,11 +440,11 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     @property
     def live(self) -> bool:
-        return self.state in ("waiting", "running")
+        return self.state in _LIVE
 
     @property
     def may_pass(self) -> bool:
-        return self.live and not self.failure
+        return self.state in _LIVE and not (self.results and self.failure)
 
     @property
     def binds(self) -> bool:
@@ -525,7 +528,10 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def failure(self) -> ShardResult | None:
         """The first shard that did not pass."""
-        return next((result for result in self.results if result.outcome != "passed"), None)
+        for result in self.results:
+            if result.outcome != "passed":
+                return result
+        return None
 
 
 class Step(Struct, frozen=True, gc=False):

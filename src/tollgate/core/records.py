@@ -233,6 +233,10 @@ class Assembled(Fact, frozen=True):
     tree: str
 
 
+# Two in three records are these, and few readers care. `isinstance` and `match` are slow for a Struct.
+OF_MERGES = frozenset({Extended, Assembled})
+
+
 class Conflicted(Fact, frozen=True):
     """The candidate does not merge, so those on top of it are void."""
 

@@ -52,7 +52,7 @@ def _awaited_builds(state: State) -> list[Build]:
     if any(build.state == "failed" for build in builds) and not any(build.live for build in builds):
         # Its verdict waits for these.
         return controls.of_main(state)
-    return builds
+    return list(builds)
 
 
 def _roughly(seconds: float) -> str:

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -299,15 +299,13 @@ class State(Struct, kw_only=True, dict=True):
 
     def live(self) -> list[Build]:
         """The waiting and running builds, oldest first."""
-        return [self.builds[build] for build in sorted(self.live_builds)]
+        return [*map(self.builds.__getitem__, sorted(self.live_builds))]
 
     def builds_of(self, owner: Candidate | Change | Ladder) -> list[Build]:
-        return [self.builds[build] for build in owner.builds if build in self.builds]
+        return [*filter(None, map(self.builds.get, owner.builds))] if owner.builds else []
 
-    def chain_builds(self, candidate: Candidate) -> list[Build]:
-        if not candidate.builds:
-            return []
-        return [build for build in map(self.builds.get, candidate.builds) if build and build.kind == "chain"]
+    def chain_builds(self, candidate: Candidate) -> Sequence[Build]:
+        return self.indexes.chain_builds.get(candidate.id, ())
 
     def passed(self, candidate: Candidate) -> Build | None:
         """A pass of its own that can land it."""

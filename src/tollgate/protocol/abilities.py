@@ -31,6 +31,7 @@ BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in 
 OPTIONAL = {"ticket.checkout.shared", "focus"}
 TRUE_BASE = "ticket.true_base"
 _START = inspect.type_info(Start)
+_TELLING: dict[tuple[type, str], list[tuple[str, inspect.Field]]] = {}
 
 
 def _known(kind: inspect.Type, path: str = "") -> Iterator[str]:
@@ -48,13 +49,24 @@ def _known(kind: inspect.Type, path: str = "") -> Iterator[str]:
             yield from (f"{path}={choice}" for choice in kind.values)
 
 
+def _telling_fields(kind: inspect.StructType, path: str) -> list[tuple[str, inspect.Field]]:
+    """Those that may need more than every worker understands. Each build's order is gone through."""
+    if (key := (kind.cls, path)) not in _TELLING:
+        fields = ((f"{path}.{field.name}".lstrip("."), field) for field in kind.fields)
+        _TELLING[key] = [
+            (word, field)
+            for word, field in fields
+            if word not in OPTIONAL and not BASIC.issuperset([word, *_known(field.type, word)])
+        ]
+    return _TELLING[key]
+
+
 def _used(value: object, kind: inspect.Type, path: str = "") -> Iterator[str]:
     match kind:
         case inspect.StructType() if isinstance(value, kind.cls):
-            for field in kind.fields:
+            for word, field in _telling_fields(kind, path):
                 default = field.default if field.default_factory is NODEFAULT else field.default_factory()
-                word, given = f"{path}.{field.name}".lstrip("."), getattr(value, field.name)
-                if given != default and word not in OPTIONAL:
+                if (given := getattr(value, field.name)) != default:
                     yield word
                     yield from _used(given, field.type, word)
         case inspect.UnionType():

@@ -108,4 +108,8 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
 
     def told_by(self, build: Build) -> int:
         """The record that told that this build failed as a first failure did, or 0."""
-        return min(filter(None, (build.told_of(first.cause) for first in self.setup.firsts)), default=0)
+        earliest = 0
+        for first in self.setup.firsts:
+            if (told := build.told_of(first.cause)) and not 0 < earliest < told:
+                earliest = told
+        return earliest

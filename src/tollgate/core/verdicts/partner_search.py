@@ -186,6 +186,8 @@ class PartnerSearch:
 
 def is_about_a_probe(state: State, record: r.Record) -> bool:
     match record:
+        case r.Extended() | r.Assembled() | r.Conflicted():
+            return record.candidate in state.candidates and bool(state.candidates[record.candidate].probe)
         case (
             r.Planned()
             | r.Started()
@@ -196,8 +198,6 @@ def is_about_a_probe(state: State, record: r.Record) -> bool:
             | r.BuildEnded()
         ):
             return record.build in state.builds and state.builds[record.build].purpose == "partner"
-        case r.Extended() | r.Assembled() | r.Conflicted():
-            return record.candidate in state.candidates and bool(state.candidates[record.candidate].probe)
     return isinstance(record, r.Searched)
 
 

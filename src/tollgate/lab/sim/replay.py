@@ -46,6 +46,8 @@ WORKERS_PER_MACHINE, FEWEST_MACHINES = 10, 30
 # The policy's arrays are small, so more threads would only spin.
 _THREADS = ThreadpoolController()
 
+_NOTED = {r.BuildEnded, r.LandingIntended, r.Landed, r.Rejected, r.Withdrawn}
+
 Action = Callable[[], object]
 
 
@@ -162,6 +164,9 @@ class Simulation:
                 self._run(until)
             except Breach as breach:
                 self.violations.append(str(breach))
+            return self._report()
+
+    def _report(self) -> Report:
         world = self.world
         return make_report(
             self.workload,
@@ -293,6 +298,8 @@ class Simulation:
 
     def _note(self, record: r.Record) -> None:
         self.on_record(record)
+        if type(record) not in _NOTED:
+            return
         match record:
             case r.BuildEnded(state="lost"):
                 self.builds_lost += 1
