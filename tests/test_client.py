@@ -113,3 +113,26 @@ async def test_a_server_that_is_no_coordinator_is_named(coordinator):
     async with Client([await coordinator(page)], "t") as client:
         with pytest.raises(TollgateError, match="is it a coordinator"):
             await client.get("/v1/status")
+
+
+async def test_a_coordinator_that_answers_other_requests_is_not_left_for_a_late_probe(
+    coordinator, monkeypatch
+):
+    probed, seen = asyncio.Queue(), []
+
+    async def health():
+        probed.put_nowait(None)
+        await asyncio.Event().wait()
+
+    async def answer(request):
+        for _ in range(2 * (request.method == "POST")):
+            await probed.get()
+        return json_response("ok")
+
+    monkeypatch.setattr("tollgate.api.client.PROBE_SECONDS", 0.2)
+    async with Client([await coordinator(answer, health=health)], "t") as client:
+        late = asyncio.create_task(client.request("POST", "/v1/changes", on_attempt=seen.append))
+        while not seen:
+            await client.get("/v1/status")
+        late.cancel()
+    assert seen[0].status == 200

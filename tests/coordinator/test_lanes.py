@@ -1,4 +1,5 @@
 import asyncio
+from types import SimpleNamespace
 
 from tests.coordinator.rig import until
 from tollgate.coordinator.merging.lanes import Lanes
@@ -39,3 +40,22 @@ async def test_any_amount_of_background_work_gets_fewer_turns_than_one_urgent_jo
 
     await asyncio.gather(work(False), *(work(True) for _ in range(6)))
     assert 10 < taken.count(True) < 50
+
+
+async def test_short_work_of_several_steps_waits_for_one_turn_of_long_work_at_most(monkeypatch):
+    clock = SimpleNamespace(turns=0)
+    monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.turns))
+
+    async def work() -> None:
+        turns = Turns()
+        while clock.turns < 100:
+            clock.turns += 1
+            await turns.take()
+
+    working = asyncio.gather(*(work() for _ in range(6)))
+    await asyncio.sleep(0)
+    before = clock.turns
+    for _ in range(module.PASSES_BETWEEN_TURNS):
+        await asyncio.sleep(0)
+    assert clock.turns - before <= 1
+    await working

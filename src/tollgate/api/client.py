@@ -83,8 +83,9 @@ class Client:
         self._session = client_session(tls_ca)
         self._current: str | None = None
         self._probes: dict[str, asyncio.Task[bool]] = {}
-        # When a probe of each last ran out of time.
+        # When a probe of each last ran out of time, and when each last answered a request.
         self._silent_at: dict[str, float] = {}
+        self._heard_at = dict.fromkeys(self.urls, 0.0)
 
     async def __aenter__(self) -> Self:
         return self
@@ -157,6 +158,7 @@ class Client:
                     allow_redirects=False,
                 ) as response,
             ):
+                self._heard_at[url] = time.monotonic()
                 return Reply(url, response.status, await response.read())
         except NO_ANSWER as error:
             return Reply(url, 0, (str(error) or "timed out").encode())
@@ -184,6 +186,9 @@ class Client:
                 async with asyncio.timeout(limit), self._session.get(f"{url}/healthz"):
                     return True
             except TimeoutError:
+                # It is only busy. To send all our requests again, on new connections, would bury it.
+                if time.monotonic() - self._heard_at[url] < limit:
+                    return True
                 self._silent_at[url] = time.monotonic()
                 return False
             except NO_ANSWER:

@@ -58,6 +58,8 @@ def run_role(
     structlog.contextvars.bind_contextvars(node=name)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    # A thread that feeds git waits this long for a busy loop at each few kilobytes. The default is 5 ms.
+    sys.setswitchinterval(0.0005)
 
     async def until_signalled() -> None:
         asyncio.get_running_loop().set_exception_handler(_log_stray_error)

@@ -1,24 +1,42 @@
-"""Shares the event loop. A leader whose loop stands still for a whole lease is replaced."""
+"""Shares the event loop between long work, such as merges, and short work, such as an approval."""
 
 import asyncio
 import contextlib
+import functools
 import time
 
-TURN_SECONDS = 0.01
+TURN_SECONDS = 0.005
+# One reply from the store or from git wakes about this many callbacks, one in each pass of the loop.
+PASSES_BETWEEN_TURNS = 8
 
 
 class Turns:
-    """Has long work yield the event loop every `TURN_SECONDS`. Each yield may cost a planning pass."""
+    """Has long work give way every `TURN_SECONDS`. Short work then runs before any other turn."""
 
     def __init__(self) -> None:
         self._ends_at = time.monotonic() + TURN_SECONDS
         self._background = asyncio.Lock()
 
     async def take(self, *, in_background: bool = False) -> bool:
-        """Returns whether it gave way. Of all the work in the background, only one has a turn at a time."""
+        """Returns whether it gave way. All work in the background together gets half of one task's turns."""
         if time.monotonic() <= self._ends_at:
             return False
         async with self._background if in_background else contextlib.nullcontext():
-            await asyncio.sleep(0)
+            for _ in range(1 + in_background):
+                async with _line(asyncio.get_running_loop()):
+                    await _let_short_work_run()
         self._ends_at = time.monotonic() + TURN_SECONDS
         return True
+
+
+@functools.lru_cache(maxsize=8)
+def _line(loop: asyncio.AbstractEventLoop) -> asyncio.Lock:
+    return asyncio.Lock()
+
+
+async def _let_short_work_run() -> None:
+    ends_at = time.monotonic() + TURN_SECONDS
+    for _ in range(PASSES_BETWEEN_TURNS):
+        await asyncio.sleep(0)
+        if time.monotonic() > ends_at:
+            return

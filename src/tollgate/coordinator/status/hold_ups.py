@@ -57,12 +57,13 @@ class HoldUps:
 
     def _find_first(self) -> HoldUp | None:
         state = self._gate.state
+        in_turn = [each for each in state.live() if each.subject and not each.is_of_ladder]
         for ahead, id in enumerate(state.queue[:MOST_CHANGES]):
-            if (change := state.changes[id]).builds and suspicion(self._gate, change):
-                own = [each for each in state.builds_of(change) if each.live and each.kind == "chain"]
-                controls = [each for each in state.live() if each.subject == id and not each.is_of_ladder]
-                if own or controls:
-                    return HoldUp(change, ahead, own + controls)
+            change = state.changes[id]
+            own = [each for each in state.builds_of(change) if each.live and each.kind == "chain"]
+            controls = [each for each in in_turn if each.subject == id]
+            if (own or controls) and change.builds and suspicion(self._gate, change):
+                return HoldUp(change, ahead, own + controls)
         return None
 
     def note(self, now: float) -> None:
