@@ -151,7 +151,7 @@ def test_learnt_rates_and_evidence_survive_a_failover():
         assert new is not old
         assert statistics.median(new.traits.passes) == pytest.approx(RUN)
         calm = Play(traffic, flake_rate=0.1, seed=seed).until(2.62).policy
-        assert new.traits.flakes.value == pytest.approx(calm.traits.flakes.value, rel=0.05)
+        assert new.traits.flakes.value == pytest.approx(calm.traits.flakes.value, rel=0.02)
         assert new.traits.flaky_signs.keys() >= named
         assert new.suspicion(play.state.changes[330])
         assert running

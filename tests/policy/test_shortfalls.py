@@ -7,8 +7,7 @@ import pytest
 from tests.policy.test_backlogs import longest_wait
 from tests.policy.test_blame import Lab
 from tests.policy.test_scouted import day_of_short_steps
-from tests.policy.traffic import PROOF, RUN, Play, changes, defect
-from tollgate.lab.workloads.workload import Fault
+from tests.policy.traffic import PROOF, Play, changes, defect
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
@@ -33,16 +32,6 @@ def test_a_change_that_a_later_one_mends_is_blamed_by_its_scouts_alone():
     lab.fail((1, 2, 3, 4), (1, 2, 3, 5))
     lab.passes((1, 2), *(range(1, last) for last in range(12, 40)))
     assert lab.likely(350).keys() == {3}
-
-
-def test_a_failover_moves_the_learnt_flake_rate_by_under_two_percent():
-    kill = Fault(at=2.6 * RUN, kind="kill", target="leader")
-    traffic = changes(450, 150, {330: defect(0.1), 200: defect(0.3, test="u")})
-    for seed in (1, 2, 3):
-        new, calm = (
-            Play([*traffic, *faults], flake_rate=0.1, seed=seed).until(2.62) for faults in ([kill], [])
-        )
-        assert new.policy.traits.flakes.value == pytest.approx(calm.policy.traits.flakes.value, rel=0.02)
 
 
 def test_the_suspicion_of_a_pair_names_the_partner():

@@ -94,16 +94,26 @@ class Evidence:
             candidate = self._state.candidates[candidate.parent]
         entries, bits = self._line.entries, self._trees.get(candidate.id)
         if bits is None:
-            entry = entries.get(candidate.change or 0)
-            bits = self._landed & (2 << entry.column - self.first) - 1 if entry else 0
-            # Main was moved from outside, which also makes the policy anew.
-            bits |= 0 if candidate.change else self._landed_at_first >> self.first
+            bits = self._landed_in(candidate)
         for each in reversed(path):
             entry = entries.get(each.change or 0)
             bits = bits | 1 << entry.column - self.first if entry else -1
             if each.depth % MILESTONE == 0 or each is path[0]:
                 self._trees[each.id] = bits
         return bits
+
+    def _landed_in(self, main: Candidate) -> int:
+        entries = self._line.entries
+        if main.change:
+            entry = entries.get(main.change)
+            return self._landed & (2 << entry.column - self.first) - 1 if entry else 0
+        # It came from outside, which makes the policy anew. Yet an earlier policy may have landed more on it.
+        for change, child in main.children.items():
+            if self._state.candidates[child].landed:
+                return (
+                    self._landed & (1 << entries[change].column - self.first) - 1 if change in entries else 0
+                )
+        return self._landed_at_first >> self.first
 
     def bits(self, row: int) -> int:
         return int.from_bytes(self._holds[row].tobytes(), "little")
