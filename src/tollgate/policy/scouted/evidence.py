@@ -33,6 +33,8 @@ COLUMNS_PER_SHIFT = 256
 # The changes of a tree are remembered at every so-manieth depth, for so many trees.
 MILESTONE, MOST_TREES = 16, 20_000
 FREE = -1
+# In bytes.
+WORD = 8
 _BITS = (1 << np.arange(8, dtype=np.uint8))[:, None]
 
 
@@ -75,7 +77,7 @@ class Evidence:
         # By shard, the seconds that it ran: NaN while it runs, and infinite if it ran every test.
         self.reach = np.zeros((0, shards))
         # One bit for each column from `first` on, here and in the numbers below.
-        self._holds = np.zeros((0, COLUMNS_PER_SHIFT // 8), np.uint8)
+        self._holds = np.zeros((0, WORD), np.uint8)
         # The same bytes, transposed: a hunt reads a few columns of thousands of rows.
         self._held_by = self._holds.T.copy()
         self.first = 0
@@ -228,9 +230,10 @@ class Evidence:
         self._held_by = np.pad(self._held_by, ((0, 0), (0, more)))
 
     def _widen(self, width: int) -> None:
-        if (lacking := width - self._holds.shape[1]) > 0:
-            # In whole words, for `covers`.
-            more = (lacking + width // 4 + 7) // 8 * 8
+        """To whole words, for `covers`."""
+        has = self._holds.shape[1]
+        width = width + width // 4 if width > has else has
+        if more := width + -width % WORD - has:
             self._holds = np.pad(self._holds, ((0, 0), (0, more)))
             self._held_by = np.pad(self._held_by, ((0, more), (0, 0)))
 
@@ -274,6 +277,7 @@ class Evidence:
             self._trees.clear()
         if count:
             self._holds, self._held_by = self._holds[:, count // 8 :], self._held_by[count // 8 :]
+            self._widen(1)
             self.first, self._landed = self.first + count, self._landed >> count
         return range(self.first - count, self.first)
 
