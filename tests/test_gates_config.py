@@ -1,5 +1,7 @@
 """What each of several gates takes from the one file."""
 
+import pickle
+
 import pytest
 
 from tollgate.base.config import load_config
@@ -53,6 +55,12 @@ def test_a_gate_inherits_what_it_leaves_out_and_has_addresses_of_its_own(load):
 
 def test_another_gate_changes_nothing_that_this_one_runs_on(load):
     assert load(RELEASE).every_gate == load(RELEASE + TOOLS).every_gate[:2]
+
+
+@pytest.mark.parametrize("keys", ["", 'name = "test"\nhang_after_seconds = 3600.0'])
+def test_the_jobs_keep_their_digest_on_the_way_to_their_gates_process(load, keys):
+    own = load(f'{RELEASE}[[gates.jobs]]\ncommand = "x"\n{keys}').for_gate("rel")
+    assert pickle.loads(pickle.dumps(own)).job_digest == own.job_digest
 
 
 def test_the_forge_serves_the_repositories_on_its_host_and_no_others(load):

@@ -15,6 +15,6 @@ def audit(evidence: Evidence) -> tuple[History, Findings]:
     history.dry_run |= evidence.dry_run
     GitChecks(evidence, history, findings).run()
     check_clients(evidence.clients, history, findings)
-    check_workers(evidence.ran, history, findings)
+    check_workers(evidence.ran, evidence.gate, history, findings)
     check_ci(evidence.events, history, findings)
     return history, findings

@@ -11,6 +11,7 @@ import msgspec
 from tollgate.api.client import Client
 from tollgate.audit.shell import Git
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.runtime.git_auth import sign_in
 
 # The files of a saved run.
@@ -51,6 +52,7 @@ class Ran(msgspec.Struct, frozen=True, gc=False):
     shard: int = 0
     tree: str = ""
     outcome: str = ""
+    gate: str = DEFAULT_GATE
 
 
 @dataclass
@@ -65,6 +67,7 @@ class Evidence:
     clients: list[Exchange] = field(default_factory=list)
     ran: list[Ran] = field(default_factory=list)
     branch: str = "main"
+    gate: str = DEFAULT_GATE
     # The record may not say so: it is trimmed, or a backup that is only looked at.
     dry_run: bool = False
     # What the jobs declare today. The record of that is soon trimmed.

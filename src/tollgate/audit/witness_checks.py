@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Sequence
-from itertools import accumulate
+from itertools import accumulate, dropwhile
 
 from tollgate.audit.evidence import Event, Exchange, Ran
 from tollgate.audit.findings import Findings
@@ -46,7 +46,7 @@ def _check_order(acknowledged: list[Exchange], findings: Findings) -> None:
         findings.require("order", each.reply["seq"] > before, f"{each.name} is ahead of an earlier approval")
 
 
-def check_workers(ran: Sequence[Ran], history: History, findings: Findings) -> None:
+def check_workers(ran: Sequence[Ran], gate: str, history: History, findings: Findings) -> None:
     if not ran:
         return
     logs = defaultdict(list)
@@ -59,6 +59,11 @@ def check_workers(ran: Sequence[Ran], history: History, findings: Findings) -> N
                 what = f"{worker} began build {line.build} while it ran build {running}"
                 findings.require("one-build", running is None, what)
             running = line.build if line.event == "start" else None
+        # Before its first line here, the gate may have had other workers of these names.
+        log[:] = dropwhile(
+            lambda line: line.gate != gate,
+            [each for each in log if each.gate == gate or each.event == "boot"],
+        )
     for id in sorted({change.build for change in history.changes.values() if change.build}):
         if (build := history.builds.get(id)) and build.started:
             for event in build.results:

@@ -5,6 +5,7 @@ import os
 import re
 import tomllib
 from collections.abc import Mapping
+from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal
 from urllib.parse import urlsplit
@@ -119,6 +120,10 @@ class Job(Section, frozen=True, kw_only=True):
         if self.runs_named_tests is not None:
             return self.runs_named_tests
         return bool(self.test_output) and (self.runs_all_tests or only_runs_its_tool(self.command))
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """`job_digest` leaves out only the default objects themselves, which a plain pickle would copy."""
+        return partial(msgspec.json.decode, type=Job), (msgspec.json.encode(self),)
 
     def __post_init__(self) -> None:
         for key in ("failure_pattern", "test_pattern"):
@@ -348,8 +353,8 @@ class Config(Section, frozen=True, kw_only=True):
             msgspec.structs.force_setattr(self, "repo", paced)
 
     def check_gates(self) -> None:
-        if self.repo.stopped and not self.gates:
-            raise ValueError("repo.stopped is for one gate among [[gates]]: stop the coordinators instead")
+        if self.repo.stopped and all(gate.stopped for gate in self.gates):
+            raise ValueError("every gate has `stopped = true`: stop the coordinators instead")
         names = [DEFAULT_GATE]
         guards = {(repository_of(self.repo.url), self.repo.branch): "[repo]"}
         for gate in self.gates:

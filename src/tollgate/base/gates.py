@@ -6,7 +6,8 @@ from msgspec import Struct
 
 # The gate of `[repo]`. It keeps the addresses, rows and folders of a gate that runs alone.
 DEFAULT_GATE = "default"
-GATE_ROUTE = "/gates/{gate:[A-Za-z0-9][A-Za-z0-9_.-]*}"
+GATE_NAME = "[A-Za-z0-9][A-Za-z0-9_.-]*"
+GATE_ROUTE = f"/gates/{{gate:{GATE_NAME}}}"
 
 
 def gate_path(gate: str) -> str:

@@ -6,7 +6,7 @@ import msgspec
 import structlog
 from aiohttp import web
 
-from tollgate.base.config import Url
+from tollgate.base.config import Link
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.cell.desk import Attachment, Presence
 from tollgate.cell.desks import Desks
@@ -40,7 +40,7 @@ class WorkerQuery(msgspec.Struct):
 
 class LeaderQuery(msgspec.Struct):
     epoch: int
-    url: Url
+    url: Link
 
 
 class Hub:

@@ -12,7 +12,7 @@ from tollgate.audit.findings import CHECKS, PROMISES, Findings
 from tollgate.base.config import CONFIG_FILE, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, find_gate
-from tollgate.cli.options import FOLDER, json_option
+from tollgate.cli.options import FOLDER, gate_option, json_option
 from tollgate.cli.output import one_line, print_json, print_table, progress, say
 from tollgate.forge.registry import git_credentials
 
@@ -42,9 +42,11 @@ class CouldNotRun(click.ClickException):
     type=click.Path(exists=True, file_okay=False, path_type=Path),
     help="A folder with workers' ran.jsonl files anywhere under it. May be repeated.",
 )
+@gate_option
 @json_option
 def audit(
     folder: Path | None,
+    gate_name: str | None,
     repo: str | None,
     config_file: Path | None,
     branch: str | None,
@@ -57,7 +59,7 @@ def audit(
     Exits 1 on a breach, and 2 if it could not run.
     """
     try:
-        findings = _audit(folder, repo, config_file, branch, run, worker_logs)
+        findings = _audit(folder, gate_name, repo, config_file, branch, run, worker_logs)
     except Exception as error:
         expected = isinstance(error, TollgateError | OSError)
         raise CouldNotRun(one_line(error if expected else f"the audit failed: {error!r}")) from None
@@ -72,6 +74,7 @@ def audit(
 
 def _audit(
     folder: Path | None,
+    gate_name: str | None,
     repo: str | None,
     config_file: Path | None,
     branch: str | None,
@@ -85,7 +88,7 @@ def _audit(
         if run:
             seen = evidence.load_saved(run, Path(scratch), branch or "main")
         else:
-            gate = find_gate(folder)
+            gate = find_gate(folder).named(gate_name)
             seen = gate.run(_read_live(gate, repo, config_file, branch, Path(scratch)))
         logs = [*worker_logs, *([folder / "nodes"] if folder else [])]
         seen.ran = list(dict.fromkeys(seen.ran + evidence.read_ran(logs)))
@@ -116,7 +119,7 @@ async def _read_live(
 ) -> Evidence:
     credentials = None
     if config_file := config_file or (gate.folder and gate.folder / CONFIG_FILE):
-        config = load_config(config_file)
+        config = load_config(config_file).for_gate(gate.name)
         if not repo and (provider := git_credentials(config)):
             credentials = await provider()
         repo, branch = repo or config.repo.url, branch or config.repo.branch
@@ -126,7 +129,7 @@ async def _read_live(
         )
     async with gate.client() as client:
         found = await evidence.read_live(client, repo, branch or "main", scratch, credentials)
-        status = await client.get("/v1/status")
+        found.gate, status = gate.name, await client.get("/v1/status")
         found.dry_run, found.runs_all_tests = (
             status.get("dry_run", False),
             status.get("runs_all_tests", False),

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import os
+import re
 import shlex
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -13,7 +14,8 @@ import click
 
 from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.errors import TollgateError
-from tollgate.cli.options import json_option
+from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
+from tollgate.cli.options import gate_option, json_option
 from tollgate.runtime.tokens import Tokens
 
 POLL_SECONDS = 0.25
@@ -37,8 +39,23 @@ class Gate(NamedTuple):
     def client(self, patience: float = 10) -> Client:
         return Client(self.urls, self.token, self.tls_ca, patience)
 
+    @property
+    def name(self) -> str:
+        return self.urls[0].partition("/gates/")[2].strip("/") or DEFAULT_GATE
+
+    def named(self, name: str | None) -> "Gate":
+        """Another gate of the same installation."""
+        if name is None:
+            return self
+        if not re.fullmatch(GATE_NAME, name):
+            raise TollgateError(f"{name!r} is no gate's name: `tollgate status --gate default` lists them")
+        return self._replace(
+            urls=[url.partition("/gates/")[0].rstrip("/") + gate_path(name) for url in self.urls]
+        )
+
     def command(self, words: str) -> str:
         """One that reaches this gate, for a hint."""
+        words += f" --gate {self.name}" * (self.name != DEFAULT_GATE)
         return f"`tollgate {words}{f' --dir {shlex.quote(str(self.folder))}' if self.folder else ''}`"
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
@@ -111,10 +128,11 @@ def gate_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[
         type=click.Path(path_type=Path),
         help="A gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
     )
+    @gate_option
     @json_option
     @functools.wraps(command)
-    def connected(folder: Path | None, as_json: bool, **arguments: Any) -> None:
-        gate = find_gate(folder, as_json)
+    def connected(folder: Path | None, gate_name: str | None, as_json: bool, **arguments: Any) -> None:
+        gate = find_gate(folder, as_json).named(gate_name)
         gate.run(command(gate=gate, **arguments))
 
     return connected

@@ -23,12 +23,13 @@ from tollgate.base.config import (
     resolve_repo,
 )
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.local import preflight
 from tollgate.local.cluster import LocalCluster, Report
 from tollgate.local.manifest import Node, Shape
-from tollgate.local.readiness import BranchTaken
+from tollgate.local.readiness import BranchTaken, refused_gates
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import login_secrets
@@ -121,19 +122,21 @@ def up(
     shape = _shape(LocalCluster.open(folder).manifest.shape if exists else None, config, sizes)
     if shape.store == "etcd":
         find_etcd()
-    if not config.ci:
+    if shape.workers:
         preflight.check_isolation(config)
     log_to_stderr(logging.ERROR)
 
     moved: list[Node] = []
 
     async def bring_up(report: Report) -> LocalCluster:
-        await preflight.check_jobs(config)
         await preflight.check_certificates(config)
         await preflight.check_signing_key(config)
-        if not exists and not starter:
-            report("checking what the origin allows")
-            await preflight.check_origin(config)
+        checked = {DEFAULT_GATE, *(LocalCluster.open(folder).manifest.guarded if exists else ())}
+        for gate in config.every_gate:
+            await preflight.check_jobs(gate)
+            if gate.gate not in checked or not (exists or starter):
+                report("checking what the origin allows")
+                await preflight.check_origin(gate)
         folder.mkdir(parents=True, exist_ok=True)
         with _locked(folder):
             if (folder / "cluster.json").exists():
@@ -157,6 +160,8 @@ def up(
     with progress() as report:
         cluster = asyncio.run(bring_up(report))
     _describe(cluster, as_json)
+    for gate, refusal in asyncio.run(refused_gates(cluster.manifest)).items():
+        say(f"Gate {gate} does nothing: {refusal}", err=True)
     for node in moved:
         say(f"Another program took the port of {node.name}, which is now at {node.url}.", err=True)
     if draining := list(filter(cluster.process, cluster.manifest.draining)):
@@ -191,7 +196,7 @@ def _configuration(config_file: Path | None, overrides: Overrides) -> Config:
 def _hiding_its_sources(config: Config, config_file: Path | None, folder: Path) -> Config:
     """The origin's password may also be in the given file, and in the clone where the command runs."""
     sources = [config_file.resolve()] if config_file else []
-    secrets = list(filter(None, login_secrets(config.repo.url)))
+    secrets = [secret for url in config.origins for secret in login_secrets(url) if secret]
     if secrets and (clone := pygit2.discover_repository(".")):
         with contextlib.suppress(OSError):
             settings = Path(clone, "config").read_bytes()
@@ -204,11 +209,11 @@ def _hiding_its_sources(config: Config, config_file: Path | None, folder: Path) 
 
 
 def _shape(old: Shape | None, config: Config, sizes: dict[str, Any]) -> Shape:
-    if config.ci:
+    if not (with_jobs := [gate for gate in config.every_gate if not gate.ci]):
         if sizes["workers"]:
             raise TollgateError("with [ci] the gate has no workers: set ci.max_builds in place of --workers")
         return msgspec.structs.replace(old or Shape(), **_given(sizes) | {"workers": 0})
-    needed = max(config.shards, config.queue.min_workers or 0)
+    needed = max(max(gate.shards, gate.queue.min_workers or 0) for gate in with_jobs)
     workers = sizes["workers"] or (old and old.workers) or max(4, needed)
     crowded = workers > MOST_WORKER_PROCESSES
     shape = old or Shape()
@@ -249,6 +254,8 @@ def _describe(cluster: LocalCluster, as_json: bool) -> None:
     }
     if (ci := cluster.config.ci) and not ci.account:
         facts["ci_token_file"] = str(cluster.folder / "tokens" / "ci")
+    if cluster.config.gates:
+        facts["gates"] = ",".join(manifest.running_gates)
     if as_json:
         print_json(facts | {"api": manifest.api})
         return

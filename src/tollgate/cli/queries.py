@@ -1,5 +1,6 @@
 """Looking at the gate: the queue, and one change's story."""
 
+import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -7,7 +8,7 @@ from typing import Any
 
 import click
 
-from tollgate.base.errors import Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
 from tollgate.cli.wording import (
@@ -45,9 +46,17 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
             except Unavailable as error:
                 # The summary says why.
                 summary["notices"].append(f"the changes can't be listed now: {error}")
+        # A gate that runs alone has no such list.
+        with contextlib.suppress(TollgateError):
+            summary["gates"] = (await client.get("/v1/gates"))["gates"]
     if gate.as_json:
         print_json(summary | {"changes": page["changes"]})
         return
+    if "gates" in summary:
+        print_table(
+            ["gate", "branch", "queued", "workers", "leader", "merging"], map(_gate_row, summary["gates"])
+        )
+        click.echo(f"\nGate {gate.name}:")
     _print_summary(summary)
     if not (changes := page["changes"]):
         return
@@ -98,6 +107,18 @@ async def show(gate: Gate, change: int) -> None:
             click.echo()
             say(f"Build {build['id']} is on the CI.")
             _print_checks(build)
+
+
+def _gate_row(gate: Mapping[str, Any]) -> list[object]:
+    trouble = next((f"{word.upper()}: {gate[word]}" for word in ("paused", "stalled") if gate[word]), None)
+    return [
+        gate["name"],
+        gate["branch"],
+        gate["queued"],
+        gate["workers"]["busy"],
+        gate["leader"],
+        trouble or "yes",
+    ]
 
 
 def _print_summary(summary: Mapping[str, Any]) -> None:

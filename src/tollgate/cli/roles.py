@@ -47,10 +47,17 @@ def node_command(run: Callable[[Path, str, Path], None]) -> click.Command:
 
 @node_command
 def coordinator(config_file: Path, name: str, folder: Path) -> None:
-    """Run a coordinator. One of them leads; all of them serve the API and the dashboard."""
-    from tollgate.coordinator.main import run_coordinator
+    """Run a coordinator. One of them leads; all of them serve the API and the dashboard.
 
-    run_role(name, run_coordinator(_prepare(config_file, "coordinators", name, folder), name, folder))
+    With [[gates]], it runs a process for each gate, and SIGHUP makes it read the configuration again.
+    """
+    from tollgate.coordinator.main import run_coordinator
+    from tollgate.installation.main import run_gates
+
+    if (config := _prepare(config_file, "coordinators", name, folder)).gates:
+        run_gates(config_file, config, name, folder)
+    else:
+        run_role(name, run_coordinator(config, name, folder))
 
 
 @node_command

@@ -17,9 +17,9 @@ from yarl import URL
 
 from tollgate.base.config import Config, load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
-from tollgate.cli.options import FOLDER, branch_option, config_option, json_option
+from tollgate.cli.options import FOLDER, branch_option, config_option, gate_option, json_option
 from tollgate.cli.output import print_json, print_table, say
-from tollgate.local.preflight import check_all
+from tollgate.local.preflight import check_gates
 from tollgate.runtime.net import is_loopback
 from tollgate.runtime.process import log_to_stderr
 from tollgate.runtime.tokens import create_tokens
@@ -103,16 +103,20 @@ def init(
 
 @click.command()
 @config_option
+@gate_option
 @json_option
-def check(config_file: Path, as_json: bool) -> None:
+def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     """Check a configuration, its tokens and certificates, and what its git host allows. Main is not changed.
 
-    With [ci], it also runs up to three builds there. Exits 1 if anything fails.
+    With [ci], it also runs up to three builds there. Without --gate, it checks every gate.
+    Exits 1 if anything fails.
     """
     log_to_stderr(logging.ERROR)
-    if (config := load_config(config_file)).ci and not config.repo.dry_run:
+    config = load_config(config_file)
+    gates = [config.for_gate(gate_name)] if gate_name else config.every_gate
+    if any(gate.ci and not gate.repo.dry_run for gate in gates):
         say("trying the CI with builds of its own, which takes as long as they run", err=True)
-    findings = asyncio.run(check_all(config))
+    findings = asyncio.run(check_gates(gates))
     if as_json:
         print_json(findings)
     else:

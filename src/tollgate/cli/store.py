@@ -9,7 +9,8 @@ import click
 
 from tollgate.base.config import Config, load_config
 from tollgate.base.errors import TollgateError
-from tollgate.cli.options import FOLDER, config_option, json_option
+from tollgate.base.gates import DEFAULT_GATE
+from tollgate.cli.options import FOLDER, config_option, gate_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.runtime.private_paths import declare_role
 from tollgate.runtime.process import run_role
@@ -19,6 +20,7 @@ from tollgate.store.connect import open_backend
 from tollgate.store.fenced import FencedStore
 from tollgate.store.guard.main import run_store
 from tollgate.store.guard.salvage import salvaged
+from tollgate.store.prefixed import rows_of
 from tollgate.store.status import StoreStatus, read_status
 
 FILE = click.Path(dir_okay=False, path_type=Path)
@@ -53,10 +55,11 @@ def store(
 
 @store.command()
 @config_option
+@gate_option
 @json_option
-def status(config_file: Path, as_json: bool) -> None:
+def status(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     """Show the store and its members. Exits 1 if it can't serve."""
-    found = asyncio.run(read_status(load_config(config_file)))
+    found = asyncio.run(read_status(load_config(config_file).for_gate(gate_name or DEFAULT_GATE)))
     if as_json:
         print_json(found)
     else:
@@ -69,10 +72,13 @@ def status(config_file: Path, as_json: bool) -> None:
 @click.argument("file", type=FILE)
 @config_option
 @click.option("--from-dir", type=FOLDER, help="Read this stopped member's disk, when the other two are lost.")
+@gate_option
 @json_option
-def backup(file: Path, config_file: Path, from_dir: Path | None, as_json: bool) -> None:
+def backup(
+    file: Path, config_file: Path, gate_name: str | None, from_dir: Path | None, as_json: bool
+) -> None:
     """Copy the store to a new FILE. The gate may keep running."""
-    config = load_config(config_file)
+    config = _one_gate(config_file, gate_name)
     backups.require_new(file := file.absolute())
     if from_dir:
         source = salvaged(from_dir, file.parent, config.cluster.store_quota_mib * 2**20)
@@ -84,7 +90,9 @@ def backup(file: Path, config_file: Path, from_dir: Path | None, as_json: bool) 
     async def run() -> backups.Summary:
         async with source as backend:
             with progress() as report:
-                return await backups.back_up(backend, file, report)
+                return await backups.back_up(
+                    rows_of(config.gate, backend) if from_dir else backend, file, report
+                )
 
     _print_summary(asyncio.run(run()), f"Saved to {file}", as_json)
 
@@ -93,16 +101,18 @@ def backup(file: Path, config_file: Path, from_dir: Path | None, as_json: bool) 
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @config_option
 @click.option("--replace", is_flag=True, help="Overwrite a store that holds data.")
+@gate_option
 @json_option
-def restore(file: Path, config_file: Path, replace: bool, as_json: bool) -> None:
+def restore(file: Path, config_file: Path, gate_name: str | None, replace: bool, as_json: bool) -> None:
     """Fill the store from the backup FILE. Stop the coordinators first.
 
-    The gate then starts paused, and catches up from the origin.
+    Among several gates, set `stopped = true` for this one instead. The gate then starts paused, and
+    catches up from the origin.
     """
     # Not at the top: a member would load all of the coordinator's code.
     from tollgate.coordinator.restore.own_backup import COMPARED_ROWS, require_own_backup
 
-    config = load_config(config_file)
+    config = _one_gate(config_file, gate_name)
 
     async def run() -> backups.Summary:
         with progress() as report:
@@ -115,7 +125,15 @@ def restore(file: Path, config_file: Path, replace: bool, as_json: bool) -> None
 
     _print_summary(asyncio.run(run()), "Restored", as_json)
     if not as_json:
-        say("Start the coordinators, read `tollgate status`, then run `tollgate resume`.")
+        what, option = ("gate", f" --gate {config.gate}") if config.tenant else ("coordinators", "")
+        say(f"Start the {what}, read `tollgate status{option}`, then run `tollgate resume{option}`.")
+
+
+def _one_gate(config_file: Path, name: str | None) -> Config:
+    if (config := load_config(config_file)).gates and not name:
+        others = ", ".join(config.gate_names[1:])
+        say(f"This concerns the default gate alone. Give --gate for each of these: {others}.", err=True)
+    return config.for_gate(name or DEFAULT_GATE)
 
 
 @contextlib.asynccontextmanager

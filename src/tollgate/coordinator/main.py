@@ -18,7 +18,7 @@ from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.disk_watch import DiskWatch
-from tollgate.runtime.net import client_session, serve
+from tollgate.runtime.net import client_session, serve, serve_locally
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.connect import open_store
@@ -29,7 +29,8 @@ FULL_SECONDS, BUSY_FULL_SECONDS, SHORT_QUEUE = 600, 6 * 3600, 1000
 NEVER = 2**30
 
 
-async def run_coordinator(config: Config, name: str, folder: Path) -> None:
+async def run_coordinator(config: Config, name: str, folder: Path, socket_file: str | None = None) -> None:
+    """One of several gates listens on a `socket_file`, behind `installation/front.py`."""
     # The policy's arrays are small, so more threads would only spin.
     threadpool_limits(1)
     tokens = Tokens(config.security.tokens_dir)
@@ -45,7 +46,10 @@ async def run_coordinator(config: Config, name: str, folder: Path) -> None:
         election = Election(context, name)
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
-        await stack.enter_async_context(serve(Api(context, election).app, url, config.security))
+        app = Api(context, election).app
+        await stack.enter_async_context(
+            serve_locally(app, socket_file) if socket_file else serve(app, url, config.security)
+        )
         await mirror.open()
         stack.push_async_callback(mirror.close)
         stack.push_async_callback(merger.close)

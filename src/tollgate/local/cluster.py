@@ -20,6 +20,7 @@ from yarl import URL
 from tollgate.api.client import ApiError, Client
 from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.gates import DEFAULT_GATE, gate_path, repository_of
 from tollgate.local import layout, processes, readiness
 from tollgate.local.config_file import save_config
 from tollgate.local.layout import Wiring
@@ -109,15 +110,20 @@ class LocalCluster:
     def process(self, node: Node) -> psutil.Process | None:
         return processes.find(node)
 
+    def gate_process(self, coordinator: Node, gate: str) -> psutil.Process:
+        """Of one among several gates."""
+        return psutil.Process(int(Path(coordinator.dir, "run", f"{gate}.pid").read_text()))
+
     def token(self, right: Right) -> str:
         return Tokens(self.folder / "tokens").own(right)
 
-    def client(self, right: Right = "admin", patience: float = 20) -> Client:
-        return Client(self.manifest.api, self.token(right), self.manifest.tls_ca, patience)
+    def client(self, right: Right = "admin", patience: float = 20, gate: str = DEFAULT_GATE) -> Client:
+        urls = [url + gate_path(gate) for url in self.manifest.api]
+        return Client(urls, self.token(right), self.manifest.tls_ca, patience)
 
-    async def leader(self, patience: float = 60) -> Node:
+    async def leader(self, patience: float = 60, gate: str = DEFAULT_GATE) -> Node:
         deadline = time.monotonic() + patience
-        async with self.client(patience=patience) as client:
+        async with self.client(patience=patience, gate=gate) as client:
             while not (name := (await client.get("/v1/status"))["leader"]):
                 if time.monotonic() > deadline:
                     raise Unavailable("no coordinator leads")
@@ -138,6 +144,9 @@ class LocalCluster:
             raise TollgateError(
                 f"{self.folder} is the gate of the branch {self.manifest.branch}: use a new --dir"
             )
+        for name, guarded in _guarded(config).items():
+            if (before := self.manifest.guarded.get(name, guarded)) != guarded:
+                raise TollgateError(f"gate {name} has the data of {before}: use a new name")
         if not self.manifest.api[0].startswith(f"{_scheme(config)}:"):
             raise TollgateError(f"TLS can't be turned on or off in {self.folder}: use a new --dir")
         config = _with_data_in(self.folder, config, self._sqlite_file())
@@ -173,6 +182,7 @@ class LocalCluster:
         """
         self._write_manifest(self.config)
         await processes.terminate(self._unrecorded())
+        self._reload()
         for moves_left in reversed(range(MOST_MOVES + 1)):
             try:
                 await self.start(self.manifest.nodes)
@@ -183,6 +193,12 @@ class LocalCluster:
                     raise
                 report(f"another program took the port of {error.node.name}")
                 await self._move(error.node)
+
+    def _reload(self) -> None:
+        """Coordinators of several gates restart only those gates whose settings have changed."""
+        if self.config.gates:
+            stale = self._stale()
+            self.send([node for node in self.nodes("coordinator") if node not in stale], signal.SIGHUP)
 
     async def _refresh(self, report: Report) -> None:
         """One node at a time keeps a gate serving. One with no leader may need all of them restarted."""
@@ -308,8 +324,15 @@ class LocalCluster:
     async def wait_ready(self, report: Report = lambda text: None) -> None:
         """Returns once every coordinator answers, one leads, and the workers have joined."""
 
+        with_jobs = [each.gate for each in self.config.every_gate if each.jobs and not each.repo.stopped]
+
         async def missing() -> str | None:
-            return await self._missing_node() or await readiness.missing_workers(self.manifest)
+            node = await self._missing_node()
+            return (
+                node
+                if node or not with_jobs
+                else await readiness.missing_workers(self.manifest, with_jobs[0])
+            )
 
         await self._wait(report, missing)
         if not self.manifest.formed:
@@ -386,7 +409,7 @@ class LocalCluster:
         cluster, security = config.cluster, config.security
         ca, *identity = map(_contents, (security.tls_ca, security.tls_cert, security.tls_key))
         reads: dict[Role, object] = {
-            "coordinator": (config, ca, identity),
+            "coordinator": ((cluster, security) if config.gates else config, ca, identity),
             "cell": (cluster, security, config.retention, ca, identity),
             "store": (cluster.stores, cluster.store_quota_mib, security, ca, identity),
             "worker": ca,
@@ -402,13 +425,15 @@ class LocalCluster:
             config.cluster, coordinators=urls("coordinator"), cells=urls("cell"), stores=urls("store")
         )
         config = replace(config, cluster=members)
-        create_tokens(Path(config.security.tokens_dir), with_ci=bool(config.ci))
+        create_tokens(Path(config.security.tokens_dir), with_ci=any(each.ci for each in config.every_gate))
         save_config(self.folder / CONFIG_FILE, config)
         self._write_manifest(config)
 
     def _write_manifest(self, config: Config) -> None:
         self.manifest.api = [str(node.url) for node in self.nodes("coordinator")]
         self.manifest.origin, self.manifest.branch = config.repo.url, config.repo.branch
+        self.manifest.guarded |= _guarded(config)
+        self.manifest.running_gates = tuple(each.gate for each in config.every_gate if not each.repo.stopped)
         self.manifest.token = self.token("admin")
         self.manifest.tls_ca = config.security.tls_ca
         self.manifest.write(self.folder)
@@ -420,6 +445,12 @@ def _with_data_in(folder: Path, config: Config, sqlite_file: str) -> Config:
         cluster=replace(config.cluster, sqlite_file=sqlite_file),
         security=replace(config.security, tokens_dir=str(folder / "tokens")),
     )
+
+
+def _guarded(config: Config) -> dict[str, str]:
+    return {
+        gate.name: f"{gate.branch} of {repository_of(gate.url or config.repo.url)}" for gate in config.gates
+    }
 
 
 def _contents(file: str | None) -> bytes | None:

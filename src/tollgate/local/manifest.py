@@ -7,6 +7,7 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 
 Role = Literal["git", "store", "cell", "coordinator", "worker"]
 WORKERS_PER_CELL = 500
@@ -62,6 +63,9 @@ class Manifest(Struct, kw_only=True):
     formed: bool = False
     # From `down` to the next start. A client need not wait for a failover then.
     stopped: bool = False
+    running_gates: tuple[str, ...] = (DEFAULT_GATE,)
+    # The repository and branch of each gate that has been under [[gates]]. Its data outlasts its table.
+    guarded: dict[str, str] = {}
 
     @classmethod
     def read(cls, folder: Path) -> Self:

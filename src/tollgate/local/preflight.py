@@ -7,7 +7,7 @@ import os
 import shutil
 import socket
 import tempfile
-from collections.abc import AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import get_args
 from urllib.parse import urlsplit
@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from tollgate.base.config import Ci, Config
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.ci.cached_results import check_caches
 from tollgate.ci.trial import CiTrial
 from tollgate.ci.trial_reports import open_reports
@@ -162,6 +163,8 @@ async def check_origin(config: Config) -> str:
             raise TollgateError(
                 f"the origin has no branch {repo.branch}: push it, or name yours, as in"
                 " `--branch master` (repo.branch in a configuration)"
+                if config.gate == DEFAULT_GATE
+                else f"the origin has no branch {repo.branch}: push it, or correct gate {config.gate}"
             )
         if repo.dry_run:
             return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
@@ -175,6 +178,15 @@ async def check_forge(config: Config) -> str:
     if standing.problems:
         raise TollgateError(" ".join(standing.problems))
     return f"connected to {settings_of(config).repo} as {standing.account}"
+
+
+async def check_gates(gates: Sequence[Config]) -> list[Finding]:
+    """What holds for a later gate as it does for the first is not said again."""
+    findings = (first := await check_all(gates[0])).copy()
+    for gate in gates[1:]:
+        own = (each for each in await check_all(gate) if each not in first)
+        findings += [Finding(f"{gate.gate}: {each.name}", each.ok, each.detail) for each in own]
+    return findings
 
 
 async def check_all(config: Config) -> list[Finding]:

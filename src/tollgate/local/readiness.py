@@ -6,6 +6,7 @@ from collections.abc import Collection, Iterable
 from tollgate.api.client import Client, NoAnswer
 from tollgate.api.schemas import READING_FORGE
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE, gate_path
 from tollgate.local import processes
 from tollgate.local.manifest import Manifest, Node
 
@@ -14,8 +15,9 @@ class BranchTaken(TollgateError):
     """Another gate holds the branch."""
 
 
-def client_of(manifest: Manifest, urls: Iterable[str]) -> Client:
-    return Client(list(urls), manifest.token, manifest.tls_ca, patience=0)
+def client_of(manifest: Manifest, urls: Iterable[str], gate: str | None = None) -> Client:
+    path = gate_path(gate or manifest.running_gates[0])
+    return Client([url + path for url in urls], manifest.token, manifest.tls_ca, patience=0)
 
 
 async def leader_name(manifest: Manifest) -> str | None:
@@ -29,10 +31,14 @@ async def leader_name(manifest: Manifest) -> str | None:
 
 async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> str | None:
     """The first node that does not serve, in words. Raises `BranchTaken` if the gate is refused."""
-    for node in manifest.nodes:
-        if not node.url or node in ignored:
-            continue
-        async with client_of(manifest, [node.url]) as client:
+    asked = (
+        (node, node.url, gate)
+        for node in manifest.nodes
+        if node.url and node not in ignored
+        for gate in (manifest.running_gates if node.role == "coordinator" else [DEFAULT_GATE])
+    )
+    for node, url, gate in asked:
+        async with client_of(manifest, [url], gate) as client:
             try:
                 if node.role != "coordinator":
                     await client.request("GET", "/healthz")
@@ -43,6 +49,9 @@ async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> st
         if not status["leader"]:
             return f"a leader: {status['paused']}"
         if status.get("other_gate"):
+            # That must not stop the other gates.
+            if manifest.running_gates != (DEFAULT_GATE,):
+                continue
             raise BranchTaken(status["other_gate"])
         # Whoever changes a pull request before that would be asked to approve it again.
         if READING_FORGE in status["notices"]:
@@ -50,15 +59,27 @@ async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> st
     return None
 
 
-async def missing_workers(manifest: Manifest) -> str | None:
+async def refused_gates(manifest: Manifest) -> dict[str, str]:
+    """Of several gates, those whose branch another gate holds, each with what to do about it."""
+    refusals = {}
+    for gate in manifest.running_gates if manifest.guarded else ():
+        async with client_of(manifest, manifest.api, gate) as client:
+            with contextlib.suppress(TollgateError):
+                if refusal := (await client.get("/v1/status"))["other_gate"]:
+                    refusals[gate] = refusal.replace("take-over", f"take-over --gate {gate}")
+    return refusals
+
+
+async def missing_workers(manifest: Manifest, gate: str = DEFAULT_GATE) -> str | None:
     """A worker counts once it has joined, or while the process that it replaces finishes a shard."""
     draining = [node for node in manifest.draining if processes.find(node)]
     old_processes = len({node.pid for node in draining})
     waiting = {node.host for node in manifest.nodes if any(node.name == old.name for old in draining)}
     workers = old_processes + sum(n.role == "worker" and n.host not in waiting for n in manifest.nodes)
-    async with client_of(manifest, manifest.api) as client:
+    async with client_of(manifest, manifest.api, gate) as client:
         try:
-            if (await client.get("/v1/status")).get("is_backup"):
+            status = await client.get("/v1/status")
+            if status.get("is_backup") or (manifest.guarded and status.get("other_gate")):
                 return None
             # Unlike the status, this counts the workers of drained machines.
             machines = [each for each in (await client.get("/v1/machines"))["machines"] if each["cell"]]

@@ -68,12 +68,19 @@ def client_context(tls_ca: str | None) -> ssl.SSLContext | bool:
 
 @contextlib.asynccontextmanager
 async def serve(
-    app: web.Application, url: str, security: Security, backlog: int = 4096
+    app: web.Application, url: str, security: Security, backlog: int = 4096, *, ends_with_caller: bool = False
 ) -> AsyncIterator[None]:
+    """`ends_with_caller`: a handler is cancelled when its connection closes."""
     host = listen_host(url, security)
     context = server_context(security) if url.startswith("https") else None
     app.middlewares.insert(0, _drop_stalled_bodies)
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1, keepalive_timeout=REQUEST_SECONDS)
+    runner = web.AppRunner(
+        app,
+        access_log=None,
+        shutdown_timeout=1,
+        keepalive_timeout=REQUEST_SECONDS,
+        handler_cancellation=ends_with_caller,
+    )
     await runner.setup()
     try:
         try:
@@ -83,6 +90,18 @@ async def serve(
                     await web.SockSite(runner, listener.dup(), ssl_context=context, backlog=backlog).start()
         except OSError as error:
             raise TollgateError(f"can't listen on {url}: {error}") from None
+        yield
+    finally:
+        await runner.cleanup()
+
+
+@contextlib.asynccontextmanager
+async def serve_locally(app: web.Application, socket_file: str) -> AsyncIterator[None]:
+    """For a server behind another, which guards it against slow callers."""
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
+    await runner.setup()
+    try:
+        await web.UnixSite(runner, socket_file, backlog=4096).start()
         yield
     finally:
         await runner.cleanup()

@@ -1,0 +1,135 @@
+"""Listens at a coordinator's address, and takes each request to the process of its gate."""
+
+import asyncio
+import contextlib
+from collections.abc import Mapping
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from tollgate.api.gates import Gates, GateState, GateSummary
+from tollgate.base.config import Config
+from tollgate.base.errors import NotFound, Unavailable
+from tollgate.base.gates import GATE_ROUTE, repository_of
+from tollgate.coordinator.http.server import MOST_WEBHOOK_BYTES
+from tollgate.coordinator.http.shared_reads import Reply
+from tollgate.forge.interface import WEBHOOKS
+from tollgate.installation.doors import Doors, passed_on
+from tollgate.runtime.net import gate_in, has_hung_up, json_errors, json_response
+
+# A gate that is frozen must not hold up the answer about the others. Gitea waits 5 s for a webhook's.
+STATUS_SECONDS, WEBHOOK_SECONDS = 2.0, 4.0
+
+
+class _Repository(msgspec.Struct):
+    full_name: str
+
+
+class _Delivery(msgspec.Struct):
+    repository: _Repository
+
+
+class Front:
+    def __init__(self, doors: Doors, gates: Mapping[str, Config]) -> None:
+        self._doors, self.gates = doors, gates
+        self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_WEBHOOK_BYTES)
+        self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
+        self.app.router.add_get(GATE_ROUTE, self._to_dashboard)
+        for gate in (GATE_ROUTE, ""):
+            self.app.router.add_get(gate + "/v1/gates", self._list)
+            self.app.router.add_route("*", gate + "/{tail:.*}", self._pass_on)
+
+    async def _to_dashboard(self, request: web.Request) -> web.Response:
+        raise web.HTTPFound(f"{gate_in(request)}/")
+
+    async def _pass_on(self, request: web.Request) -> web.StreamResponse:
+        gate, path = gate_in(request), request.rel_url.raw_path_qs
+        self._require_running(gate)
+        if request.method != "GET" and has_hung_up(request):
+            # Its sender has given up, and may have asked for the opposite since.
+            raise Unavailable("the caller has hung up")
+        if "gate" in request.match_info:
+            path = "/" + path.split("/", 3)[3]
+        async with self._doors.send(
+            gate, request, path, request.content if request.body_exists else None
+        ) as reply:
+            response = web.StreamResponse(status=reply.status, headers=passed_on(reply.headers))
+            try:
+                await response.prepare(request)
+                async for chunk in reply.content.iter_any():
+                    await response.write(chunk)
+            except (aiohttp.ClientError, ConnectionError):
+                if request.transport:
+                    request.transport.abort()
+            return response
+
+    def _require_running(self, gate: str) -> None:
+        if gate not in self.gates:
+            raise NotFound(f"there is no gate named {gate}: `tollgate status --gate default` lists them")
+        if self.gates[gate].repo.stopped:
+            raise Unavailable(f"gate {gate} has `stopped = true` in the configuration")
+
+    async def _ask(
+        self, gate: str, request: web.Request, path: str, seconds: float, body: bytes | None
+    ) -> Reply:
+        try:
+            self._require_running(gate)
+            async with asyncio.timeout(seconds), self._doors.send(gate, request, path, body) as reply:
+                return Reply(reply.status, await reply.read())
+        except (TimeoutError, aiohttp.ClientError):
+            why = f"gate {gate} does not answer on this coordinator"
+        except Unavailable as error:
+            why = str(error)
+        return Reply(Unavailable.status, msgspec.json.encode({"error": why}))
+
+    async def _list(self, request: web.Request) -> web.Response:
+        gates, plain = (
+            self.gates,
+            request.clone(headers=passed_on(request.headers, "accept-encoding"), method="GET"),
+        )
+        replies = await asyncio.gather(
+            *(self._ask(gate, plain, "/v1/status", STATUS_SECONDS, None) for gate in gates)
+        )
+        # Only a gate can tell whether the caller may read this.
+        if (best := min(replies, key=lambda reply: reply.status)).status != 200:
+            response = best.to(request)
+        else:
+            response = json_response(Gates(list(map(_summary, gates.values(), replies))))
+        # As for every read, a page that has lost its coordinator may ask another.
+        response.headers["Access-Control-Allow-Origin"] = "*"
+        return response
+
+    async def _webhook(self, request: web.Request) -> web.Response:
+        """It goes to all its repository's gates. Each checks the signature, and heeds only its branch."""
+        body, forge = await request.read(), request.match_info["forge"]
+        repos = {
+            name: each.forge.repo for name, each in self.gates.items() if each.forge and not each.repo.stopped
+        }
+        with contextlib.suppress(msgspec.DecodeError):
+            repo = msgspec.json.decode(body, type=_Delivery).repository.full_name.casefold()
+            # After a renaming, no gate knows the new name.
+            repos = {name: each for name, each in repos.items() if each.casefold() == repo} or repos
+        if not repos:
+            raise NotFound(f"no gate here takes webhooks from {forge}")
+        path = request.rel_url.raw_path_qs
+        replies = await asyncio.gather(
+            *(self._ask(gate, request, path, WEBHOOK_SECONDS, body) for gate in repos)
+        )
+        # A delivery that any gate missed must count as failed, since gates look those up.
+        return max(replies, key=lambda reply: reply.status).to(request)
+
+
+def _summary(config: Config, status: Reply) -> GateSummary:
+    if status.status == 200:
+        state = msgspec.json.decode(status.body, type=GateState)
+    else:
+        state = GateState(paused=msgspec.json.decode(status.body)["error"])
+    repo = config.repo
+    return GateSummary(
+        name=config.gate,
+        repository=repository_of(repo.url),
+        branch=repo.branch,
+        share=repo.share,
+        **msgspec.structs.asdict(state),
+    )

@@ -1,0 +1,123 @@
+"""Keeps a process running for each gate. They are forked, so they share the memory of the imports."""
+
+import contextlib
+import ctypes
+import gc
+import os
+import signal
+import time
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from functools import partial
+from multiprocessing.connection import Connection, Pipe
+from pathlib import Path
+
+import structlog
+
+from tollgate.base.config import Config
+from tollgate.base.gates import gate_path
+from tollgate.coordinator.main import run_coordinator
+from tollgate.runtime.process import log_to_stderr, run_role
+from tollgate.runtime.supervisor import fork
+
+log = structlog.get_logger()
+
+PR_SET_PDEATHSIG = 1
+LOOK_SECONDS = 0.2
+# From one start of a gate to the next, and from asking it to stop to killing it.
+RESTART_SECONDS = 3.0
+STOP_SECONDS = 5.0
+
+
+class RunFolder:
+    """Holds each gate's socket, and a file with the id of its process."""
+
+    def __init__(self, folder: Path) -> None:
+        self.path = folder / "run"
+        self.path.mkdir(mode=0o700, exist_ok=True)
+        self._descriptor = os.open(self.path, os.O_PATH)
+
+    def socket(self, gate: str) -> str:
+        """Short enough for a socket's address, wherever the folder is."""
+        return f"/proc/self/fd/{self._descriptor}/{gate}.sock"
+
+
+@dataclass
+class _Child:
+    pid: int
+    config: Config
+    kill_at: float | None = None
+
+
+@contextlib.contextmanager
+def keeper(name: str, folder: Path, run: RunFolder) -> Iterator[Connection]:
+    """Enter it before any thread starts. Send it the gates that should run, by name, whenever they change."""
+    orders, line = Pipe()
+
+    def keep() -> None:
+        line.close()
+        _Keeper(name, folder, run).run(orders)
+
+    pid = fork(keep)
+    orders.close()
+    try:
+        yield line
+    finally:
+        line.close()
+        os.waitpid(pid, 0)
+
+
+class _Keeper:
+    def __init__(self, name: str, folder: Path, run: RunFolder) -> None:
+        self._name, self._folder, self._run = name, folder, run
+        self._children: dict[str, _Child] = {}
+        self._may_start_at: dict[str, float] = {}
+
+    def run(self, orders: Connection) -> None:
+        _die_with_parent()
+        for number in (signal.SIGINT, signal.SIGHUP):
+            signal.signal(number, lambda *_: None)
+        log_to_stderr()
+        gc.freeze()
+        wanted: Mapping[str, Config] = {}
+        with contextlib.suppress(EOFError):
+            while True:
+                wanted = orders.recv() if orders.poll(LOOK_SECONDS) else wanted
+                self._stop_all_but(wanted)
+                for gate, config in wanted.items():
+                    if gate not in self._children and time.monotonic() >= self._may_start_at.get(gate, 0):
+                        self._may_start_at[gate] = time.monotonic() + RESTART_SECONDS
+                        self._children[gate] = _Child(fork(partial(self._serve, config, orders)), config)
+        while self._children:
+            self._stop_all_but({})
+            time.sleep(0.02)
+
+    def _stop_all_but(self, wanted: Mapping[str, Config]) -> None:
+        for gate, child in list(self._children.items()):
+            ended, status = os.waitpid(child.pid, os.WNOHANG)
+            if ended:
+                del self._children[gate]
+                (self._run.path / f"{gate}.pid").unlink(missing_ok=True)
+                if child.kill_at is None:
+                    log.warning("a gate's process ended", gate=gate, status=os.waitstatus_to_exitcode(status))
+            elif child.kill_at is None and child.config != wanted.get(gate):
+                child.kill_at = time.monotonic() + STOP_SECONDS
+                os.kill(child.pid, signal.SIGTERM)
+            elif child.kill_at is not None and time.monotonic() >= child.kill_at:
+                os.kill(child.pid, signal.SIGKILL)
+
+    def _serve(self, config: Config, orders: Connection) -> None:
+        _die_with_parent()
+        orders.close()
+        gate = config.gate
+        structlog.contextvars.bind_contextvars(gate=gate)
+        (folder := Path(f"{self._folder}{gate_path(gate)}")).mkdir(parents=True, exist_ok=True)
+        # The disk may be full.
+        with contextlib.suppress(OSError):
+            (self._run.path / f"{gate}.pid").write_text(f"{os.getpid()}\n")
+        run_role(self._name, run_coordinator(config, self._name, folder, self._run.socket(gate)))
+
+
+def _die_with_parent() -> None:
+    """Or a gate could still be at work in its mirror when the service has started again."""
+    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)

@@ -1,0 +1,98 @@
+"""Several gates on one set of nodes and workers."""
+
+import json
+import signal
+
+import pytest
+
+from tests.cluster.harness import Api, Gate, Project, tollgate, until
+
+RELEASE = '[[gates]]\nname = "rel"\nbranch = "release"\n'
+QUICK = "[cluster]\nworker_lease_seconds = 5.0\n"
+
+
+@pytest.fixture(autouse=True)
+def release_branch(gate):
+    gate.project.git("push", "origin", "HEAD:refs/heads/release")
+
+
+def api_of(gate, name):
+    return Api([f"{url}/gates/{name}" for url in gate.api.urls], gate.api.token)
+
+
+def edit(gate, old, new):
+    file = gate.folder / "tollgate.toml"
+    text = file.read_text()
+    assert old in text
+    file.write_text(text.replace(old, new) if old else f"{text}\n{new}")
+    gate.cli("up")
+
+
+def audit(gate, *names):
+    for name in names:
+        assert gate.json("audit", "--gate", name)["checked"]["passed"]
+
+
+def test_a_busy_gate_gives_way_and_its_other_builds_outlast_what_befalls_the_rest(gate, tmp_path):
+    main, project = gate.up("--workers", 4, "--policy", "wide", settings=QUICK + RELEASE), gate.project
+    gate.hold()
+    changes = [main.approve(project.branch(f"m{number}")) for number in range(6)]
+    until(lambda: main.status()["workers"]["busy"] == 4)
+    head = until(lambda: main.change(changes[0])["current_build"])
+
+    (tmp_path / "tools").mkdir()
+    tools = Project(tmp_path / "tools")
+    job = f'test "$TOLLGATE_GATE" = tools && test ! -e {project.origin}/HEAD && echo its own log'
+    table = f'[[gates]]\nname = "tools"\nbranch = "main"\nurl = "{tools.origin}"\n'
+    edit(gate, "", table := f"{table}[[gates.jobs]]\ncommand = '{job}'\n")
+    gate.cli("pause", "--reason", "a freeze", TOLLGATE_GATE="rel")
+    assert api_of(gate, "tools").endings(api_of(gate, "tools").approve(tools.branch("t"))) == ["merged"]
+    assert "its own log" in gate.cli("logs", 1, "--gate", "tools").stdout
+    listed = {each["name"]: (each["queued"], bool(each["paused"])) for each in gate.json("status")["gates"]}
+    assert listed == {"default": (6, False), "rel": (0, True), "tools": (0, False)}
+
+    edit(gate, table, "")
+    assert "no gate named tools" in gate.refusal("status", "--gate", "tools")
+    (process := gate.cluster.gate_process(gate.cluster.node("coordinator-1"), "rel")).send_signal(
+        signal.SIGSTOP
+    )
+    assert "gate rel does not answer" in gate.cli("status").stdout
+    gate.release()
+    assert main.endings(*changes) == ["merged"] * 6
+    process.kill()
+    assert (main.change(changes[0])["build"], main.status()["epoch"]) == (head, 1)
+    assert "another gate needs its share" in json.dumps(main.get("/v1/events?after=0"))
+
+    until(lambda: api_of(gate, "rel").status()["leader"])
+    gate.cli("resume", "--gate", "rel")
+    gate.cli("approve", project.branch("fix"), "--gate", "rel", "--wait")
+    assert project.origin_git("ls-tree", "--name-only", "release").split() == ["README", "fix"]
+    assert main.send("GET", "/v1/gates", token="wrong")[0] == 401
+    audit(gate, "default", "rel")
+
+
+def test_a_gate_joins_with_its_history_while_the_others_run(gate, tmp_path):
+    (tmp_path / "old").mkdir()
+    old, project, backup = Gate(tmp_path / "old", gate.project), gate.project, tmp_path / "backup"
+    try:
+        alone = old.up("--branch", "release")
+        assert alone.endings(alone.approve(project.branch("first"))) == ["merged"]
+        old.hold()
+        waiting = alone.approve(project.branch("second"))
+    finally:
+        old.cli("down")
+    tollgate("store", "backup", backup, "--config", old.folder / "tollgate.toml")
+
+    main = gate.up()
+    gate.hold()
+    change = main.approve(project.branch("m"))
+    running = gate.chain_builds(1)
+    edit(gate, "", RELEASE + "stopped = true\n")
+    tollgate("store", "restore", backup, "--config", gate.folder / "tollgate.toml", "--gate", "rel")
+    edit(gate, "stopped = true\n", "")
+    gate.release()
+    assert main.verdict(change)["build"] == running[change]
+    until(lambda: api_of(gate, "rel").status()["pause_id"])
+    gate.cli("resume", "--gate", "rel")
+    assert api_of(gate, "rel").endings(1, waiting) == ["merged"] * 2
+    audit(gate, "default", "rel")
