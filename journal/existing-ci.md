@@ -63,7 +63,7 @@ A short try gets twice the longest recent pass, and at least ten minutes. With t
 
 `python -m benchmarks.existing_ci` took 100 pull requests through Gitea 1.25 and Buildbot 4.3, with 12 builds at once, 8 broken changes and 3% flakes. The leader was killed twice, and Buildbot once. All 92 good changes merged, the 8 failed, and no branch was left. Of 395 builds, 200 were cancelled and 11 lost.
 Buildbot counted 151 failures where the gate counted 96. The others are builds that the gate had already ended, probably because Buildbot fails a checkout whose branch is gone.
-A second run, with `--seed 9401` on a far busier machine, gave only right verdicts too, with 45 of 397 builds lost.
+A second run, with `--seed 9401` on a far busier machine, gave only right verdicts too, with 45 of 397 builds lost. So did a third, with the rules on second runs and ignored builds: 9 of 381 builds were lost, and nothing needed a resume.
 
 ## What it leaves open
 
