@@ -113,6 +113,8 @@ install_test_tools() {
     have gitea || from_conda_forge gitea 'gitea=1.25' || missing "Gitea 1.25" "the Gitea tests are skipped"
     have buildbot || from_pypi buildbot buildbot{,-worker,-www}==4.3.0 buildbot-gitea==1.8.0 ||
         missing buildbot "the test with Buildbot is skipped"
+    have oidc-provider-mock || from_pypi oidc-provider-mock oidc-provider-mock==0.3.4 authlib==1.6.5 ||
+        missing oidc-provider-mock "the tests of sign-in are skipped"
     have act || from_conda_forge act 'act=0.2' || missing act "the test of the Actions workflow is skipped"
     unpack_github_schemas || missing npm "the GitHub tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"

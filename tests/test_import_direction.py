@@ -43,7 +43,8 @@ PARTS = {
     "packs": ". publish",
     "worker": "cache checkout sandbox . shell",
     "coordinator": (
-        "faults storage merging restore landing status history approvals service leadership http ."
+        "faults storage merging restore landing status history approvals service"
+        " signin webhooks leadership http ."
     ),
     "lab": "workloads sim bench verdicts",
 }

@@ -1,7 +1,7 @@
 import pytest
 
 from tollgate.base.errors import TollgateError
-from tollgate.runtime.tokens import Tokens, Unauthorized, create_tokens
+from tollgate.runtime.tokens import Caller, Tokens, Unauthorized, create_tokens
 
 
 def test_a_comment_or_a_token_that_was_commented_out_opens_nothing(tmp_path):
@@ -38,8 +38,8 @@ def test_new_tokens_are_private_and_replace_none(tmp_path):
 def test_a_token_is_known_by_the_name_in_its_comment_and_the_name_opens_nothing(tmp_path):
     (tmp_path / "approver").write_text("\ufeffone  # rotated in May\r\ntwo #Name: Zoë Li  # a laptop\r\n")
     tokens = Tokens(tmp_path)
-    assert tokens.identify("Bearer one", "approver") == ("the approver token", "approver")
-    assert tokens.identify("Bearer two", "approver") == ("Zoë Li", "approver")
+    assert tokens.identify("Bearer one", "approver") == Caller("the approver token", "approver")
+    assert tokens.identify("Bearer two", "approver") == Caller("Zoë Li", "approver")
     with pytest.raises(Unauthorized):
         tokens.identify("Bearer Zoë Li", "approver")
 

@@ -22,6 +22,8 @@ Moment = Annotated[
 # Only a suspect is ever `failing`.
 Phase = Literal["waiting", "scouting", "building", "passed", "failing", "landing"]
 Direction = Literal["growing", "steady", "shrinking"]
+# Where a sign-in provider sends people back to.
+SIGN_IN_PATH = "/sign-in"
 # The notice whose end `tollgate up` waits for.
 READING_FORGE = "the leader is reading the pull requests"
 
@@ -105,6 +107,41 @@ class CheckReport(Request, frozen=True):
             raise ValueError("`commit` must be a full id of 40 digits, as from `git rev-parse HEAD`")
         if self.state not in REPORTED_STATES:
             raise ValueError(f"`state` must be one of {', '.join(REPORTED_STATES)}")
+
+
+class SignInRequest(Request, frozen=True):
+    redirect_uri: Text
+    # Where a command waits for the provider's answer, on the browser's own machine.
+    port: Annotated[int, Meta(ge=1024, lt=2**16)] | None = None
+
+
+class SignInStart(Struct, kw_only=True):
+    # The provider's page. Its answer must repeat `state`.
+    url: str
+    state: str
+    verifier: str
+
+
+class SessionRequest(Request, frozen=True):
+    code: str
+    redirect_uri: Text
+    verifier: Text
+
+
+class Me(Struct, kw_only=True):
+    name: str
+    right: str
+
+
+class Session(Me, kw_only=True):
+    token: str
+    expires_at: float
+    # The coordinators, which all take the token.
+    api: list[str]
+
+
+class Actions(Struct):
+    actions: list[Literal["withdraw", "retry", "promote"]]
 
 
 class CheckReceipt(Struct, kw_only=True):

@@ -34,6 +34,7 @@ Branch = Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, 
 Share = Annotated[float, Meta(ge=0.001, le=10**6)]
 Overrides = Mapping[str, Mapping[str, object]]
 
+_PRIVATE_LINK = r"https://|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/|$)"
 CONFIG_FILE = "tollgate.toml"
 SQLITE_FILE = "store.sqlite"
 GITHUB_PUSHES_PER_MINUTE = 6.0
@@ -320,6 +321,24 @@ class OtherGate(Section, frozen=True, kw_only=True):
     github: GitHub | None = None
 
 
+class Oidc(Section, frozen=True, kw_only=True):
+    """People sign in with this provider, and their groups give their rights."""
+
+    issuer: Link
+    client_id: Annotated[str, Meta(min_length=1)]
+    viewers: tuple[str, ...] = ()
+    approvers: tuple[str, ...] = ()
+    admins: tuple[str, ...] = ()
+    groups_claim: str = "groups"
+    # Besides `openid`. Unset: `profile` and `email`, and `groups` if the provider has that.
+    scopes: tuple[str, ...] = ()
+    session_hours: Annotated[float, Meta(gt=0, le=24 * 90)] = 12.0
+
+    def __post_init__(self) -> None:
+        if not (self.viewers or self.approvers or self.admins):
+            raise ValueError("nobody could sign in: name a group in viewers, approvers or admins")
+
+
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
     jobs: tuple[Job, ...] = ()
@@ -331,6 +350,7 @@ class Config(Section, frozen=True, kw_only=True):
     retention: Retention = Retention()
     gitea: Gitea | None = None
     github: GitHub | None = None
+    oidc: Oidc | None = None
     gates: tuple[OtherGate, ...] = ()
 
     def __post_init__(self) -> None:
@@ -346,6 +366,10 @@ class Config(Section, frozen=True, kw_only=True):
                 raise ValueError(
                     f"junit of job {job.name} must match files in the checkout, like out/**/*.xml"
                 )
+        if self.oidc and not self.security.allow_plain and not re.match(_PRIVATE_LINK, self.oidc.issuer):
+            raise ValueError(
+                "oidc.issuer would sign people in unencrypted: use https, or set security.allow_plain"
+            )
         if self.gitea and self.github:
             raise ValueError("a gate has one forge: keep [gitea] or [github]")
         if self.github and not self.repo.pushes_per_minute:

@@ -16,6 +16,7 @@ from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
 from tollgate.cli.options import gate_option, json_option
+from tollgate.cli.sessions import saved_session
 from tollgate.runtime.tokens import Tokens
 
 POLL_SECONDS = 0.25
@@ -26,6 +27,12 @@ UNEXPECTED_ANSWER = (LookupError, TypeError, AttributeError, ValueError)
 T = TypeVar("T")
 
 change_argument = click.argument("change", metavar="ID", type=click.IntRange(min=1))
+folder_option = click.option(
+    "--dir",
+    "folder",
+    type=click.Path(path_type=Path),
+    help="A gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
+)
 
 
 class Gate(NamedTuple):
@@ -66,6 +73,8 @@ class Gate(NamedTuple):
             hint = f"start it with {self.command('up')}" if self.folder else "check TOLLGATE_URL"
             raise NoAnswer(f"can't reach the gate: {hint} ({error})") from None
         except ApiError as error:
+            if error.status == 401 and self.token == saved_session(self.urls):
+                raise TollgateError("your sign-in has ended: run `tollgate login`") from None
             if error.status == 401 and not self.folder:
                 raise TollgateError(
                     "the gate does not know the token in TOLLGATE_TOKEN: ask its admin for one"
@@ -97,7 +106,7 @@ class Gate(NamedTuple):
         return None
 
 
-def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
+def find_gate(folder: Path | None, as_json: bool = False, *, needs_token: bool = True) -> Gate:
     if folder:
         from tollgate.local.manifest import Manifest
 
@@ -106,11 +115,13 @@ def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
             raise TollgateError(f"the gate is stopped: start it with `tollgate up --dir {folder}`")
         return Gate(manifest.api, Tokens(folder / "tokens").own("admin"), manifest.tls_ca, folder, as_json)
     urls = os.environ.get("TOLLGATE_URL", "").replace(",", " ").split()
-    token = os.environ.get("TOLLGATE_TOKEN", "").strip()
+    token = os.environ.get("TOLLGATE_TOKEN", "").strip() or saved_session(urls)
     if not urls:
         raise TollgateError("which gate? Give --dir, or set TOLLGATE_URL and TOLLGATE_TOKEN")
-    if not token:
-        raise TollgateError("set TOLLGATE_TOKEN too, to a token from the gate's admin")
+    if needs_token and not token:
+        raise TollgateError(
+            "run `tollgate login`, or set TOLLGATE_TOKEN too, to a token from the gate's admin"
+        )
     if not token.isprintable():
         raise TollgateError("TOLLGATE_TOKEN must be one token, on one line")
     for url in urls:
@@ -122,12 +133,7 @@ def find_gate(folder: Path | None, as_json: bool = False) -> Gate:
 def gate_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callable[..., None]:
     """Adds --dir and --json to a coroutine, which gets them as `gate`."""
 
-    @click.option(
-        "--dir",
-        "folder",
-        type=click.Path(path_type=Path),
-        help="A gate that `up` started. Otherwise TOLLGATE_URL and TOLLGATE_TOKEN name the gate.",
-    )
+    @folder_option
     @gate_option
     @json_option
     @functools.wraps(command)

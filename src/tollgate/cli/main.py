@@ -18,6 +18,8 @@ SECTIONS = {
         "down": ("local", "Stop it, and keep its data."),
     },
     "Merge changes": {
+        "login": ("login", "Sign in through your browser."),
+        "logout": ("login", "Delete that sign-in."),
         "approve": ("changes", "Queue a commit for main."),
         "withdraw": ("changes", "Take an approval back."),
         "retry": ("changes", "Approve ended changes again."),

@@ -7,6 +7,9 @@ from pathlib import PurePath
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
+from yarl import URL
+
+from tollgate.dashboard.other_sites import limit_other_sites
 
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
 # Trusted Types makes the browser refuse any string that a script would have it parse as HTML.
@@ -17,21 +20,12 @@ POLICY = (
 HEADERS = {"X-Content-Type-Options": "nosniff", "Referrer-Policy": "no-referrer", "Cache-Control": "no-cache"}
 # The leader sends this while it has many readers. A page then takes its overviews from a standby.
 CROWDED = "Tollgate-Crowded"
-# A page that has lost its coordinator reads from another. Its origin may be a load balancer that the gate
-# does not know, so any is allowed. There are no cookies: a page without a token can read nothing.
-CROSS_ORIGIN = {
-    "Access-Control-Allow-Origin": "*",
-    "Access-Control-Allow-Headers": "Authorization",
-    "Access-Control-Expose-Headers": f"Date, {CROWDED}",
-    "Access-Control-Max-Age": "7200",
-}
 
 
 def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
-    """`coordinators` are the addresses that a page may read from, besides its own."""
-    headers = HEADERS | {
-        "Content-Security-Policy": POLICY.format(sources=" ".join(["'self'", *coordinators]))
-    }
+    """`coordinators` are the addresses that a page may use, besides its own."""
+    origins = list(dict.fromkeys(str(URL(url).origin()) for url in coordinators))
+    headers = HEADERS | {"Content-Security-Policy": POLICY.format(sources=" ".join(["'self'", *origins]))}
     folder = resources.files(__package__) / "static"
     for file in folder.iterdir():
         if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
@@ -42,8 +36,6 @@ def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
     @web.middleware
     async def unrouted(request: web.Request, handler: Handler) -> web.StreamResponse:
         error = request.match_info.http_exception
-        if error and request.headers.get("Access-Control-Request-Method") == "GET":
-            return web.Response(status=204, headers=CROSS_ORIGIN)
         if isinstance(error, web.HTTPMethodNotAllowed):
             text = f"this address takes {' or '.join(sorted(error.allowed_methods))}, not {request.method}"
             raise web.HTTPMethodNotAllowed(request.method, error.allowed_methods, text=text)
@@ -55,13 +47,8 @@ def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
             text="there is nothing at this address: the dashboard is at /, and /openapi.json lists the API"
         )
 
+    limit_other_sites(app, origins, CROWDED)
     app.middlewares.append(unrouted)
-    app.on_response_prepare.append(_allow_reads)
-
-
-async def _allow_reads(request: web.Request, response: web.StreamResponse) -> None:
-    if request.method == "GET" and request.path.startswith("/v1/") and "Origin" in request.headers:
-        response.headers.update(CROSS_ORIGIN)
 
 
 def _serving(body: bytes, content_type: str, common: dict[str, str]) -> Handler:

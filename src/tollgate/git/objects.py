@@ -122,6 +122,10 @@ class Objects:
         found = self.commit(commit)
         return found.decode(found.author.partition(b"<")[0].strip())
 
+    def author_address_of(self, commit: str) -> str:
+        found = self.commit(commit)
+        return found.decode(found.author.partition(b"<")[2].partition(b">")[0].strip())
+
     def _is_own(self, commit: str) -> bool:
         """Whether its committer has the gate's address."""
         return f"<{self._committer[1]}>".encode() in self.commit(commit).committer

@@ -22,6 +22,8 @@ class Caller(NamedTuple):
 
     name: str
     right: Right
+    # For a person who signed in: their address, login and id, in lower case. A token has none.
+    known_as: frozenset[str] = frozenset()
 
 
 def create_tokens(folder: Path, *, with_ci: bool = False) -> None:

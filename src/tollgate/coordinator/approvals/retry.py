@@ -29,6 +29,8 @@ class Renewal(NamedTuple):
 
 
 Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
+# Why the caller may not retry that change, if so.
+Objection = Callable[[Change], Awaitable[TollgateError | None]]
 
 
 async def latest_approval(change: Change, state: State, archive: Archive, history: HistoryQueries) -> Change:
@@ -72,7 +74,7 @@ class Retry:
         self._bringers: dict[str, int] = {}
         self._earlier: dict[str, Change] = {}
 
-    async def choose(self) -> None:
+    async def choose(self, objection: Objection) -> None:
         """Raises if a change that was named can't be retried. Nothing has been approved by then."""
         named = await self._changes(ids := sorted(self._request.changes))
         if unknown := set(ids) - self._read.keys():
@@ -92,8 +94,11 @@ class Retry:
                 raise Conflict(f"change {change.id} needs no retry: {how}")
             self._chosen[change.commit] = change
         await self._add_parents()
+        for change in self._chosen.values():
+            if refusal := await objection(change):
+                raise refusal
         if not self._request.alone:
-            await self._add_children()
+            await self._add_children(objection)
         self._earlier = await self._archive.by_keys(list(map(self._key, self._chosen.values())))
         self._bringers |= {change.commit: change.id for change in self._earlier.values()}
 
@@ -165,7 +170,7 @@ class Retry:
                 if parent.commit not in self._chosen and self._is_ours(await self._latest(parent)):
                     self._choose(parent, waiting)
 
-    async def _add_children(self) -> None:
+    async def _add_children(self, objection: Objection) -> None:
         waiting, seen = list(self._chosen.values()), set[int]()
         earlier = await self._archive.by_keys(list(map(self._key, waiting)))
         # A child that came after an earlier copy of this request, or that fell with its answer, is not meant.
@@ -182,7 +187,11 @@ class Retry:
                     seen.add(child.id)
                 # One that has another failed parent would only fail again.
                 elif not await self._unmet_parents(child):
-                    self._choose(child, waiting)
+                    if refusal := await objection(child):
+                        seen.add(child.id)
+                        self._refusals.append(refusal)
+                    else:
+                        self._choose(child, waiting)
 
     def _choose(self, change: Change, waiting: list[Change]) -> None:
         if len(self._chosen) >= MOST_RETRIED:

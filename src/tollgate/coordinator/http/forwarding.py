@@ -23,6 +23,8 @@ ANSWER_SECONDS = 80.0
 _NOT_FORWARDED = {
     *("host", "connection", "expect", "content-length"),
     *("accept-encoding", "content-encoding", "transfer-encoding"),
+    # The first coordinator has checked it against the host that was asked for.
+    "origin",
 }
 
 T = TypeVar("T")

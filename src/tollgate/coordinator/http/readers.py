@@ -55,6 +55,8 @@ class Readers:
     async def _share(
         self, route: Route, request: web.Request, fetch: Callable[[], Awaitable[Reply]]
     ) -> Reply:
+        if route.takes_caller:
+            return await fetch()
         if route.answer is get_overview:
             reply = await self._shared.recent(route.path, fetch, OVERVIEW_SECONDS)
         else:

@@ -155,6 +155,12 @@ async def get_story(service: GateService, path: Id, _: None) -> object:
     return await service.queries.story(path.id)
 
 
+@route("GET /v1/changes/{id}/actions", READ, views.Actions)
+async def list_actions(service: GateService, path: Id, _: None, by: Caller) -> object:
+    """What the caller may do with a change just now."""
+    return await service.commands.actions(path.id, by)
+
+
 @route("POST /v1/changes/{id}/promote", ADMIN, views.ChangeView)
 async def promote(service: GateService, path: Id, body: views.PromoteRequest, by: Caller) -> object:
     """Move a change and its queued parents to the front."""

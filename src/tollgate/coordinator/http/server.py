@@ -9,6 +9,7 @@ from prometheus_client import CONTENT_TYPE_LATEST
 from tollgate.api.schemas import CheckReport
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
+from tollgate.coordinator.http.callers import Callers
 from tollgate.coordinator.http.forwarding import Forwarder
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.readers import Readers
@@ -36,6 +37,8 @@ class Api:
         self._forwarder = Forwarder(context.session, election)
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
+        self._callers = Callers(context.config, context.tokens)
+        self._callers.add_routes(self.app)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
         self.app.router.add_get(REACH_PATH, self._reach)
@@ -49,7 +52,7 @@ class Api:
         add_routes(self.app, context.config.cluster.coordinators.values())
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
-        caller = self._context.tokens.identify(request.headers.get("Authorization"), *route.rights)
+        caller = await self._callers.identify(request, *route.rights)
         if route.body is CheckReport:
             request = request.clone(client_max_size=MOST_REPORT_BYTES)
         try:

@@ -35,6 +35,7 @@ from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
 from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.status.forecast import Forecast
@@ -171,8 +172,9 @@ class Leader:
                 engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
             ),
             lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
+            owners := Owners(context.mirror),
         )
-        commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool)
+        commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool, owners)
         return GateService(approvals, commands, queries, pool.inbox if isinstance(pool, CiExecutor) else None)
 
     def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:

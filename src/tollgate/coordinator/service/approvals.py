@@ -2,6 +2,7 @@
 
 from collections.abc import Awaitable, Callable, Sequence, Set
 from dataclasses import dataclass
+from functools import partial
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import TollgateError
@@ -10,6 +11,7 @@ from tollgate.coordinator.approvals.retry import Renewal, Retry
 from tollgate.coordinator.approvals.reverts import KEY_PREFIX, Reverts
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
 from tollgate.forge.bridge import Bridge
@@ -24,6 +26,7 @@ class Approvals:
     _admission: Admission
     _reverts: Reverts
     _make_retry: Callable[[RetryRequest], Retry]
+    _owners: Owners
     # Set if a forge is connected.
     bridge: Bridge | None = None
 
@@ -85,7 +88,7 @@ class Approvals:
 
         retry = self._make_retry(request)
         async with self._guard.changing():
-            await retry.choose()
+            await retry.choose(partial(self._owners.objection, by))
             vetted = bool(self.bridge) and by.right != "admin"
             return await retry.approve(renew, vetted=vetted)
 

@@ -7,12 +7,13 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from tollgate.api.schemas import ChangeView, Status
+from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
@@ -34,12 +35,24 @@ class Commands:
     _takeover: Takeover
     _pins: QueuePins
     _pool: Executor
+    _owners: Owners
+
+    async def actions(self, id: int, by: Caller) -> Actions:
+        async with self._guard.confirmed():
+            change = await self._guard.saved_change(id)
+            if by.right == "viewer" or await self._owners.objection(by, change):
+                return Actions([])
+            if (state := self._views.change(change).state) == "queued":
+                return Actions(["withdraw", "promote"] if by.right == "admin" else ["withdraw"])
+            return Actions([] if state == "merged" else ["retry"])
 
     async def withdraw(
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
     ) -> ChangeView:
         async with self._guard.changing():
             change = await self._guard.find_change(id)
+            if refusal := await self._owners.objection(by, change):
+                raise refusal
             if change.state in ("merged", "failed"):
                 await self._guard.settled_change(id)
             await self._between_landings(

@@ -1,7 +1,9 @@
-// The token, and reads of the gate's API from whichever coordinator answers.
+// The token, and requests to the gate's API at whichever coordinator answers.
 
 const TOKEN_KEY = "tollgate.token";
 const TIMEOUT_MS = 15_000;
+// Some answers wait for a push, which may wait for its turn.
+const SEND_TIMEOUT_MS = 90_000;
 // When a coordinator has been silent this long, the others are asked too.
 const SILENCE_MS = 2000;
 // The Date header has whole seconds, so a smaller difference between the clocks can't be told.
@@ -60,6 +62,8 @@ export const standIn = () => (source === HOME ? null : source);
 
 export const get = (path, parameters = {}) => request(source, path, parameters);
 
+export const send = (method, path, body) => request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body) });
+
 // Nothing waits for this, since a frozen coordinator would hold up every refresh.
 async function askHome() {
   askingHome = true;
@@ -102,11 +106,12 @@ async function readSummary(read) {
   return found.answer;
 }
 
-async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS) {
+async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS, sending = {}) {
   const shown = token.get();
   let response;
   try {
     response = await fetch(`${url}v1/${path}${query(parameters)}`, {
+      ...sending,
       headers: { Authorization: `Bearer ${shown}` },
       signal: AbortSignal.timeout(timeoutMs),
       cache: "no-store",
@@ -117,7 +122,7 @@ async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS) {
   const body = await response.json().catch(() => null);
   if (!body) throw new ApiError(0, `The answer, with status ${response.status}, was not the gate's or was cut short`);
   if (!response.ok) throw new ApiError(response.status, body.error ?? `The gate answered with status ${response.status}`);
-  if (shown === offered) {
+  if (offered && shown === offered) {
     token.set(shown);
     offered = null;
   }

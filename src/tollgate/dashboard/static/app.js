@@ -1,6 +1,7 @@
 // Signs in, picks the page that the address names, and keeps it fresh.
 
-import { ApiError, getStatus, query, standIn, token } from "./api.js";
+import { actionButton, listenForActions } from "./actions.js";
+import { ApiError, get, getStatus, query, standIn, token } from "./api.js";
 import { buildPage } from "./build.js";
 import { changePage } from "./change.js";
 import { h, patch } from "./dom.js";
@@ -10,6 +11,7 @@ import { historyPage } from "./lists.js";
 import { overviewPage } from "./overview.js";
 import { adminsWords, changeUrl, hash, linked } from "./parts.js";
 import { reportPage } from "./report.js";
+import { beginSignIn, finishSignIn, hasProvider } from "./signin.js";
 
 const POLL_MS = 1000;
 // A leader that is slow to answer is asked less often: a viewer takes this share of its time at most.
@@ -19,11 +21,14 @@ const PAGES = { "/": overviewPage, "/history": historyPage, "/flakes": flakesPag
 // After so long without an answer, the page no longer looks live.
 const SILENT_MS = 4000;
 const TYPING_MS = 200;
+// Of the planned pauses, a page shows the next few. `tollgate status` lists them all.
+const MOST_PLANNED = 3;
 const HEALTH = { green: "green", red: "red", unknown: "grey" };
 
 const [gate, links, banners, root, filter, signIn, signOut] = ["gate", "pages", "banners", "page", "filter", "sign-in", "sign-out"].map(
   (id) => document.getElementById(id),
 );
+const [about, account, me, pauseButton, provider] = ["about", "account", "me", "pause", "provider"].map((id) => document.getElementById(id));
 
 // A page is { element, load(status, parameters) }. `load` resolves to a function that draws what it read.
 // A `slow` one is read less often, and one that `filters` applies the filter itself.
@@ -33,6 +38,8 @@ let page, pagePath, timer, typing;
 let outdatedLink = false;
 // Only the latest refresh may draw.
 let latest = 0;
+// Whose token this is, once the gate has said.
+let reader = {};
 
 // #/PATH?PARAMETERS, or #PARAMETERS for the front page.
 function address() {
@@ -53,6 +60,7 @@ function missingPage() {
 function navigate() {
   const { path, parameters } = address();
   outdatedLink = false;
+  if (path === "/signed-in") return comeBack(parameters);
   if (parameters.has("token")) {
     token.offer(parameters.get("token"));
     parameters.delete("token");
@@ -68,12 +76,35 @@ function navigate() {
   refresh();
 }
 
+async function comeBack(answer) {
+  history.replaceState(null, "", "#/");
+  try {
+    location.replace(await finishSignIn(answer));
+    navigate();
+  } catch (error) {
+    showRefusal(error);
+  }
+}
+
+const showRefusal = (error) => showSignIn(`${sentence(understood(error).message)}.`);
+
+// Nothing waits for this. Another tab may have changed the token.
+async function identifyReader() {
+  const shown = token.get();
+  if (reader.token === shown) return;
+  const asked = (reader = { token: shown });
+  await get("me").then((answer) => Object.assign(asked, answer), () => (asked.token = null));
+  me.textContent = reader.name ?? "";
+  pauseButton.hidden = reader.right !== "admin";
+}
+
 async function refresh() {
   clearTimeout(timer);
   const [mine, began] = [++latest, performance.now()];
   signIn.hidden = Boolean(token.get());
-  filter.hidden = links.hidden = signOut.hidden = root.hidden = gate.hidden = !token.get();
-  if (!token.get()) return;
+  filter.hidden = links.hidden = about.hidden = account.hidden = root.hidden = gate.hidden = !token.get();
+  if (!token.get()) return hasProvider().then((has) => (provider.hidden = !has));
+  identifyReader();
   let status, draw, trouble;
   const slow = setTimeout(() => mine === latest && showSilence(), SILENT_MS);
   try {
@@ -87,8 +118,10 @@ async function refresh() {
   clearTimeout(slow);
   if (mine !== latest) return;
   if (trouble?.status === 401 || trouble?.status === 403) {
+    const isSession = token.get()?.split(".").length === 3;
     outdatedLink = token.forget();
-    return outdatedLink ? refresh() : showSignIn("The gate does not take that token.");
+    if (outdatedLink) return refresh();
+    return isSession ? showRefusal(trouble) : showSignIn("The gate does not take that token.");
   }
   const busy = draw ? (performance.now() - began) / BUSY_SHARE : 0;
   const wait = draw && page.slow ? Math.max(LONGEST_POLL_MS, busy) : Math.min(LONGEST_POLL_MS, Math.max(POLL_MS, busy));
@@ -96,6 +129,7 @@ async function refresh() {
   draw?.();
   root.classList.toggle("stale", !draw);
   if (status) patch(gate, describeGate(status));
+  if (status) patch(about, `Policy: ${status.policy} · Leader: ${status.leader ?? "none"}`);
   patch(banners, trouble && describeTrouble(trouble), describeConnection(), status && describeWarnings(status));
 }
 
@@ -123,11 +157,7 @@ function banner(colour, headline, ...details) {
 
 function describeGate(status) {
   const health = `${status.branch} is ${status.main_health === "unknown" ? "not tested yet" : status.main_health}`;
-  return [
-    h("span.chip", { title: health }, h(`i.${HEALTH[status.main_health]}`), status.branch, hash(status.main)),
-    h("span.chip.wide", {}, h("span.dim", {}, "policy"), status.policy),
-    h("span.chip.wide", {}, h("span.dim", {}, "leader"), status.leader ?? "none"),
-  ];
+  return h("span.chip", { title: health }, h(`i.${HEALTH[status.main_health]}`), status.branch, hash(status.main));
 }
 
 function describeTrouble(error) {
@@ -142,11 +172,18 @@ function describeConnection() {
   ];
 }
 
+function aboutPause({ id, by, since, until, reason, in_force: inForce = true }) {
+  const facts = [`pause ${id}`, by && `by ${by}`, since && `${inForce ? "since" : "from"} ${moment(since)}`, until && `until ${moment(until)}`];
+  return [h("span.dim", {}, ` (${facts.filter(Boolean).join(", ")})`), reader.right === "admin" && actionButton("resume", id, reason, inForce ? "Resume" : "Call off")];
+}
+
 function describePauses(status, failure) {
-  const pauses = status.pauses ?? [];
-  const about = ({ id, by, since }) => h("span.dim", {}, ` (pause ${id}${by && `, by ${by}`}${since ? `, since ${moment(since)}` : ""})`);
-  if (pauses.length > 1) return pauses.map((pause) => banner("amber", "Merging is paused:", pause.kind === "admin" ? pause.reason : linked(pause.reason), about(pause)));
-  return status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", ""), adminsWords(status)), pauses.map(about));
+  const { true: pauses = [], false: planned = [] } = Object.groupBy(status.pauses ?? [], (pause) => pause.in_force !== false);
+  const inForce =
+    pauses.length > 1
+      ? pauses.map((pause) => banner("amber", "Merging is paused:", pause.kind === "admin" ? pause.reason : linked(pause.reason), aboutPause(pause)))
+      : status.paused && banner("amber", "Merging is paused:", linked(status.paused.replace(failure ?? "", ""), adminsWords(status)), pauses.map(aboutPause));
+  return [inForce, planned.slice(0, MOST_PLANNED).map((pause) => banner("blue", "A pause is planned:", pause.reason, aboutPause(pause)))];
 }
 
 function describeWarnings(status) {
@@ -178,6 +215,8 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   refresh();
 });
+provider.addEventListener("click", () => beginSignIn().catch(showRefusal));
+listenForActions(refresh);
 signOut.addEventListener("click", () => {
   while (token.forget());
   showSignIn();

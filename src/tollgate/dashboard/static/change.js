@@ -1,5 +1,6 @@
 // One change: where it stands, why it is suspected, and each of its builds.
 
+import { actionButton } from "./actions.js";
 import { get, now } from "./api.js";
 import { buildPanel, failedTests, isProbe, isRung, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
@@ -7,21 +8,31 @@ import { ago, count, duration, expected, moment, percent, plural } from "./forma
 import { adminsWords, authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
+// The page waits no longer for its buttons.
+const ACTIONS_MS = 300;
 const SEARCHING = "The gate is still checking whether another change is involved, as workers become spare.";
 
 export function changePage(id) {
   const [top, bottom] = [h("div.stack"), h("div.stack")];
   const panel = buildPanel((build, shard) => changeUrl(id, { build, shard: String(shard) }));
+  // What the reader may do changes only with the change's state.
+  let allowed = { state: null, actions: [] };
+
+  async function askAllowed(state) {
+    const asked = (allowed = { state, actions: [] });
+    await get(`changes/${id}/actions`).then((answer) => Object.assign(asked, answer), () => (asked.state = null));
+  }
 
   async function load(status, parameters) {
     const { change, builds, causes, held_up_by: holdUp } = await get(`changes/${id}/story`);
+    if (change.state !== allowed.state) await Promise.race([askAllowed(change.state), new Promise((done) => setTimeout(done, ACTIONS_MS))]);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
     const rungs = builds.filter((build) => isRung(build) && build.id !== change.build);
     const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !rungs.includes(build))];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, causes, holdUp, status), history(change, own, shown));
+      patch(top, summary(change, causes, holdUp, status, allowed.actions), history(change, own, shown));
       patch(bottom, ladder(change, rungs, shown), search(change, probes, shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
@@ -54,7 +65,7 @@ function nextStep({ id, state, reason, note, because_of: others, passes_alone: p
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
 }
 
-function summary(change, causes, holdUp, status) {
+function summary(change, causes, holdUp, status, actions) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
   const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : verdictOf(change);
   return h(
@@ -73,6 +84,7 @@ function summary(change, causes, holdUp, status) {
       Approved: when(change.approved_at),
       "Approved by": change.approved_by,
       "Promoted by": change.promoted_by,
+      "Withdrawn by": change.withdrawn_by,
       Ended: when(change.ended_at),
       Waited: change.ended_at && duration(change.ended_at - change.approved_at),
       From: change.ref,
@@ -81,6 +93,7 @@ function summary(change, causes, holdUp, status) {
       "Merged as": hash(change.merged_as),
       Covers: change.covers.length > 1 && several(change.covers, MOST_COMMITS, hash),
     }),
+    actions.length > 0 && h("div.actions", {}, actions.map((action) => actionButton(action, change.id, titleOf(change)))),
   );
 }
 

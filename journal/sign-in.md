@@ -1,0 +1,39 @@
+# Signing in, and acting from the dashboard
+
+## Problem
+
+2,600 people shared a pasted token. Anyone could withdraw anyone's change, the record named nobody, and the dashboard could only read.
+
+## What a person holds
+
+| Option | For | Against |
+| --- | --- | --- |
+| The provider's ID token, with a refresh token | The provider can end it soon. | It may last minutes, so an outage of the provider locks out the admin who must pause the gate. Both clients need code to refresh. A long list of groups outgrows a header. |
+| A cookie, and a session in the store | One session can be ended. | Each gate has its own rows, and `status` must answer without a quorum. A cookie does not follow a page to another coordinator, and other sites can make a browser send it. |
+| **A session that the gate signs** | Any coordinator of any gate checks it alone. Both clients send it as they send a token. | It can't be ended singly before `session_hours`. |
+
+Only the last was built. Its key is derived from the `cluster` token, whose holders can already write the store, so there is no new secret to copy. A session holds names and groups, and not a right, so an edit of `[oidc]` applies at the next restart. ID tokens are accepted too, for a proxy or a script that has one.
+
+PyJWT verifies both kinds, and was already installed for GitHub. Authlib has no client for aiohttp, and the rest of the flow is three requests.
+
+## The flow
+
+It is the authorization code flow with PKCE. The client keeps the state and the verifier, so a sign-in may begin at one coordinator and end at another. The coordinator redeems the code, because it holds any client secret, and so that the provider needs no CORS. The nonce is the verifier's hash, which ties the code to its client even if the provider ignores PKCE.
+
+`tollgate login` uses the gate's own redirect URI, which sends the answer on to a port on loopback. So an operator registers one URI, and providers that allow no variable port work too. The device flow would suit SSH better, but neither provider in the tests has it.
+
+It was tried with three providers: `oidc-provider-mock` and Gitea 1.25 (a public client) in the suite, and once by hand with `oidc-provider` 8 from npm, which wants a secret and gives groups only as userinfo. No hosted provider could be reached.
+
+## Who wrote a change
+
+A change's `author` is usually git's display name. Matching that with the claim `name` was rejected: people can often edit it, and namesakes are certain among 2,600. The commit's address is read from the mirror when it is needed, which needs no stored field and works for old changes. Approving a queued commit a second time does not make it one's own, or the rule would be empty.
+
+A retry brings a stack along. Someone else's failed parent refuses the whole request, since the child would bring its commits. Someone else's child is skipped and named.
+
+## Other sites
+
+With no cookie, another site has nothing to send. But an outside study ran the gate behind oauth2-proxy, which turns its cookie into a token, and the API takes JSON of any content type, so a plain form would get through. Any request but a read is therefore refused if the browser says that another site sent it. The coordinators' own origins count as one site, so a page that has moved to a stand-in can still act. One that came from a load balancer can then only read, until it is opened there.
+
+## What went wrong
+
+The first page never showed its sign-in button: with no token at all, "the token shown is the one on offer" compared null with null. The first screenshots showed the header's chips in three rows beside the new name and buttons, so the policy and the leader moved to the foot of the page.

@@ -1,0 +1,26 @@
+# Pauses with a start and an end
+
+## Problem
+
+A freeze needed two cron jobs and an admin's token, by an outside study. Nothing else in the gate rests on a clock, and the audit checks from the order of the record that nothing lands during a pause.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Store the times, and compare them with the clock whenever the gate asks whether it may land | A new leader whose clock is behind would lift a freeze that had begun. The audit would need a clock too. |
+| A timer in the coordinator that sends `pause` and `resume` | A landing could be decided between the start and the timer, above all just after a failover. |
+| **The core writes `paused` and `resumed` at the top of the first step after each time** | Chosen. The audit, the referee and every rule about pauses are unchanged. |
+
+Only the last was built. It costs two looks at lists that are nearly always empty in each step.
+
+## What needed care
+
+- **Restores.** The origin's copy of the admins' orders wins only if it is newer than the store's. A restored leader steps before it has caught up, so a freeze that ran out in that step would have made the old copy's orders the newer ones, and lost every later pause and promotion. So what the clock does is no order. The fence lists a freeze with its times, in the same form before and after its start.
+- **A push that waits for its turn.** Under `pushes_per_minute` an intent can be a minute old. The leader calls it off when a planned pause begins. A push that has begun is left to finish.
+- **Plain `resume` and `--all` leave planned pauses alone.** Otherwise the end of an incident would silently cancel next week's freeze.
+- **Planned pauses have a limit of their own**, so that 50 weekends in the calendar can't refuse an incident's pause.
+
+## What it costs
+
+A term's clock is steady from its start, so correcting the leader's time shifts nothing until the next term. A freeze holds back failures as well as landings, like any pause. Release 0.4.0 knows no times: after a rollback, the oldest pause in force stays until it is resumed, and plans are lost.

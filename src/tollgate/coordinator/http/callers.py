@@ -1,0 +1,76 @@
+"""Tells who sent a request, and signs people in. Each coordinator does this itself, with no leader."""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+from yarl import URL
+
+from tollgate.api.schemas import SIGN_IN_PATH, Me, SessionRequest, SignInRequest
+from tollgate.base.config import Config
+from tollgate.base.errors import NotFound
+from tollgate.coordinator.http.routes import READ
+from tollgate.coordinator.signin.people import People
+from tollgate.runtime.net import json_response
+from tollgate.runtime.tokens import Caller, Right, Tokens, Unauthorized
+
+_JWT = re.compile(r"Bearer ([\w-]+\.[\w-]+\.[\w-]*)", re.ASCII)
+
+
+class Callers:
+    def __init__(self, config: Config, tokens: Tokens) -> None:
+        self._tokens = tokens
+        self._people = People(config, config.oidc, tokens) if config.oidc else None
+
+    def add_routes(self, app: web.Application) -> None:
+        app.router.add_get("/v1/me", self._me)
+        app.router.add_get("/v1/sign-in", self._ways)
+        app.router.add_post("/v1/sign-in", self._begin)
+        app.router.add_get(SIGN_IN_PATH, self._come_back)
+        app.router.add_post("/v1/sessions", self._finish)
+        if self._people:
+            app.cleanup_ctx.append(self._following_provider)
+
+    async def identify(self, request: web.Request, *allowed: Right) -> Caller:
+        shown = request.headers.get("Authorization", "")
+        try:
+            return self._tokens.identify(shown, *allowed)
+        except Unauthorized:
+            if not (self._people and (token := _JWT.fullmatch(shown))):
+                raise
+        return await self._people.identify(token[1], *allowed)
+
+    def _require_people(self) -> People:
+        if not self._people:
+            raise NotFound("this gate has no [oidc] table, so nobody can sign in: ask its admin for a token")
+        return self._people
+
+    async def _following_provider(self, _: web.Application) -> AsyncIterator[None]:
+        task = asyncio.create_task(self._require_people().provider.run())
+        yield
+        task.cancel()
+
+    async def _me(self, request: web.Request) -> web.Response:
+        caller = await self.identify(request, *READ)
+        return json_response(Me(name=caller.name, right=caller.right))
+
+    async def _ways(self, _: web.Request) -> web.Response:
+        return json_response({"oidc": self._people is not None})
+
+    async def _begin(self, request: web.Request) -> web.Response:
+        asked = msgspec.json.decode(await request.read(), type=SignInRequest)
+        return json_response(await self._require_people().begin(asked))
+
+    async def _come_back(self, request: web.Request) -> web.Response:
+        """Hands the provider's answer to the page or the command that began. Only that has the verifier."""
+        self._require_people()
+        answer = URL.build(query=request.query).raw_query_string
+        port = re.fullmatch(r".+\.([1-9][0-9]{3,4})", request.query.get("state", ""))
+        target = f"http://127.0.0.1:{port[1]}/" if port else "./#/signed-in"
+        return web.Response(status=303, headers={"Location": f"{target}?{answer}"})
+
+    async def _finish(self, request: web.Request) -> web.Response:
+        asked = msgspec.json.decode(await request.read(), type=SessionRequest)
+        return json_response(await self._require_people().finish(asked))

@@ -1,0 +1,106 @@
+"""Who a person is and what they may do, from the provider's ID token or from a session of the gate's own.
+
+A session is a signed token and is stored nowhere, so every coordinator and gate takes it, in any outage.
+"""
+
+import contextlib
+import hmac
+import secrets
+import time
+from collections.abc import Iterator
+
+import jwt
+
+from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInStart
+from tollgate.base.config import Config, Oidc
+from tollgate.coordinator.signin.provider import Claims, Provider
+from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
+
+SESSION_ALGORITHM = "HS256"
+# The first that a person has goes on record. `name` is left out: people choose it, and may share it.
+NAME_CLAIMS = ("email", "preferred_username", "sub")
+
+
+class People:
+    def __init__(self, config: Config, settings: Oidc, tokens: Tokens) -> None:
+        self._config, self._settings, self._tokens = config, settings, tokens
+        self.provider = Provider(settings, config.security)
+        self._groups: dict[Right, tuple[str, ...]] = {
+            "admin": settings.admins,
+            "approver": settings.approvers,
+            "viewer": settings.viewers,
+        }
+
+    async def begin(self, request: SignInRequest) -> SignInStart:
+        state = secrets.token_urlsafe(16) + (f".{request.port}" if request.port else "")
+        verifier = secrets.token_urlsafe(48)
+        url = await self.provider.sign_in_page(request.redirect_uri, state, verifier)
+        return SignInStart(url=url, state=state, verifier=verifier)
+
+    async def finish(self, request: SessionRequest) -> Session:
+        with _refusals():
+            claims = await self.provider.redeem(request.code, request.redirect_uri, request.verifier)
+        facts = self._facts(claims) | {"exp": int(time.time() + 3600 * self._settings.session_hours)}
+        person = self._person(facts)
+        return Session(
+            token=jwt.encode(facts, self._key(self._tokens.own("cluster")), SESSION_ALGORITHM),
+            name=person.name,
+            right=person.right,
+            expires_at=facts["exp"],
+            api=list(self._config.cluster.coordinators.values()),
+        )
+
+    async def identify(self, token: str, *allowed: Right) -> Caller:
+        with _refusals():
+            if jwt.get_unverified_header(token).get("alg") == SESSION_ALGORITHM:
+                person = self._person(self._read_session(token))
+            else:
+                person = self._person(self._facts(await self.provider.verify(token)))
+        if person.right not in allowed:
+            raise Forbidden(
+                f"this needs the {allowed[0]} right, and {person.name} has the {person.right} right"
+            )
+        return person
+
+    def _read_session(self, token: str) -> Claims:
+        for secret in self._tokens.lines("cluster") or [self._tokens.own("cluster")]:
+            with contextlib.suppress(jwt.InvalidSignatureError):
+                return jwt.decode(token, self._key(secret), [SESSION_ALGORITHM], {"require": ["exp"]})
+        raise jwt.InvalidSignatureError("this gate did not sign it")
+
+    def _key(self, secret: str) -> bytes:
+        """So a new provider or client ends every session."""
+        purpose = f"session {self._settings.issuer} {self._settings.client_id}"
+        return hmac.digest(secret.encode(), purpose.encode(), "sha256")
+
+    def _facts(self, claims: Claims) -> Claims:
+        """What a session holds. Of a person's groups, which may be hundreds, it has those that count here."""
+        if claims.get("email_verified") in (False, "false"):
+            claims = claims | {"email": None}
+        told = claims.get(self._settings.groups_claim)
+        own = told if isinstance(told, list) else [told]
+        return {
+            "names": [name for name in map(claims.get, NAME_CLAIMS) if name and isinstance(name, str)],
+            "groups": sorted({group for groups in self._groups.values() for group in groups if group in own}),
+        }
+
+    def _person(self, facts: Claims) -> Caller:
+        if not (names := facts["names"]):
+            raise Unauthorized("the provider's token names nobody")
+        for right, groups in self._groups.items():
+            if set(groups).intersection(facts["groups"]):
+                return Caller(names[0], right, frozenset(map(str.lower, names)))
+        raise Forbidden(
+            f"{names[0]} is in none of the groups that may use this gate,"
+            f" by the provider's claim `{self._settings.groups_claim}`: ask the gate's admin"
+        )
+
+
+@contextlib.contextmanager
+def _refusals() -> Iterator[None]:
+    try:
+        yield
+    except jwt.ExpiredSignatureError:
+        raise Unauthorized("your sign-in has expired: sign in again") from None
+    except jwt.PyJWTError as error:
+        raise Unauthorized(f"that token is no sign-in to this gate ({error}): sign in again") from None

@@ -1,0 +1,26 @@
+// Signing in with the gate's provider: off to its page, and back with a code.
+
+import { ApiError, get, send, token } from "./api.js";
+
+const BEGUN_KEY = "tollgate.sign-in";
+// All gates share one address to come back to.
+const redirect = () => ({ redirect_uri: new URL("sign-in", location.origin + location.pathname.replace(/gates\/[^/]+\/$/, "")).href });
+
+export const hasProvider = () => get("sign-in").then(({ oidc }) => oidc, () => false);
+
+export async function beginSignIn() {
+  const { url, state, verifier } = await send("POST", "sign-in", redirect());
+  sessionStorage.setItem(BEGUN_KEY, JSON.stringify({ state, verifier, page: location.href }));
+  location.assign(url);
+}
+
+// Resolves to the page on which it began.
+export async function finishSignIn(answer) {
+  const begun = JSON.parse(sessionStorage.getItem(BEGUN_KEY));
+  sessionStorage.removeItem(BEGUN_KEY);
+  if (begun?.state !== answer.get("state")) throw new ApiError(400, "that sign-in was not begun in this tab: begin again");
+  if (!answer.has("code")) throw new ApiError(400, `the provider did not sign you in: ${answer.get("error_description") ?? answer.get("error")}`);
+  const session = await send("POST", "sessions", { ...redirect(), code: answer.get("code"), verifier: begun.verifier });
+  token.set(session.token);
+  return begun.page;
+}

@@ -1,0 +1,41 @@
+"""The checks on who may do what, on timed pauses, and on what webhooks tell."""
+
+from tests.mutations.mutation import Mutation
+
+TOKENS, OWNERS = "tests/signin/test_tokens.py", "tests/coordinator/test_owners.py"
+CLOCK, RESTORES = "tests/stories/test_timed_pauses.py", "tests/coordinator/test_timed_pauses.py"
+
+LISTED = {
+    ("coordinator/signin/provider.py", TOKENS): [
+        ("an ID token is signed", '"verify_signature": key is not None', '"verify_signature": False'),
+        ("an ID token expires", '"verify_exp": True', '"verify_exp": False'),
+        ("an ID token is the issuer's", '"verify_iss": True', '"verify_iss": False'),
+        ("an ID token is for this client", '"verify_aud": True', '"verify_aud": False'),
+        ("an ID token was given to this client", '.get("azp", client) != client', " is None"),
+        ("a code belongs to one sign-in", 'claims.get("nonce") != _challenge(verifier)', "False"),
+        ("userinfo is of the same person", 'more.get("sub") == claims["sub"]', "True"),
+    ],
+    ("coordinator/signin/people.py", TOKENS): [
+        ("a person needs the right", "person.right not in allowed", "False"),
+        ("an unverified address is no name", 'in (False, "false")', "in ()"),
+    ],
+    ("coordinator/service/commands.py", OWNERS): [
+        ("only an owner withdraws", "refusal := await self._owners.objection(by, change)", "refusal := None")
+    ],
+    ("coordinator/approvals/retry.py", OWNERS): [
+        ("only an owner retries", "await objection(change)", "None"),
+        ("a retry leaves others' children", "await objection(child)", "None"),
+    ],
+    ("dashboard/other_sites.py", "tests/dashboard/test_routes.py"): [
+        ("another site changes nothing", "not may_send(request, asked or request.method)", "False")
+    ],
+    ("core/apply_orders.py", CLOCK): [("the clock gives no order", " and not record.expired", "")],
+    ("coordinator/restore/orders.py", RESTORES): [
+        ("a cancelled plan stays so", "if each in state.planned_pauses", "if False")
+    ],
+    ("coordinator/leadership/leader.py", RESTORES): [
+        ("a freeze calls a waiting push off", "Paused) and record.start", "Paused) and False")
+    ],
+}
+
+MUTATIONS = {Mutation(file, *check): [suite] for (file, suite), checks in LISTED.items() for check in checks}

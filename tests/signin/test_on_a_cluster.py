@@ -1,0 +1,56 @@
+"""`tollgate login`, a provider and a running gate."""
+
+import json
+import subprocess
+
+import pytest
+
+from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Api, Gate, Project, refusal, tollgate
+from tests.signin.provider import consent, running_provider
+
+
+@pytest.fixture
+def gate(tmp_path):
+    gate = Gate(tmp_path, Project(tmp_path))
+    yield gate
+    gate.down()
+
+
+def test_people_sign_in_act_under_their_names_and_outlast_the_provider(gate, tmp_path):
+    def as_(name, coordinator=1):
+        return {"TOLLGATE_URL": api.urls[coordinator], "XDG_CONFIG_HOME": str(tmp_path / name)}
+
+    def login(name):
+        env, pipe = ENVIRONMENT | as_(name, 0) | {"BROWSER": "true"}, subprocess.PIPE
+        command = subprocess.Popen(
+            [*TOLLGATE, "login", "--json"], env=env, stdout=pipe, stderr=pipe, text=True
+        )
+        try:
+            consent(command.stderr.readline().split()[-1], name)
+            return "".join(command.communicate())
+        finally:
+            command.kill()
+
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 2, "--coordinators", 2)
+        assert "tollgate login" in refusal("status", **as_("bob"))
+        assert "guest@example.com is in none of the groups" in login("guest")
+        tokens = {name: json.loads(login(name))["token"] for name in ("vera", "author", "bob", "ada")}
+    assert {each.stat().st_mode & 0o777 for each in (tmp_path / "bob").rglob("http*")} == {0o600}
+    status, answer = api.send("POST", "/v1/sign-in", {"redirect_uri": api.urls[0]})
+    assert status == 503 and "sign-in provider" in answer["error"]
+
+    gate.hold()
+    change = api.approve(gate.project.branch("one"))
+    assert "needs the approver right" in refusal("withdraw", change, **as_("vera"))
+    assert "neither wrote nor approved" in refusal("withdraw", change, **as_("bob"))
+    assert "needs the admin right" in refusal("pause", **as_("bob"))
+    assert Api(api.urls, tokens["ada"]).send("POST", "/v1/checks", {})[0] == 403
+    tollgate("withdraw", change, **as_("author"))
+    assert api.change(change)["withdrawn_by"] == "author@example.com"
+    gate.release()
+    [again] = json.loads(tollgate("retry", change, "--json", **as_("ada")).stdout)
+    assert (api.endings(again["id"]), again["approved_by"]) == (["merged"], "ada@example.com")
+
+    tollgate("logout", **as_("ada", 0))
+    assert "tollgate login" in refusal("status", **as_("ada"))

@@ -1,0 +1,163 @@
+"""Which tokens pass for a person. The provider here is a few handlers, so that tests hold its key."""
+
+import time
+from types import SimpleNamespace
+
+import jwt
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
+from cryptography.hazmat.primitives.asymmetric import ec
+from msgspec.structs import replace
+from yarl import URL
+
+from tollgate.api.schemas import SessionRequest, SignInRequest
+from tollgate.base.config import Config, Job, Oidc, Repo, Security
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.http.routes import READ
+from tollgate.coordinator.signin import provider
+from tollgate.coordinator.signin.people import People
+from tollgate.runtime.tokens import Forbidden, Tokens, Unauthorized, create_tokens
+
+
+def new_key():
+    return ec.generate_private_key(ec.SECP256R1())
+
+
+@pytest.fixture
+async def idp(tmp_path, monkeypatch):
+    async def answer(request):
+        endpoints = {
+            f"{name}_endpoint": f"{idp.url}/{name}" for name in ("authorization", "token", "userinfo")
+        }
+        answers = {
+            "/.well-known/openid-configuration": {
+                "issuer": idp.url,
+                "jwks_uri": f"{idp.url}/keys",
+                **endpoints,
+            },
+            "/keys": {"keys": [jwt.algorithms.ECAlgorithm.to_jwk(idp.key.public_key(), as_dict=True)]},
+            "/token": {"id_token": idp.granted, "access_token": "opaque"},
+            "/userinfo": idp.userinfo,
+        }
+        return web.json_response(answers[request.path])
+
+    monkeypatch.setattr(provider, "LEAST_REFRESH_SECONDS", 0)
+    create_tokens(tmp_path)
+    (app := web.Application()).router.add_route("*", "/{any:.*}", answer)
+    async with TestServer(app) as server:
+        url = str(server.make_url(""))
+        yield (
+            idp := SimpleNamespace(
+                url=url, key=new_key(), granted="", userinfo={}, server=server, folder=tmp_path
+            )
+        )
+
+
+def coordinator(idp, **settings):
+    oidc = replace(Oidc(issuer=idp.url, client_id="gate", approvers=("devs",), admins=("ops",)), **settings)
+    security = Security(tokens_dir=str(idp.folder))
+    config = Config(repo=Repo(url="origin"), jobs=(Job(command="true"),), security=security, oidc=oidc)
+    return People(config, oidc, Tokens(idp.folder))
+
+
+def id_token(idp, key=None, algorithm="ES256", **claims):
+    usual = {"iss": idp.url, "aud": "gate", "sub": "7", "exp": time.time() + 3600}
+    claims = usual | {"email": "Ann@example.com", "groups": ["devs"]} | claims
+    given = {name: value for name, value in claims.items() if value is not None}
+    return jwt.encode(given, idp.key if key is None else key, algorithm)
+
+
+async def sign_in(idp, people, **claims):
+    start = await people.begin(SignInRequest(redirect_uri="back"))
+    idp.granted = id_token(idp, **{"nonce": URL(start.url).query["nonce"]} | claims)
+    return await people.finish(SessionRequest(code="code", redirect_uri="back", verifier=start.verifier))
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"exp": 1},
+        {"exp": None},
+        {"nbf": 2**40},
+        {"sub": None},
+        {"iss": "https://elsewhere.example.com"},
+        {"aud": "another client"},
+        {"aud": None},
+        {"aud": ["gate", "other"], "azp": "other"},
+        {"key": new_key()},
+        {"key": "", "algorithm": "none"},
+        {"key": "a guess at the key of the gate's sessions", "algorithm": "HS256"},
+    ],
+    ids=" ".join,
+)
+async def test_expired_foreign_and_unsigned_tokens_are_refused(idp, fault):
+    people = coordinator(idp)
+    assert (await people.identify(id_token(idp), *READ))[:2] == ("Ann@example.com", "approver")
+    with pytest.raises(Unauthorized):
+        await people.identify(id_token(idp, **fault), *READ)
+
+
+@pytest.mark.parametrize("groups", [None, [], "devops", ["Ops"], {"ops": False}, [["ops"]]], ids=str)
+async def test_only_the_very_name_of_a_group_gives_a_right(idp, groups):
+    people = coordinator(idp)
+    assert (await people.identify(id_token(idp, groups="ops"), *READ)).right == "admin"
+    with pytest.raises(Forbidden, match="none of the groups"):
+        await people.identify(id_token(idp, groups=groups), *READ)
+
+
+async def test_nobody_is_known_by_an_unverified_address_or_a_display_name(idp):
+    token = id_token(idp, email_verified=False, name="Bob", preferred_username="Ann")
+    assert await coordinator(idp).identify(token, *READ) == ("Ann", "approver", {"ann", "7"})
+
+
+async def test_a_new_key_counts_at_once_and_known_keys_outlast_the_provider(idp):
+    people, old = coordinator(idp), id_token(idp)
+    await people.identify(old, *READ)
+    idp.key = new_key()
+    await people.identify(id_token(idp), *READ)
+    with pytest.raises(Unauthorized):
+        await people.identify(old, *READ)
+    await idp.server.close()
+    await people.identify(id_token(idp), *READ)
+    with pytest.raises(Unavailable, match="sign-in provider"):
+        await coordinator(idp).identify(id_token(idp), *READ)
+
+
+async def test_a_session_serves_any_coordinator_with_the_rights_that_its_groups_have_now(idp):
+    token = (await sign_in(idp, coordinator(idp), groups=["devs", "ops"])).token
+    await idp.server.close()
+    assert (await coordinator(idp).identify(token, *READ)).right == "admin"
+    with pytest.raises(Forbidden, match="needs the admin right"):
+        await coordinator(idp, admins=()).identify(token, "admin")
+    with pytest.raises(Unauthorized):
+        await coordinator(idp, client_id="new").identify(token, *READ)
+    (cluster := idp.folder / "cluster").write_text(f"new\n{cluster.read_text()}")
+    await coordinator(idp).identify(token, *READ)
+    cluster.write_text("new\n")
+    with pytest.raises(Unauthorized):
+        await coordinator(idp).identify(token, *READ)
+
+
+async def test_a_session_expires(idp):
+    people = coordinator(idp, session_hours=1e-12)
+    with pytest.raises(Unauthorized, match="expired"):
+        await people.identify((await sign_in(idp, people)).token, *READ)
+
+
+async def test_a_code_from_another_sign_in_is_refused(idp):
+    with pytest.raises(Unauthorized, match="another sign-in"):
+        await sign_in(idp, coordinator(idp), nonce="another")
+
+
+async def test_groups_may_come_from_the_userinfo_of_the_same_person(idp):
+    idp.userinfo = {"sub": "7", "groups": ["ops"]}
+    assert (await sign_in(idp, coordinator(idp), groups=None)).right == "admin"
+    idp.userinfo["sub"] = "8"
+    with pytest.raises(Forbidden):
+        await sign_in(idp, coordinator(idp), groups=None)
+
+
+async def test_a_provider_without_tls_must_be_on_this_machine(idp):
+    with pytest.raises(ValueError, match="use https"):
+        coordinator(idp, issuer="http://localhost.example.com")
