@@ -127,6 +127,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [operations](operations.md): The command line and `up`
 - [sign-in](sign-in.md): Sessions that no store holds, and actions that no other site can trigger
 - [timed-pauses](timed-pauses.md): A freeze that the clock begins, and the record holds
+- [webhooks](webhooks.md): News in order, with a backlog that outlasts the record
 - [why-you-wait](why-you-wait.md): Naming the suspect ahead, and timing a backlog that has broken changes
 - [readers](readers.md): Serving 2,600 dashboards without slowing approvals
 - [dashboard](dashboard.md): The dashboard

@@ -59,6 +59,10 @@ def test_clearing():
     assert any(0.5 < each < 2 for each in filter(None, clearing.ratios(20, 2, "classic", 1)))
 
 
+def test_webhooks():
+    assert "slack: " in run("benchmarks.webhooks", "--changes=10", "--kills=1")
+
+
 def test_readers():
     figures = json.loads(run("benchmarks.readers", "--queued=5", "--readers=4", "--seconds=1", "overview"))
     assert figures["replies"].keys() == {"200", "bytes"}

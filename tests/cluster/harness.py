@@ -93,6 +93,16 @@ class Project:
             self.git("push", "--force", "origin", name)
         return commit
 
+    def many_commits(self, count: int) -> list[str]:
+        stream = "".join(
+            f"commit refs/heads/many/{number}\ncommitter Author <author@example.com> 0 +0000\ndata 0\n"
+            f"from {self.root}\nM 100644 inline file-{number}\ndata 0\n\n"
+            for number in range(count)
+        )
+        command = ["git", "fast-import", "--quiet"]
+        subprocess.run(command, cwd=self.origin, env=ENVIRONMENT, input=stream, text=True, check=True)
+        return self.origin_git("for-each-ref", "--format=%(objectname)", "refs/heads/many").split()
+
     @property
     def main(self) -> str:
         return self.origin_git("rev-parse", "main")

@@ -3,13 +3,12 @@
 import re
 import shutil
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-from tests.cluster.harness import DEADLINE_SECONDS, ENVIRONMENT, Api, Gate, Project, until
+from tests.cluster.harness import DEADLINE_SECONDS, Api, Gate, Project, until
 from tollgate.dashboard.routes import CROWDED
 
 MARKUP = '<img src=x onerror="document.title=1"> & "quotes"'
@@ -47,17 +46,6 @@ def viewer_token(gate):
 
 def visit(page, gate):
     page.goto(f"{gate.api.urls[0]}/#token={viewer_token(gate)}")
-
-
-def many_commits(project, count):
-    stream = "".join(
-        f"commit refs/heads/many/{number}\ncommitter Author <author@example.com> 0 +0000\ndata 0\n"
-        f"from {project.root}\nM 100644 inline file-{number}\ndata 0\n\n"
-        for number in range(count)
-    )
-    command = ["git", "fast-import", "--quiet"]
-    subprocess.run(command, cwd=project.origin, env=ENVIRONMENT, input=stream, text=True, check=True)
-    return project.origin_git("for-each-ref", "--format=%(objectname)", "refs/heads/many").split()
 
 
 def test_a_drained_machine_is_not_called_idle_and_hides_no_queue(gate, page):
@@ -148,7 +136,7 @@ def test_four_hundred_changes_fit_the_first_screen_and_can_be_filtered(gate, pag
         list(
             pool.map(
                 lambda each: api.approve(each[1], author=f"dev-{each[0] % 10}"),
-                enumerate(many_commits(gate.project, 400)),
+                enumerate(gate.project.many_commits(400)),
             )
         )
     page.set_viewport_size({"width": 1280, "height": 720})
@@ -270,7 +258,7 @@ def test_history_comes_in_pages_and_a_flake_is_shown_but_not_held_against_its_ch
     unlucky = api.approve(gate.project.branch("unlucky"), title="The first of all")
     assert api.endings(unlucky) == ["merged"]
     gate.hold()
-    for commit in many_commits(gate.project, 22):
+    for commit in gate.project.many_commits(22):
         api.ask("DELETE", f"/v1/changes/{api.approve(commit)}")
     visit(page, gate)
     page.get_by_role("link", name="All history").click()

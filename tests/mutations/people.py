@@ -4,6 +4,7 @@ from tests.mutations.mutation import Mutation
 
 TOKENS, OWNERS = "tests/signin/test_tokens.py", "tests/coordinator/test_owners.py"
 CLOCK, RESTORES = "tests/stories/test_timed_pauses.py", "tests/coordinator/test_timed_pauses.py"
+WEBHOOKS = "tests/coordinator/test_webhooks.py"
 
 LISTED = {
     ("coordinator/signin/provider.py", TOKENS): [
@@ -29,6 +30,16 @@ LISTED = {
     ("dashboard/other_sites.py", "tests/dashboard/test_routes.py"): [
         ("another site changes nothing", "not may_send(request, asked or request.method)", "False")
     ],
+    ("coordinator/webhooks/sender.py", WEBHOOKS): [
+        ("no ending is told before the origin has it", "item.change not in hidden", "True"),
+        ("no record is trimmed before its news is saved", "min(through, self._feed.saved_index)", "through"),
+    ],
+    ("coordinator/webhooks/feed.py", WEBHOOKS): [
+        ("a new leader reads what the last one missed", "self._inherited_index - head.index", "0"),
+        ("another gate's history is not told", " and self._state.took_over", " and False"),
+    ],
+    ("coordinator/webhooks/receiver.py", WEBHOOKS): [("only 2xx counts", "status < 300", "status < 400")],
+    ("coordinator/webhooks/slack.py", WEBHOOKS): [("users' text stays text", "map(_escaped,", "map(str,")],
     ("core/apply_orders.py", CLOCK): [("the clock gives no order", " and not record.expired", "")],
     ("coordinator/restore/orders.py", RESTORES): [
         ("a cancelled plan stays so", "if each in state.planned_pauses", "if False")

@@ -5,9 +5,10 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
+from tollgate.base.config import WebhookEvent
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
-from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, PauseKind, Purpose, Reason
+from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Pause, PauseKind, Purpose, Reason
 from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
@@ -390,7 +391,7 @@ class Backlog(Struct, kw_only=True):
     summary: str
 
 
-class PauseView(Struct, kw_only=True):
+class PauseView(Struct):
     """A pause that an admin can end."""
 
     id: int
@@ -402,6 +403,35 @@ class PauseView(Struct, kw_only=True):
     # When it ends by itself.
     until: float | None = None
     in_force: bool = True
+
+    @staticmethod
+    def of(pause: Pause, reason: str, in_force: bool) -> "PauseView":
+        return PauseView(pause.id, pause.kind, reason, pause.by, pause.since, pause.until, in_force)
+
+
+class Notice(Struct, kw_only=True):
+    """What a plain webhook posts."""
+
+    # The same each time that it is sent.
+    id: str
+    event: WebhookEvent
+    at: float
+    gate: str
+    branch: str
+    # Its page in the dashboard.
+    url: str
+    change: ChangeView | None
+    pause: PauseView | None
+    # For `resumed`: whether another pause that was told of has yet to end.
+    still_paused: bool | None
+
+
+class WebhookView(Struct):
+    host: str
+    # The events that it has yet to get past, counting those that it does not ask for.
+    behind: int
+    error: str | None
+    failing_since: float | None
 
 
 class Status(Struct, kw_only=True):
@@ -436,6 +466,8 @@ class Status(Struct, kw_only=True):
     run_seconds: float | None = None
     # Things that an operator should know, such as a push to main from outside.
     notices: list[str] = []
+    # In the configuration's order.
+    webhooks: list[WebhookView] = []
     # While another gate holds the branch, this one does nothing, and this says so.
     other_gate: str | None = None
     # It is a live gate's backup in a dry run, which only answers questions and has no workers.

@@ -7,7 +7,7 @@ import tomllib
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 from urllib.parse import urlsplit
 
 import msgspec
@@ -32,6 +32,7 @@ Identity = Annotated[str, form(r"^\w[^<>\n\x00]*\Z", "one line that starts with 
 Origin = Annotated[str, form(r"^[^-\s]", "a git URL, or the path of a bare repository")]
 Branch = Annotated[str, form(r"^(?!refs/)\w[\w./-]*\Z", "a branch's plain name, such as main")]
 Share = Annotated[float, Meta(ge=0.001, le=10**6)]
+WebhookEvent = Literal["merged", "failed", "withdrawn", "paused", "resumed"]
 Overrides = Mapping[str, Mapping[str, object]]
 
 _PRIVATE_LINK = r"https://|http://(localhost|127(\.\d+){3}|\[::1\])(:\d+)?(/|$)"
@@ -339,6 +340,22 @@ class Oidc(Section, frozen=True, kw_only=True):
             raise ValueError("nobody could sign in: name a group in viewers, approvers or admins")
 
 
+class Webhook(Section, frozen=True, kw_only=True):
+    url: Link
+    events: Annotated[tuple[WebhookEvent, ...], Meta(min_length=1)] = get_args(WebhookEvent)
+    format: Literal["plain", "slack"] = "plain"
+
+    @property
+    def host(self) -> str:
+        """What may be shown, since the rest of the address is often a secret."""
+        address = urlsplit(self.url)
+        return f"{address.hostname or ''}:{address.port or ''}".rstrip(":")
+
+    def __post_init__(self) -> None:
+        if not (self.host and urlsplit(self.url).hostname):
+            raise ValueError("its url names no host")
+
+
 class Config(Section, frozen=True, kw_only=True):
     repo: Repo
     jobs: tuple[Job, ...] = ()
@@ -351,6 +368,7 @@ class Config(Section, frozen=True, kw_only=True):
     gitea: Gitea | None = None
     github: GitHub | None = None
     oidc: Oidc | None = None
+    webhooks: tuple[Webhook, ...] = ()
     gates: tuple[OtherGate, ...] = ()
 
     def __post_init__(self) -> None:
@@ -370,6 +388,8 @@ class Config(Section, frozen=True, kw_only=True):
             raise ValueError(
                 "oidc.issuer would sign people in unencrypted: use https, or set security.allow_plain"
             )
+        if len({(hook.url, hook.format) for hook in self.webhooks}) < len(self.webhooks):
+            raise ValueError("two webhooks have the same url: keep one, with the events of both")
         if self.gitea and self.github:
             raise ValueError("a gate has one forge: keep [gitea] or [github]")
         if self.github and not self.repo.pushes_per_minute:

@@ -31,7 +31,7 @@ from tollgate.local.certificate_names import names_host
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import read_logins
 from tollgate.runtime.net import client_context, client_session, listen_host, server_context
-from tollgate.runtime.tokens import Right, Tokens
+from tollgate.runtime.tokens import WEBHOOK_SECRET, Right, Tokens
 from tollgate.store.guard.process import check_members, find_etcd
 from tollgate.worker.runner import runner_named
 from tollgate.worker.sandbox.home import require_separate_homes
@@ -105,6 +105,8 @@ async def check_tokens(config: Config) -> str:
         tokens.own(right)
     if config.ci and not config.ci.account:
         tokens.own("ci")
+    if config.webhooks:
+        tokens.own(WEBHOOK_SECRET)
     every = [token for right in get_args(Right) for token in set(tokens.lines(right))]
     if len(set(every)) < len(every):
         raise TollgateError(f"two files in {config.security.tokens_dir} hold the same token")

@@ -14,6 +14,8 @@ from tollgate.base.errors import TollgateError, Unavailable
 
 # `cluster` is what coordinators, cells and store guards show each other. `ci` only reports checks.
 Right = Literal["viewer", "approver", "admin", "worker", "cluster", "ci"]
+# The file whose first line signs what webhooks post.
+WEBHOOK_SECRET = "webhook-secret"
 NAME = re.compile(r"\s*name\s*:\s*([^#]{1,100})", re.IGNORECASE)
 
 
@@ -29,9 +31,9 @@ class Caller(NamedTuple):
 def create_tokens(folder: Path, *, with_ci: bool = False) -> None:
     """Gives each right that has no token yet a new one, which only the owner can read."""
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-    for right in get_args(Right):
-        if (with_ci or right != "ci") and not (folder / right).exists():
-            write_token(folder / right)
+    for name in (*get_args(Right), WEBHOOK_SECRET):
+        if (with_ci or name != "ci") and not (folder / name).exists():
+            write_token(folder / name)
 
 
 def write_token(path: Path) -> None:

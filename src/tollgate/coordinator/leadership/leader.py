@@ -44,6 +44,8 @@ from tollgate.coordinator.storage.engine import Clock, Engine
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.coordinator.storage.snapshots import Snapshots
+from tollgate.coordinator.webhooks.feed import Feed
+from tollgate.coordinator.webhooks.sender import Sender
 from tollgate.core import effects
 from tollgate.core.gate import Gate
 from tollgate.core.model import Change
@@ -69,6 +71,7 @@ class Leader:
     def __init__(self, context: CoordinatorContext, term: Term, state: State) -> None:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
+        feed = Feed(store, term, state, now)
         gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch)
         self.engine = engine = Engine(store, term, gate, last_index, now)
         self.publisher = Publisher(
@@ -108,7 +111,8 @@ class Leader:
         host_check = HostCheck(mirror, origin)
         signatures = SignatureRule(mirror, host_check, self._assembler.require_main)
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
-        self._snapshots = Snapshots(store, term, engine, archive, config.retention)
+        self._webhooks = Sender(config, context.tokens, feed, lambda: identity.owner.gate)
+        self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
         self._metrics, self._mirror = context.metrics, mirror
@@ -160,7 +164,9 @@ class Leader:
         config, engine, pool, takeover = context.config, self.engine, self.pool, self._takeover
         guard = AnswerGuard(engine, archive, takeover, self._outbox)
         notices, stall = self.condition.notices, self.condition.stall
-        views = Views(config, term, engine, pool, takeover, self._forecast, notices, stall)
+        views = Views(
+            config, term, engine, pool, takeover, self._forecast, notices, stall, self._webhooks.views
+        )
         history = HistoryQueries(self._indexer)
         queries = Queries(config, engine, guard, views, archive, history, pool)
         approvals = Approvals(
@@ -188,6 +194,7 @@ class Leader:
         """Only ends by raising."""
         await self._takeover.load()
         await self._notes.load()
+        await self._webhooks.load()
         await race(
             self.engine.run(self._act),
             self._run_pool(),
@@ -202,6 +209,7 @@ class Leader:
             self._report_content_outages(),
             self._standbys.run(),
             self._notes.run(),
+            self._webhooks.run(self.service.queries, self.engine.faults),
             *([self.bridge.run()] if self.bridge else []),
         )
 
@@ -217,6 +225,7 @@ class Leader:
         self._metrics.count(self.engine.state, records)
         self._restore_notes.add(self._identity.owner.gate, self.engine.state, records)
         self._outbox.observe(records)
+        self._webhooks.observe(records)
         self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))

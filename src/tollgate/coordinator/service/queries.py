@@ -63,6 +63,11 @@ class Queries:
         async with self._guard.confirmed():
             return self._views.change(await self._guard.saved_change(id))
 
+    async def for_webhooks(self, ids: Sequence[int]) -> dict[int, ChangeView]:
+        """It does not hurry the origin to take an ending. A backup that is only looked at tells nobody."""
+        async with self._guard.changing():
+            return {each.id: self._views.change(each) for each in await self._archive.changes(ids)}
+
     async def by_key(self, key: str) -> ChangeView | None:
         async with self._guard.confirmed():
             change = (await self._archive.by_keys([key])).get(key)

@@ -4,8 +4,18 @@ import re
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from tollgate.api.schemas import BuildView, ChangeView, Delay, HoldUpView, PauseView, Status, Workers
+from tollgate.api.schemas import (
+    BuildView,
+    ChangeView,
+    Delay,
+    HoldUpView,
+    PauseView,
+    Status,
+    WebhookView,
+    Workers,
+)
 from tollgate.base.config import Config
+from tollgate.base.wording import moment
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.status.backlog import backlog
@@ -37,6 +47,7 @@ class Views:
     _forecast: Forecast
     _notices: Callable[[], list[str]]
     _stall: Callable[[], str | None]
+    _webhooks: Callable[[], list[WebhookView]]
 
     def change(self, change: Change) -> ChangeView:
         if change.id in self._engine.state.unsaved:
@@ -73,15 +84,7 @@ class Views:
     def _pauses(self) -> list[PauseView]:
         state = self._engine.state
         return [
-            PauseView(
-                id=pause.id,
-                kind=pause.kind,
-                reason=self._engine.view.pauses.in_words(pause),
-                by=pause.by,
-                since=pause.since,
-                until=pause.until,
-                in_force=pause in state.pauses,
-            )
+            PauseView.of(pause, self._engine.view.pauses.in_words(pause), pause in state.pauses)
             for pause in (*state.pauses, *sorted(state.planned_pauses, key=lambda each: each.start or 0))
         ]
 
@@ -112,10 +115,20 @@ class Views:
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
             run_seconds=state.trend.run_seconds,
-            notices=self._notices(),
+            notices=[*self._notices(), *_failing(webhooks := self._webhooks())],
+            webhooks=webhooks,
             other_gate=other_gate,
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
             runs_all_tests=self._config.runs_all_tests,
             api=self._config.cluster.coordinators,
         )
+
+
+def _failing(webhooks: list[WebhookView]) -> list[str]:
+    return [
+        f"webhook {number}, to {hook.host}, has failed since {moment(hook.failing_since)}: {hook.error}."
+        f" It is {hook.behind:,} event(s) behind, and gets them once it answers"
+        for number, hook in enumerate(webhooks, 1)
+        if hook.failing_since
+    ]

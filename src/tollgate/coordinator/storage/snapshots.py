@@ -5,7 +5,7 @@ import io
 import itertools
 import math
 import zlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -158,10 +158,16 @@ class _Packed(NamedTuple):
 
 class Snapshots:
     def __init__(
-        self, store: Store, term: Term, engine: Engine, archive: Archive, retention: Retention
+        self,
+        store: Store,
+        term: Term,
+        engine: Engine,
+        archive: Archive,
+        retention: Retention,
+        trimmable: Callable[[int], int],
     ) -> None:
         self._store, self._term, self._engine = store, term, engine
-        self._archive, self._retention = archive, retention
+        self._archive, self._retention, self._trimmable = archive, retention, trimmable
         self._loader = Loader(store)
         # A save that failed is repeated with the same bytes, so that the store can go on from there.
         self._unsaved: _Packed | None = None
@@ -186,7 +192,7 @@ class Snapshots:
         packed = self._unsaved = self._unsaved or await self._pack()
         await self._store.save_snapshot(self._term, packed.data)
         self._unsaved = None
-        if (through := packed.last_index - self._retention.records) > 0:
+        if (through := self._trimmable(packed.last_index - self._retention.records)) > 0:
             await self._store.trim(self._term, through)
         if packed.oldest_build > 1:
             await self._archive.forget_builds(self._term, packed.oldest_build)

@@ -1,0 +1,1 @@
+"""Tells receivers of endings and pauses. See journal/webhooks.md."""

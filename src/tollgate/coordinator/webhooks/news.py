@@ -1,0 +1,100 @@
+"""Which records are news, and what they say."""
+
+from collections.abc import Iterator
+from typing import Self
+
+from msgspec import Struct
+
+from tollgate.base.config import WebhookEvent
+from tollgate.core import records as r
+from tollgate.core.model import Landing, Pause
+from tollgate.core.pauses import STOPS
+from tollgate.core.state import State
+
+NEWSWORTHY = (
+    *(r.LandingIntended, r.Landed, r.Arrived, r.Rejected, r.Withdrawn, r.Recovered),
+    *(r.Paused, r.Resumed, r.PauseChanged),
+)
+# A pause of the gate's own is news once it has lasted this long.
+LASTING_SECONDS = 10.0
+# Part of any failover or push from outside. They may hide another pause for that moment.
+_PASSING = ("main_unread", "rereading_main", "counting_workers")
+# An admin's has records of its own, and the others are no trouble of the gate.
+_UNTOLD = ("admin", "pull_request", "dry_run", "backup")
+
+
+class Item(Struct, frozen=True, omit_defaults=True):
+    event: WebhookEvent
+    at: float
+    change: int = 0
+    pause: Pause | None = None
+    # Another pause holds after this one has ended.
+    still_paused: bool = False
+
+
+class News(Struct):
+    """What must be remembered from one record to the next."""
+
+    # The changes of the last landing that was intended.
+    landing: list[int]
+    # Those whose end will be news, and those that have yet to last.
+    pauses: list[Pause]
+    young: list[Pause] = []
+
+    @classmethod
+    def after(cls, state: State) -> Self:
+        landing = _own_changes(state.landing) if state.landing else []
+        return cls(landing, [each for each in state.pauses if each.kind == "admin"])
+
+    def read(self, index: int, record: r.Record) -> Iterator[Item]:
+        """`index` is that of its event."""
+        yield from self.lasting(record.at)
+        match record:
+            case r.LandingIntended():
+                self.landing = _own_changes(record.landing)
+            case r.Landed():
+                yield from (Item("merged", record.at, id) for id in self.landing)
+            case r.Arrived():
+                yield Item("merged", record.at, record.change)
+            case r.Rejected():
+                yield Item("failed", record.at, record.change)
+            case r.Withdrawn():
+                yield Item("withdrawn", record.at, record.change)
+            case r.Recovered() if (ending := record.ending.change.state) != "queued":
+                yield Item(ending, record.ending.change.ended_at or record.at, record.change)
+            case r.Paused() if record.kind == "admin":
+                id, since = record.first_id or index, record.first_at or record.at
+                self.pauses.append(
+                    Pause("admin", record.reason, None, record.by, id, since, until=record.until)
+                )
+                yield Item("paused", record.at, pause=self.pauses[-1])
+            case r.Resumed():
+                ended = [each for each in self.pauses if each.kind == "admin" and each.id in record.ids]
+                yield from self._end(ended, record.at)
+            case r.PauseChanged() if record.kind not in _PASSING:
+                yield from self._follow(index, record)
+
+    def lasting(self, now: float) -> Iterator[Item]:
+        # A new leader's clock may be behind.
+        while self.young and abs(now - (self.young[0].since or 0)) >= LASTING_SECONDS:
+            self.pauses.append(self.young.pop(0))
+            yield Item("paused", now, pause=self.pauses[-1])
+
+    def _follow(self, index: int, record: r.PauseChanged) -> Iterator[Item]:
+        """The record names the most pressing pause, so all that are more pressing have ended."""
+        kinds = list(STOPS)
+        over = set(kinds[: kinds.index(record.kind) if record.kind else None]) - {"admin"}
+        self.young = [each for each in self.young if each.kind not in over]
+        if record.kind and record.kind not in (*_UNTOLD, *(each.kind for each in self.pauses + self.young)):
+            self.young.append(Pause(record.kind, record.reason or "", id=index, since=record.at))
+        yield from self._end([each for each in self.pauses if each.kind in over], record.at)
+
+    def _end(self, pauses: list[Pause], at: float) -> Iterator[Item]:
+        for pause in pauses:
+            self.pauses.remove(pause)
+            yield Item("resumed", at, pause=pause, still_paused=bool(self.pauses))
+
+
+def _own_changes(landing: Landing) -> list[int]:
+    """Its sequels get records of their own."""
+    return [id for step in landing.steps for id in step.changes]
