@@ -112,3 +112,20 @@ def test_gitea_is_a_provider_whose_teams_are_groups(gate, page):
         expect(page.locator("#me")).to_have_text("owner@example.com")
         expect(page.locator("#pause")).to_be_visible()
         assert page.url == f"{url}/#/history"
+
+
+def test_one_sign_in_serves_every_gate_even_if_the_default_one_is_stopped(gate, page, tmp_path):
+    settings = "[repo]\nstopped = true\n"
+    for name in ("v1.2024", "v2"):
+        gate.project.branch(name)
+        settings += f'[[gates]]\nname = "{name}"\nbranch = "{name}"\n'
+    with running_provider(tmp_path) as provider:
+        url = provider.serve(gate, "--workers", 1, settings=settings).urls[0]
+        page.goto(f"{url}/gates/v1.2024/")
+        press(page, "Continue with single sign-on")
+        press(page, "ada")
+        expect(page.locator("#me")).to_have_text("ada@example.com")
+    gate.cli("pause", "--gate", "v2")
+    page.goto(f"{url}/gates/v2/")
+    act(page, "Resume")
+    assert gate.json("status", "--gate", "v2")["pauses"] == []

@@ -27,9 +27,11 @@ class Provider(NamedTuple):
     url: str
     process: subprocess.Popen
 
-    def serve(self, gate: Gate, *options: object) -> Api:
+    def serve(self, gate: Gate, *options: object, settings: str = "") -> Api:
         rights = 'viewers = ["staff"]\napprovers = ["devs"]\nadmins = ["ops"]'
-        api = gate.up(*options, settings=f'[oidc]\nissuer = "{self.url}"\nclient_id = "gate"\n{rights}\n')
+        api = gate.up(
+            *options, settings=f'{settings}\n[oidc]\nissuer = "{self.url}"\nclient_id = "gate"\n{rights}\n'
+        )
         (gate.folder / "tokens" / "oidc-secret").write_text("any\n")
         return api
 

@@ -7,6 +7,7 @@ import pytest
 
 from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Api, Gate, Project, refusal, tollgate
 from tests.signin.provider import consent, running_provider
+from tollgate.local.ports import reserve_url
 
 
 @pytest.fixture
@@ -14,6 +15,13 @@ def gate(tmp_path):
     gate = Gate(tmp_path, Project(tmp_path))
     yield gate
     gate.down()
+
+
+def test_check_says_that_the_provider_does_not_answer(tmp_path):
+    oidc = f'[oidc]\nissuer = "{reserve_url()}"\nclient_id = "gate"\nadmins = ["ops"]'
+    (file := tmp_path / "file").write_text(f'[repo]\nurl = "{tmp_path}"\n[[jobs]]\ncommand = "true"\n{oidc}')
+    last = json.loads(tollgate("check", "--config", file, "--json", status=1).stdout)[-1]
+    assert (last["name"], last["ok"]) == ("sign-in", False)
 
 
 def test_people_sign_in_act_under_their_names_and_outlast_the_provider(gate, tmp_path):

@@ -65,7 +65,9 @@ def id_token(idp, key=None, algorithm="ES256", **claims):
     usual = {"iss": idp.url, "aud": "gate", "sub": "7", "exp": time.time() + 3600}
     claims = usual | {"email": "Ann@example.com", "groups": ["devs"]} | claims
     given = {name: value for name, value in claims.items() if value is not None}
-    return jwt.encode(given, idp.key if key is None else key, algorithm)
+    return jwt.encode(
+        given, None if algorithm == "none" else jwt.Key.load(key or idp.key, algorithm), algorithm
+    )
 
 
 async def sign_in(idp, people, **claims):
@@ -86,7 +88,7 @@ async def sign_in(idp, people, **claims):
         {"aud": None},
         {"aud": ["gate", "other"], "azp": "other"},
         {"key": new_key()},
-        {"key": "", "algorithm": "none"},
+        {"algorithm": "none"},
         {"key": "a guess at the key of the gate's sessions", "algorithm": "HS256"},
     ],
     ids=" ".join,

@@ -54,6 +54,7 @@ async def output_of(folder, command, **options):
             "home/.git-credentials",
             "home/.netrc",
             "home/.config/gh/hosts.yml",
+            "home/.config/tollgate-sessions/gate",
             "home/.config/git/credentials",
         ),
     ],

@@ -15,6 +15,10 @@ def gate_path(gate: str) -> str:
     return "" if gate == DEFAULT_GATE else f"/gates/{gate}"
 
 
+def without_gate(url: str) -> str:
+    return url.partition("/gates/")[0].rstrip("/")
+
+
 def repository_of(url: str) -> str:
     """The same for the usual ways to write one origin, and without its login."""
     address = re.sub(r"^\w+://(?:[^/]*@)?|^[^/:]*@", "", url)

@@ -14,7 +14,7 @@ import click
 
 from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.errors import TollgateError
-from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
+from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path, without_gate
 from tollgate.cli.options import gate_option, json_option
 from tollgate.cli.sessions import saved_session
 from tollgate.runtime.tokens import Tokens
@@ -56,9 +56,7 @@ class Gate(NamedTuple):
             return self
         if not re.fullmatch(GATE_NAME, name):
             raise TollgateError(f"{name!r} is no gate's name: `tollgate status --gate default` lists them")
-        return self._replace(
-            urls=[url.partition("/gates/")[0].rstrip("/") + gate_path(name) for url in self.urls]
-        )
+        return self._replace(urls=[without_gate(url) + gate_path(name) for url in self.urls])
 
     def command(self, words: str) -> str:
         """One that reaches this gate, for a hint."""

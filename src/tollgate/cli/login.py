@@ -16,10 +16,11 @@ from aiohttp import web
 from tollgate.api.client import ApiError
 from tollgate.api.schemas import SIGN_IN_PATH
 from tollgate.base.errors import TollgateError
+from tollgate.base.gates import DEFAULT_GATE
 from tollgate.cli.connection import Gate, find_gate, folder_option
 from tollgate.cli.options import json_option
 from tollgate.cli.output import print_json, say
-from tollgate.cli.sessions import deployment_of, forget_sessions, save_session
+from tollgate.cli.sessions import forget_sessions, save_session
 from tollgate.cli.wording import local_time
 
 WAIT_MINUTES = 10
@@ -31,8 +32,7 @@ WAIT_MINUTES = 10
 @json_option
 def login(no_browser: bool, folder: Path | None, as_json: bool) -> None:
     """Sign in to the gate in TOLLGATE_URL. Later commands then need no TOLLGATE_TOKEN."""
-    gate = find_gate(folder, as_json, needs_token=False)
-    gate = gate._replace(urls=list(map(deployment_of, gate.urls)))
+    gate = find_gate(folder, as_json, needs_token=False).named(DEFAULT_GATE)
     gate.run(_sign_in(gate, no_browser))
     if folder or os.environ.get("TOLLGATE_TOKEN"):
         say("A command with --dir or TOLLGATE_TOKEN still uses that token, and not your sign-in.", err=True)

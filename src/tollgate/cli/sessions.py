@@ -7,14 +7,12 @@ from urllib.parse import quote
 
 import click
 
+from tollgate.base.gates import without_gate
+from tollgate.runtime.tokens import SESSIONS_FOLDER
+
 
 def _file(url: str) -> Path:
-    return Path(click.get_app_dir("tollgate"), "sessions", quote(deployment_of(url), safe=""))
-
-
-def deployment_of(url: str) -> str:
-    """One sign-in serves all of its gates."""
-    return url.partition("/gates/")[0].rstrip("/")
+    return Path(click.get_app_dir(SESSIONS_FOLDER), quote(without_gate(url), safe=""))
 
 
 def saved_session(urls: Iterable[str]) -> str:

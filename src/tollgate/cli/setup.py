@@ -19,7 +19,8 @@ from tollgate.base.config import Config, load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import FOLDER, branch_option, config_option, gate_option, json_option
 from tollgate.cli.output import print_json, print_table, say
-from tollgate.local.preflight import check_gates
+from tollgate.coordinator.signin.provider import Provider
+from tollgate.local.preflight import Finding, check_gates
 from tollgate.runtime.net import is_loopback
 from tollgate.runtime.process import log_to_stderr
 from tollgate.runtime.tokens import create_tokens
@@ -117,12 +118,22 @@ def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     if any(gate.ci and not gate.repo.dry_run for gate in gates):
         say("trying the CI with builds of its own, which takes as long as they run", err=True)
     findings = asyncio.run(check_gates(gates))
+    if config.oidc:
+        findings.append(_check_provider(Provider(config.oidc, config.security)))
     if as_json:
         print_json(findings)
     else:
         print_table([], [("ok" if each.ok else "FAILED", each.name, each.detail) for each in findings])
     if not all(each.ok for each in findings):
         raise SystemExit(1)
+
+
+def _check_provider(provider: Provider) -> Finding:
+    try:
+        issuer = asyncio.run(provider.describe()).issuer
+    except TollgateError as error:
+        return Finding("sign-in", False, str(error))
+    return Finding("sign-in", True, f"{issuer} answers. Only a sign-in can try the client's id and secret")
 
 
 def _addresses(role: str, hosts: str) -> dict[str, URL]:

@@ -20,7 +20,7 @@ from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, serve, serve_locally
 from tollgate.runtime.tasks import race
-from tollgate.runtime.tokens import Tokens
+from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
 
 COLLECT_SECONDS = 0.5
@@ -35,6 +35,8 @@ async def run_coordinator(config: Config, name: str, folder: Path, socket_file: 
     threadpool_limits(1)
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
+    if config.webhooks:
+        tokens.own(WEBHOOK_SECRET)
     async with contextlib.AsyncExitStack() as stack:
         session = await stack.enter_async_context(client_session(config.security.tls_ca))
         store = await open_store(config)

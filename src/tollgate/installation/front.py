@@ -9,6 +9,7 @@ import msgspec
 from aiohttp import web
 
 from tollgate.api.gates import Gates, GateState, GateSummary
+from tollgate.api.schemas import SIGN_IN_PATH
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.base.gates import GATE_ROUTE, repository_of
@@ -45,6 +46,9 @@ class Front:
 
     async def _pass_on(self, request: web.Request) -> web.StreamResponse:
         gate, path = gate_in(request), request.rel_url.raw_path_qs
+        if request.path in (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions"):
+            # Any gate signs people in for all.
+            gate = next((name for name, each in self.gates.items() if not each.repo.stopped), gate)
         self._require_running(gate)
         if request.method != "GET" and has_hung_up(request):
             # Its sender has given up, and may have asked for the opposite since.

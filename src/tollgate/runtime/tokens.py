@@ -16,6 +16,8 @@ from tollgate.base.errors import TollgateError, Unavailable
 Right = Literal["viewer", "approver", "admin", "worker", "cluster", "ci"]
 # The file whose first line signs what webhooks post.
 WEBHOOK_SECRET = "webhook-secret"
+# In a user's folder of settings, for what `tollgate login` saves.
+SESSIONS_FOLDER = "tollgate-sessions"
 NAME = re.compile(r"\s*name\s*:\s*([^#]{1,100})", re.IGNORECASE)
 
 

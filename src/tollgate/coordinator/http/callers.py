@@ -12,7 +12,7 @@ from tollgate.api.schemas import SIGN_IN_PATH, Me, SessionRequest, SignInRequest
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound
 from tollgate.coordinator.http.routes import READ
-from tollgate.coordinator.signin.people import People
+from tollgate.coordinator.signin.people import People, way_back
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Caller, Right, Tokens, Unauthorized
 
@@ -67,8 +67,7 @@ class Callers:
         """Hands the provider's answer to the page or the command that began. Only that has the verifier."""
         self._require_people()
         answer = URL.build(query=request.query).raw_query_string
-        port = re.fullmatch(r".+\.([1-9][0-9]{3,4})", request.query.get("state", ""))
-        target = f"http://127.0.0.1:{port[1]}/" if port else "./#/signed-in"
+        target = way_back(request.query.get("state", ""))
         return web.Response(status=303, headers={"Location": f"{target}?{answer}"})
 
     async def _finish(self, request: web.Request) -> web.Response:

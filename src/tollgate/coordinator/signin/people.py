@@ -5,6 +5,7 @@ A session is a signed token and is stored nowhere, so every coordinator and gate
 
 import contextlib
 import hmac
+import re
 import secrets
 import time
 from collections.abc import Iterator
@@ -13,6 +14,7 @@ import jwt
 
 from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInStart
 from tollgate.base.config import Config, Oidc
+from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
 from tollgate.coordinator.signin.provider import Claims, Provider
 from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
 
@@ -32,7 +34,8 @@ class People:
         }
 
     async def begin(self, request: SignInRequest) -> SignInStart:
-        state = secrets.token_urlsafe(16) + (f".{request.port}" if request.port else "")
+        began_at = f"port.{request.port}" if request.port else f"gate.{self._config.gate}"
+        state = f"{secrets.token_urlsafe(16)}.{began_at}"
         verifier = secrets.token_urlsafe(48)
         url = await self.provider.sign_in_page(request.redirect_uri, state, verifier)
         return SignInStart(url=url, state=state, verifier=verifier)
@@ -68,10 +71,12 @@ class People:
                 return jwt.decode(token, self._key(secret), [SESSION_ALGORITHM], {"require": ["exp"]})
         raise jwt.InvalidSignatureError("this gate did not sign it")
 
-    def _key(self, secret: str) -> bytes:
+    def _key(self, secret: str) -> jwt.Key:
         """So a new provider or client ends every session."""
         purpose = f"session {self._settings.issuer} {self._settings.client_id}"
-        return hmac.digest(secret.encode(), purpose.encode(), "sha256")
+        return jwt.Key.from_secret(
+            hmac.digest(secret.encode(), purpose.encode(), "sha256"), SESSION_ALGORITHM
+        )
 
     def _facts(self, claims: Claims) -> Claims:
         """What a session holds. Of a person's groups, which may be hundreds, it has those that count here."""
@@ -94,6 +99,13 @@ class People:
             f"{names[0]} is in none of the groups that may use this gate,"
             f" by the provider's claim `{self._settings.groups_claim}`: ask the gate's admin"
         )
+
+
+def way_back(state: str) -> str:
+    """The address of the command or the page that began a sign-in, from `SIGN_IN_PATH`."""
+    place = re.fullmatch(rf"[\w-]+\.(?:port\.([0-9]{{4,5}})|gate\.({GATE_NAME}))", state)
+    port, gate = place.groups() if place else (None, DEFAULT_GATE)
+    return f"http://127.0.0.1:{port}/" if port else f".{gate_path(gate)}/#/signed-in"
 
 
 @contextlib.contextmanager

@@ -5,7 +5,9 @@ import base64
 import contextlib
 import hashlib
 import math
+import ssl
 import time
+from functools import cached_property
 from typing import Any, NoReturn, TypeVar
 from urllib.parse import quote_plus
 
@@ -66,11 +68,15 @@ class _Refusal(Struct):
 
 class Provider:
     def __init__(self, settings: Oidc, security: Security) -> None:
-        self._settings, self._tls = settings, forge_context(security)
+        self._settings, self._security = settings, security
         self._tokens = Tokens(security.tokens_dir)
         self._keys: list[jwt.PyJWK] = []
         self._reading: asyncio.Task[_Description] | None = None
         self._read_at = -math.inf
+
+    @cached_property
+    def _tls(self) -> ssl.SSLContext:
+        return forge_context(self._security)
 
     async def run(self) -> NoReturn:
         """Keeps the keys at hand for an outage, and drops those that were revoked."""
@@ -194,7 +200,7 @@ class Provider:
             if response.status == 200:
                 return msgspec.json.decode(body, type=kind)
             why = f"status {response.status}"
-        except (aiohttp.ClientError, TimeoutError, ValueError) as error:
+        except (aiohttp.ClientError, OSError, ValueError) as error:
             why = str(error) or "it timed out"
         raise Unavailable(f"the sign-in provider gives no usable answer at {url}: {why}")
 

@@ -6,6 +6,7 @@ import shlex
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
+from tollgate.runtime.tokens import SESSIONS_FOLDER
 from tollgate.worker.sandbox.git_settings import GitSettings
 from tollgate.worker.sandbox.named_files import files_named_in, secret_variables_in
 from tollgate.worker.sandbox.ssh_settings import SshSettings, account_homes
@@ -35,7 +36,7 @@ _IN_HOME = (
 )
 # These say where some of those are instead.
 _PLACING_VARIABLES = ("GH_CONFIG_DIR", "GLAB_CONFIG_DIR", "GNUPGHOME", "HISTFILE")
-_IN_CONFIG_HOME = ("git", "gh", "glab-cli", "tea")
+_IN_CONFIG_HOME = ("git", "gh", "glab-cli", "tea", SESSIONS_FOLDER)
 _LINKED = ("git/credentials", "gh/hosts.yml", "glab-cli/config.yml", "tea/config.yml")
 # These start programs outside the sandbox for whoever asks.
 _SERVICES = (
@@ -64,7 +65,8 @@ class Credentials:
         """Only what exists can be hidden. The gate's git reads these, and a job might write them for good."""
         cache_home = Path(os.environ.get("XDG_CACHE_HOME") or self._home / ".cache")
         self._socket_folder = cache_home / "git/credential"
-        for folder in (self._home / ".ssh", self._config_home / "git", self._socket_folder):
+        settings = (self._config_home / name for name in ("git", SESSIONS_FOLDER))
+        for folder in (self._home / ".ssh", *settings, self._socket_folder):
             with contextlib.suppress(OSError):
                 folder.mkdir(mode=0o700, parents=True)
         outside_home = (file for file in self.git.files if not file.is_relative_to(self._home.resolve()))
