@@ -23,17 +23,21 @@ class Ladder:
     control_is_whole: bool = True
     control_holds_a: bool = True
     control_is_early: bool = False
+    control_is_of_the_chain: bool = False
     failed_controls: int = 0
     failures: int = 12
     rungs_hold_a: bool = True
     is_on_one_base: bool = True
     sentries: tuple[str, ...] = ("passed",)
+    shared_sentries: tuple[str, ...] = ()
     passes_once: bool = False
     timeouts: int = 2
     second_is_own: bool = True
     is_in_turn: bool = True
     early: str = "passed"
     early_ends_first: bool = True
+    early_is_of_main: bool = False
+    late_is_the_control: bool = False
     late_begins: str = "after the opening"
     # In seconds. A run takes 100.
     early_after: float = 20
@@ -90,10 +94,11 @@ class Ladder:
         if not self.first_holds_it:
             first = self.end(self.start(like=ahead, kind="scout"), "failed")
         self._now += self.early_after
-        early = self.start(a)
+        early = self.start(kind="main", purpose="sentry") if self.early_is_of_main else self.start(a)
         without = {"kind": "main", "subject": self.suspect, "like": ahead, "base": self._base}
         as_control = without | {"purpose": "control", "like": ahead * self.control_holds_a}
         as_control |= {} if self.control_is_whole else {"purpose": "sentry", "only": [0]}
+        as_control = {"like": ahead} if self.control_is_of_the_chain else as_control
         control = self.control_is_early and self.start(**as_control)
         self.candidate = story.builds[self._tree][0]
         setup = {"base": {"commit": self._base}, "firsts": [{"build": first, "cause": self.cause}]}
@@ -108,7 +113,10 @@ class Ladder:
         if self.is_in_turn and not self.has_witnesses:
             self.end(control, self.control)
         rung = {"purpose": "ladder", "kind": "scout", "like": self._tree, "only": [0], "base": self._base}
-        second = self.end(self.start(**rung | ({} if self.second_is_own else {"purpose": "queue"})), "failed")
+        second = self.end(
+            self.start(**rung | ({} if self.second_is_own else {"purpose": "queue"})),
+            "failed" if self.timeouts else "cancelled",
+        )
         if not self.early_ends_first:
             self.end(early)
         if self.late_begins == "after the second":
@@ -125,9 +133,12 @@ class Ladder:
             self.end(id, "failed" if number < self.timeouts or not self.cause else "cancelled")
         for state in self.sentries:
             self.end(self.start(**without, purpose="sentry", only=[0], landed_since=1), state)
+        for state in self.shared_sentries:
+            self.end(self.start(kind="main", purpose="sentry"), state)
         if self.passes_once:
             self.end(self.start(**rung))
         self.cited = {"first": first, "control": control, "second": second}
+        late = control if self.late_is_the_control else late
         witnesses = {"witnesses": [early, late]} if self.has_witnesses else {}
         story.record("proved", candidate=self.candidate, cited=self.cited | witnesses)
 

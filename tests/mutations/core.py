@@ -47,7 +47,7 @@ LISTED = {
         ),
     ],
     "core/verdicts/controls.py": [
-        ("a control from a red spell shows nothing", "> since", "> 0"),
+        ("a control from a red spell shows nothing", "build.started_index > since", "True"),
         (
             "bare main shows nothing",
             "return control.subject is not None or control.with_landed",

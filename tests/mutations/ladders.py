@@ -4,7 +4,32 @@ from tests.mutations.mutation import Mutation
 
 RULES, STORIES = "tests/stories/test_ladder_rules.py", "tests/stories/test_ladders.py"
 AUDIT, SHORT = "tests/audit/test_ladders.py", "tests/stories/test_short_ladders.py"
+SHARED = "tests/stories/test_shared_proofs.py"
 LISTED = {
+    ("core/verdicts/ladder.py", SHARED): [
+        ("bare main is no late witness", " and not witness.of_main", ""),
+    ],
+    ("core/verdicts/controls.py", SHARED): [
+        ("stand-ins need the declaration", " if state.runs_all_tests else []", ""),
+    ],
+    ("core/apply.py", SHARED): [
+        (
+            "shared sentries count for every ladder",
+            "if ladder.is_open and not ladder.setup.short:",
+            "if False:",
+        ),
+    ],
+    ("core/verdicts/ladder_planner.py", SHARED): [
+        (
+            "shared sentries need the declaration",
+            "self._state.runs_all_tests and evidence.run",
+            "evidence.run",
+        ),
+        ("a doubtful prefix gets its own sentries", "evidence.failures_needed == FAILURES and ", ""),
+    ],
+    ("core/verdicts/apply_doubt.py", SHARED): [
+        ("a red main excuses what fails as it does", " or any(map(ladder.told_by, tests))", ""),
+    ],
     ("core/verdicts/ladder.py", RULES): [
         ("it takes twelve failures", "len(self.failures) >= self.failures_needed", "self.failures"),
         ("a failed control calls for more", " + MORE_PER_FAILED_CONTROL * failed", ""),
@@ -17,18 +42,20 @@ LISTED = {
         ("two sentries end a ladder", "told(one) and told(other)", "False"),
         ("the second failure follows a control", "control.ended_index < second.started_index", "True"),
         ("silence alone is no hang", "not self._has_hung_twice(control)", "False"),
-        ("the timeouts began apart", ">= MARGIN * control.seconds", ">= 0"),
+        ("the timeouts began apart", ">= apart * control.seconds", ">= 0"),
+        ("further apart if a sentry was silent", "any(each.silent_index for each in self.sentries)", "False"),
         ("the early witness began well after", "began + MARGIN * witness.seconds", "began"),
         ("the late witness began after the opening", "witness.started_index > ladder.opened_index", "True"),
         ("the second failure follows its witnesses", "if is_later and is_apart", "if is_apart"),
         ("the second failure began well after its control", "if is_later and is_apart", "if is_later"),
     ],
     ("core/verdicts/ladder_trial.py", RULES): [
-        ("a control began after the opening", "suspect, ladder.opened_index)", "suspect)"),
+        ("a control began after the opening", "suspect, ladder.opened_index)", "suspect, 0)"),
         ("a control runs the ladder's tests", "_runs_its_tests(state, each, ladder) and ", ""),
         ("the deciding build fails alike", " and self._told(each)]", "]"),
         ("the deciding build began with the control", "filter(self._is_in_time, self._alike)", "self._alike"),
-        ("two chain builds fail", "if len(self._failed) >= LEAST_FAILURES else", "if True else"),
+        ("two builds fail outright", "if self._outright >= LEAST_FAILURES else", "if True else"),
+        ("an outage did not strike the deciding build", "follows_one or not is_struck", "True"),
         ("the last control passes later", "each.ended_index > self._told(deciding)", "True"),
     ],
     ("core/verdicts/short_ladder.py", SHORT): [
@@ -39,12 +66,14 @@ LISTED = {
         ("short runs are many", ">= self.runs_needed", ">= 1"),
         ("a known flake fails more often in place", "flakes >= UNSTEADY_SHARE", "False"),
         ("so does one that flakes alone", "beyond_chance(SHARE_IF_MIXED) if self._flakes else 0", "0"),
+        ("a failed sentry in place calls for more", " + MORE_PER_FAILED_CONTROL * struck", ""),
         ("one short pass ends it", "any(each.confirms(test) for each in self.with_it)", "False"),
         ("two short sentries end it", "any(map(all, pairwise(told)))", "False"),
     ],
     ("core/verdicts/short_trial.py", SHORT): [
         ("a whole build fails that test", ' == "tests" and each.told_of(self._test)', ' == "tests"'),
-        ("enough whole builds fail it", "self.evidence.needed_in_place - len(told)", "2 - len(told)"),
+        ("two whole builds fail it", "LEAST_FAILURES - len(told)", "0"),
+        ("it fails often in its place", " or self.lacking_in_place() > 0", ""),
         ("one of them after a sentry's pass", "max(told, default=0) < passed_at", "0"),
         ("a sentry passes after that", "each.ended_index > deciding.told_of(self._test)", "True"),
         ("short runs need a green main", " or self._is_main_in_doubt:", ":"),
@@ -55,7 +84,7 @@ LISTED = {
     ],
     ("core/verdicts/ladder_planner.py", RULES): [
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
-        ("a witness ran every shard", "not (build.only or build.focus)", "True"),
+        ("a witness ran every shard", "build.only or build.focus or ", ""),
         ("a clock that went back puts no rung off", "elif went_back or ", "elif "),
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [

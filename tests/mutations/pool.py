@@ -18,7 +18,7 @@ LISTED = {
     ),
     "core/verdicts/ladder_planner.py": (
         "tests/stories/test_ladder_rules.py",
-        ("a witness began all at once", "and not build.lost_shards", ""),
+        ("a witness began all at once", " or build.lost_shards", ""),
     ),
     "core/verdicts/lost_shards.py": (
         LOST_SHARDS,

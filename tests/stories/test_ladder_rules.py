@@ -1,13 +1,15 @@
 """What a ladder and its verdict need. No policy acts here, and each story withholds one thing."""
 
+from unittest.mock import patch
+
 import pytest
 
 from tests.stories.timed import FAILS_AT, HUNG_AT, LARGE, RUN, SMALL, TICK, TimedStory
 from tollgate.core import records as r
 from tollgate.core.diffs import bases
-from tollgate.core.model import HUNG
+from tollgate.core.model import HUNG, Symptom
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts import ladder_trial
+from tollgate.core.verdicts import ladder_trial, watch
 from tollgate.core.verdicts.ladder_planner import Lead
 
 # Stated here again, so that a change of the rule is noticed.
@@ -39,8 +41,8 @@ def gate(begin):
     return begin()
 
 
-def seen(gate):
-    return ladder_trial.evidence(gate.world.state, gate.tree("B"))
+def seen(gate, names="B"):
+    return ladder_trial.evidence(gate.world.state, gate.tree(names))
 
 
 def fails_as_b(gate, build):
@@ -148,11 +150,18 @@ def test_failures_of_another_test_do_not_count(gate):
     assert ending(gate, ladder) == "mistaken"
 
 
-def test_silence_proves_a_hang_only_once_two_builds_that_began_apart_are_stopped(begin):
+@pytest.mark.parametrize(("silent_sentries", "apart"), [(0, 5), (1, MARGIN)])
+def test_silence_proves_a_hang_only_once_two_builds_that_began_apart_are_stopped(
+    begin, silent_sentries, apart
+):
     gate = begin("hangs")
     ladder = gate.accuses("B", HUNG)
+    gate.until(lambda: seen(gate).sentries)
+    for sentry in seen(gate).sentries[:silent_sentries]:
+        job = next(each for each in gate.workers.jobs if each.run.build == sentry.id)
+        gate.workers.show(job, (Symptom(job.shard, 1, None),))
     assert ending(gate, ladder) == "proved"
-    assert gate.world.now - ladder.opened_at >= HUNG_AT + MARGIN
+    assert gate.world.now - ladder.opened_at >= HUNG_AT + apart
     reject(gate)
 
 
@@ -254,12 +263,13 @@ def test_a_clock_that_goes_back_while_nothing_runs_does_not_put_the_next_rung_of
 
 
 def witnesses(gate, *starts):
-    """Passes of the queue begin at these times. The first failure begins at 0."""
+    """Passes of a busy queue begin at these times. The first failure begins at 0."""
     gate.approve(*(names := "CDEF"[: len(starts)]))
     begins = dict(zip(starts, names, strict=True))
     gate.each_tick = lambda: gate.age in begins and gate.starts(begins[gate.age])
-    ladder = gate.accuses("B")
-    assert ending(gate, ladder) == "proved"
+    with patch.object(watch, "IDLE_BELOW", 0):
+        ladder = gate.accuses("B")
+        assert ending(gate, ladder) == "proved"
     return ladder.cited.witnesses
 
 
@@ -349,13 +359,35 @@ def test_whole_builds_that_failed_before_the_ladder_decide_nothing(gate):
     assert not is_ever_proven(gate, within=RUN)
 
 
-def test_one_whole_build_is_not_enough(gate):
+def test_one_whole_build_is_not_enough_if_the_others_only_name_the_test(gate):
+    def name_it():
+        cancel_whole_builds()
+        for job in gate.workers.jobs:
+            if gate.is_slow(gate.world.state.builds[job.run.build]):
+                gate.workers.show(job, (Symptom(job.shard, 1, "B"),))
+
     ladder = gate.accuses("B")
     gate.tick()
     fails_as_b(gate, gate.world.state.chain_builds(gate.tree("B"))[0])
     hold_back_whole_builds(gate)
+    cancel_whole_builds, gate.each_tick = gate.each_tick, name_it
+    gate.is_lucky, gate.is_slow = lambda build: True, lambda build: build.purpose == "ladder"
     assert ending(gate, ladder) == "proved"
     assert not is_ever_proven(gate, within=RUN)
+
+
+@pytest.mark.parametrize(("test", "counts"), [(None, False), ("B", False), ("a flake", True)])
+def test_whole_builds_beside_failed_controls_decide_only_if_no_outage_explains_both(gate, test, counts):
+    ladder = gate.accuses("B")
+    gate.tick()
+    for run in [each for each in gate.workers.runs if gate.world.state.builds[each.build].subject]:
+        gate.shard_ends(run, 0, "failed", test)
+    for build in gate.world.state.chain_builds(gate.tree("B"))[:2]:
+        fails_as_b(gate, build)
+    hold_back_whole_builds(gate)
+    assert ending(gate, ladder) == "proved"
+    assert is_ever_proven(gate, within=RUN) == counts
+    assert not counts or reject(gate)
 
 
 def test_a_control_must_pass_after_the_deciding_build_has_failed(gate):

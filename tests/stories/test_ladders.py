@@ -194,7 +194,8 @@ def test_a_verdict_follows_soon_after_any_upset(gate, upset, after):
 
 
 @pytest.mark.parametrize("effect", ["breaks", "hangs"])
-def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(gate, effect):
+def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(begin, effect):
+    gate = begin(named=False)
     gate.pause()
     gate.is_slow = lambda build: build.change == gate.ids["A"]
     queue_a_break(gate, effect=effect)
@@ -208,10 +209,11 @@ def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(g
     fails_by_a_ladder(gate, runs=6)
 
 
-def test_a_red_spell_that_hangs_nothing_does_not_restart_the_proof_of_an_earlier_hang(gate):
+@pytest.mark.parametrize("effect", ["breaks", "hangs"])
+def test_a_red_spell_in_which_main_fails_otherwise_does_not_restart_a_proof(gate, effect):
     gate.pause()
     gate.is_slow = lambda build: build.change == gate.ids["A"]
-    queue_a_break(gate, effect="hangs")
+    queue_a_break(gate, effect=effect)
     gate.until(lambda: gate.about("B", r.Proved))
     ladder = gate.ladder("B")
     gate.is_down = lambda build: True

@@ -149,9 +149,28 @@ def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by(gate, stru
     assert gate.world.state.passed(gate.tree("B"))
 
 
-def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by_two_flakes(gate):
-    gate.is_lucky = lambda build: build in gate.world.state.chain_builds(gate.tree("B"))[2:]
+def flakes_in_place(gate, times):
+    def is_lucky(build):
+        return (
+            build in [each for each in gate.world.state.builds_of(gate.tree("B")) if not each.focus][times:]
+        )
+
+    gate.is_lucky = is_lucky
+
+
+@pytest.mark.parametrize(("workers", "flakes"), [(FEW, 2), (FEW, 4), (LARGE, 6)])
+def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by_flakes(begin, workers, flakes):  # noqa: F811
+    flakes_in_place(gate := begin(workers=workers, runs_named_tests=True), flakes)
     assert ending(gate, gate.accuses("B")) == "proved"
+    assert not is_ever_proven(gate, within=2 * RUN)
+
+
+def test_nor_by_an_outage_that_a_sentry_meets_in_that_place(gate):
+    flakes_in_place(gate, 8)
+    ladder = gate.accuses("B")
+    gate.until(lambda: any(each.state == "running" for each in seen(gate).in_place))
+    fails_as_b(gate, next(each for each in seen(gate).in_place if each.subject))
+    assert ending(gate, ladder) == "proved"
     assert not is_ever_proven(gate, within=2 * RUN)
 
 
@@ -162,7 +181,7 @@ def test_nor_by_seven_flakes_of_an_unsteady_test(gate, is_known):
         gate.promote(name)
         fails_as_b(gate, gate.starts(name))
         gate.lands(name)
-    gate.is_lucky = lambda build: build in gate.world.state.chain_builds(gate.tree("B"))[7:]
+    flakes_in_place(gate, 7)
     ladder = gate.accuses("B")
     gate.is_down = lambda build: not is_known and build.id == ladder.builds[0]
     assert ending(gate, ladder) == "proved"
@@ -246,6 +265,7 @@ def result_of(events, cited):
         ),
         (lambda all: first(all, "ladder_opened")["setup"]["short"].update(runs=9), "did not fail 9 times"),
         (lambda all: first(all, "ladder_opened")["setup"]["short"].update(machines=5), "too few machines"),
+        (lambda all: first(all, "ladder_opened")["setup"]["short"].update(in_place=6), "its usual place"),
         (lambda all: first(all, "proved")["cited"].pop("again"), "twice in turn"),
         (
             lambda all: (c := first(all, "proved")["cited"]).update(again=[c["control"], c["second"]]),

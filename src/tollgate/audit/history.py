@@ -135,6 +135,8 @@ class History:
         self.candidates: dict[int, Candidate] = {}
         self.builds: dict[int, Build] = {}
         # By the candidate ahead of each, and its change.
+        # The sentries of bare main, which count for every whole ladder.
+        self.shared_sentries: list[Build] = []
         self._laddered: dict[tuple[int | None, int | None], Candidate] = {}
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
@@ -297,6 +299,8 @@ class History:
         suspect = self._laddered.get((event["candidate"], event.get("subject")))
         if purpose in ("sentry", "control") and suspect and suspect.ladder:
             suspect.ladder.without.append(build)
+        elif purpose == "sentry" and not event.get("subject"):
+            self.shared_sentries.append(build)
 
     def _on_ladder_opened(self, event: Event) -> None:
         if suspect := self.candidates.get(event["candidate"]):

@@ -3,7 +3,7 @@
 import math
 from collections import Counter
 from collections.abc import Iterable
-from itertools import pairwise
+from itertools import pairwise, takewhile
 
 from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Event
@@ -11,9 +11,10 @@ from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, History, Ladder
 
 FAILURES, MORE_PER_FAILED_CONTROL, CHAIN_FAILURES = 12, 4, 2
-FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, UNSTEADY_IN_PLACE = 5, 9, 8
+FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS = 5, 9
+FEWEST_IN_PLACE, UNSTEADY_IN_PLACE = 5, 8
 # As a share of a run: how far apart two starts must be.
-MARGIN = 0.2
+MARGIN, HUNG_APART = 0.2, 0.05
 
 
 def check_ladder(history: History, findings: Findings, verdict: Event, deciding: Build) -> None:
@@ -43,6 +44,10 @@ def _is_on_record(history: History, ladder: Ladder, verdict: Event) -> bool:
 def _told(build: Build, causes: Iterable[str]) -> int:
     """The record that first told of such a failure, or 0."""
     return min((build.told[cause] for cause in causes if cause in build.told), default=0)
+
+
+def _planned(build: Build) -> int:
+    return int(build.planned["index"])
 
 
 def _began(build: Build) -> tuple[int, float]:
@@ -80,6 +85,10 @@ class _Check:
     def _is_control(self, passed: Build, failed: Build) -> bool:
         """Whether it ran the same tests on the exact prefix."""
         whose = (passed.planned["candidate"], passed.planned["subject"])
+        if passed.planned["kind"] == "chain":
+            return (
+                whose[0] == self._suspect.parent and self._history.era.runs_all_tests and not is_of_ci(passed)
+            )
         is_without_it = whose == (self._suspect.parent, self._suspect.change)
         return is_without_it and passed.landed_by_base <= failed.landed_by_base
 
@@ -98,12 +107,18 @@ class _Check:
         ladder, base = self._ladder, self._setup["base"]["commit"]
         is_alike = all(each.planned["base"] == base for each in (*ladder.with_it, *sentries))
         self._require(is_alike, "its ladder's builds had different bases")
+        self._no_two_in_a_row(sentries)
+
+    def _no_two_in_a_row(self, sentries: list[Build]) -> None:
         failed = (self._shows(each) for each in sentries if each.state != "lost" or self._shows(each))
         self._require(not any(map(all, pairwise(failed))), "two sentries in a row failed without it")
 
     def _beyond_chance(self) -> None:
         ladder, base = self._ladder, self._setup["base"]["commit"]
         sentries = [each for each in ladder.without if each.planned["purpose"] == "sentry"]
+        later = takewhile(lambda each: _planned(each) > self._opened, reversed(self._history.shared_sentries))
+        shared = [each for each in later if _planned(each) < ladder.proved_index]
+        self._no_two_in_a_row(sorted(sentries + shared, key=_planned) if shared else [])
         passes = (each.endings[0]["index"] for each in ladder.with_it if each.state == "passed")
         self._require(min(passes, default=math.inf) > ladder.proved_index, "it passed in its ladder")
         alike = (
@@ -111,7 +126,7 @@ class _Check:
             for each in ladder.without
             if each.planned["base"] == base and each.planned.get("also", []) == self._setup.get("also", [])
         )
-        needed = FAILURES + MORE_PER_FAILED_CONTROL * sum(map(self._shows, {*sentries, *alike}))
+        needed = FAILURES + MORE_PER_FAILED_CONTROL * sum(map(self._shows, {*sentries, *shared, *alike}))
         self._require(
             sum(map(self._shows, ladder.with_it)) >= needed, f"it did not fail {needed} times alike"
         )
@@ -134,7 +149,9 @@ class _Check:
     def _hung_twice(self, control: Build) -> None:
         ended = (each for each in self._ladder.with_it if each.endings)
         stopped = [_began(each)[1] for each in ended if each.endings[0]["reason"] == "timeout"]
-        is_apart = len(stopped) > 1 and max(stopped) - min(stopped) >= MARGIN * _seconds(control)
+        sentries = (each for each in self._ladder.without if each.planned["purpose"] == "sentry")
+        share = MARGIN if any(map(self._shows, sentries)) else HUNG_APART
+        is_apart = len(stopped) > 1 and max(stopped) - min(stopped) >= share * _seconds(control)
         self._require(is_apart, "its ladder lacks two timeouts that began well apart")
 
     def _witnesses(self, first: Build, control: Build, second: Build) -> None:
@@ -145,8 +162,10 @@ class _Check:
             return
         (early, late), (index, at) = witnesses, _began(second)
         margin, proved = MARGIN * _seconds(early), self._ladder.proved_index
+        are_of_queue = all(each.planned["purpose"] == "queue" for each in witnesses)
         self._require(
-            all(each.planned["purpose"] == "queue" and _passed_at(each) < proved for each in witnesses)
+            (are_of_queue or (early in self._history.shared_sentries and late is control))
+            and max(map(_passed_at, witnesses)) < proved
             and not (early.moves or late.moves)
             and _began(early)[1] >= _began(first)[1] + margin
             and _passed_at(early) < index
@@ -156,17 +175,35 @@ class _Check:
             "its witnesses do not rule out one outage",
         )
 
+    def _may_be_struck(self, began: int) -> bool:
+        """Whether a control failed like the deciding build, and none that was planned before it passed."""
+        own = (each for each in self._ladder.without if each.planned["purpose"] == "control")
+        named = (each.told.keys() - {"", HUNG} for each in own if each.told.get("", 0) > began)
+        earlier = (each for each in self._history.builds.values() if _planned(each) < began)
+        good = (
+            each
+            for each in earlier
+            if _began(each)[0] > self._opened and each.state not in ("failed", "lost")
+        )
+        is_alike = any(not tests or tests & self._deciding.told.keys() for tests in named)
+        return is_alike and not any(self._is_control(each, self._deciding) for each in good)
+
     def _whole_builds(self, control: Build, last: Build) -> None:
         # A change with two defects may stop at either.
         named = Counter(test for each in self._ladder.with_it for test in each.told if test not in ("", HUNG))
         repeated = {test for test, count in named.items() if count > 1 and HUNG not in self._causes}
         told = _told(self._deciding, self._causes | repeated)
         self._require(told, "that build did not fail as its ladder did")
+        began = _began(self._deciding)[0]
         self._require(
-            _began(self._deciding)[0] > max(self._opened, control.planned["index"]),
+            began > self._opened and (began > _planned(control) or not self._may_be_struck(began)),
             "that build began before its control was planned",
         )
-        self._require(len({*self._suspect.failures}) >= CHAIN_FAILURES, "no other chain build of it failed")
+        outright = {
+            *self._suspect.failures,
+            *(each for each in self._ladder.with_it if each.state == "failed"),
+        }
+        self._require(len(outright) >= CHAIN_FAILURES, "no other build of it failed outright")
         self._require(
             self._is_control(last, self._deciding) and told < _passed_at(last) < math.inf,
             "the same tests did not pass on its exact prefix after that",
@@ -183,16 +220,27 @@ class _ShortCheck(_Check):
         passed = {test for event in build.results for test in event["result"].get("confirmed", ())}
         return passed >= self._causes and not _told(build, self._causes)
 
+    def _in_place(self, own: list[Build], fewest: int) -> None:
+        def count(builds: Iterable[Build]) -> int:
+            return sum("focus" not in each.planned and bool(_told(each, self._causes)) for each in builds)
+
+        struck = count(each for each in self._ladder.without if each.planned["purpose"] == "sentry")
+        needed = fewest + MORE_PER_FAILED_CONTROL * struck
+        self._require(
+            count(each for each in own if each.planned["kind"] != "main") >= needed,
+            f"its test did not fail {needed} times in its usual place",
+        )
+
     def _fails(self, build: Build) -> bool:
         return build.state == "failed" and bool(_told(build, self._causes))
 
     def run(self, last: Build) -> None:
         ladder, terms, cited = self._ladder, self._setup["short"], self._ladder.cited
-        sentries = [each for each in ladder.without if each.planned["purpose"] == "sentry"]
+        sentries = [each for each in ladder.without if "focus" in each.planned]
         # A later one is a last control, which has the deciding build's base.
         self._watched_by([each for each in sentries if each.planned["index"] < ladder.proved_index])
         passes = [each for each in sentries if each.state == "passed" and self._confirms(each)]
-        failures = list(filter(self._fails, ladder.with_it))
+        failures = [each for each in ladder.with_it if "focus" in each.planned and self._fails(each)]
         in_time = [each for each in ladder.with_it if self._ended(each) < ladder.proved_index]
         self._require(not any(map(self._confirms, in_time)), "its test passed in its ladder")
         flakes = sum(map(self._shows, sentries))
@@ -212,12 +260,12 @@ class _ShortCheck(_Check):
             "its test did not pass without it and fail with it twice in turn",
         )
         self._require(self._fails(self._deciding), "that build did not fail as its ladder did")
-        in_place = max(terms.get("in_place", CHAIN_FAILURES), UNSTEADY_IN_PLACE if flakes else 0)
-        own = (each for each in self._history.builds.values() if each.candidate is self._suspect)
+        own = [each for each in self._history.builds.values() if each.candidate is self._suspect]
+        self._in_place(own, max(terms.get("in_place", 0), UNSTEADY_IN_PLACE if flakes else FEWEST_IN_PLACE))
         named = [at for each in own if each.planned["kind"] == "chain" and (at := _told(each, self._causes))]
         self._require(
-            len(named) >= in_place and max(named) > self._ended(turns[0]),
-            f"its test did not fail {in_place} whole builds, one of them after a pass without it",
+            len(named) >= CHAIN_FAILURES and max(named) > self._ended(turns[0]),
+            "its test did not fail two whole builds, one of them after a pass without it",
         )
         self._require(
             last in passes

@@ -491,7 +491,11 @@ def _plan(state: State, record: r.Planned) -> None:
     apply_bases.planned(state, build)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
-    if build.is_of_ladder:
+    if build.is_shared_sentry:
+        for ladder in state.ladders.values():
+            if ladder.is_open and not ladder.setup.short:
+                ladder.builds.append(build.id)
+    elif build.is_of_ladder:
         state.ladders[state.suspect_of(build)].builds.append(build.id)
     state.live_builds.add(build.id)
     state.next_build = build.id + 1

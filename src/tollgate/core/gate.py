@@ -551,6 +551,7 @@ class Gate:
             if change.state != "queued"
             and change.id not in state.needed_by
             and not self.seeks_partner(change.id)
+            and not controls.has_stand_ins(state, change)
             and not any(build.live for build in state.builds_of(change))
         ][:limit]
         builds = [build.id for change in changes for build in state.builds_of(change)]

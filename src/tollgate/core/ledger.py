@@ -158,9 +158,10 @@ class Ledger:
         for id in sorted(state.live_builds if scouts_too or look_at_all else upset & state.live_builds):
             build = state.builds[id]
             candidate = state.candidates[build.candidate]
+            is_hint = build.kind == "scout" or build.is_shared_sentry
             if candidate.id == state.root_id and build.kind != "main":
                 self._doomed.setdefault(id, "it has landed")
-            elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
+            elif candidate.void and (not is_hint or scouts_too or self._is_stranded(build)):
                 self._doomed.setdefault(id, candidate.void)
         upset.clear()
         self.cancel_doomed()
@@ -207,7 +208,10 @@ class Ledger:
     def _dispatch_now(self, build: Build) -> None:
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
-        anywhere = _failed_anywhere(self.state.builds_of(candidate))
+        # Short runs must fail on several machines themselves.
+        anywhere = _failed_anywhere(
+            each for each in self.state.builds_of(candidate) if each.is_short >= build.is_short
+        )
         machines = (
             other.lost_machine
             or other.aborted_on

@@ -456,6 +456,10 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
         return self.purpose in ("ladder", "sentry")
 
     @property
+    def is_shared_sentry(self) -> bool:
+        return self.purpose == "sentry" and self.subject is None
+
+    @property
     def is_short(self) -> bool:
         return self.focus is not None and not self.focus.then_rest
 

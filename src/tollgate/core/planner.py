@@ -240,6 +240,7 @@ class Planner:
         failures = sum(each.failure is not None for each in tries)
         # A second try at a hang would cost a whole limit.
         is_due = leads or failures >= PROMPT_TRIES or any(each.reason == "timeout" for each in tries)
+        is_due = is_due or any(map(ladders.is_worth_opening_at, tries))
         if is_due and not ladders.serves(suspect) and ladders.may_open(suspect):
             ladders.open(suspect, leads, priority, base)
         if ladders.serves(suspect):

@@ -1,7 +1,7 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
 from tollgate.core.diffs import bases
-from tollgate.core.model import EVERYTHING, HUNG, Build, Candidate
+from tollgate.core.model import EVERYTHING, Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages
@@ -86,7 +86,7 @@ def _recover(state: State, sound_from: int) -> None:
 
 
 def _excuse(state: State, started_before: int) -> None:
-    spared = _earlier_hangs(state)
+    spared = _unlike_main(state)
     for build in state.builds.values():
         ran_then = 0 < build.started_index < started_before and (
             build.live or build.ended_index > state.doubt.since
@@ -95,15 +95,16 @@ def _excuse(state: State, started_before: int) -> None:
             _mark(state, build)
 
 
-def _earlier_hangs(state: State) -> set[int]:
-    """The builds of ladders' trees that were silent before main failed. Each would take an hour to repeat."""
+def _unlike_main(state: State) -> set[int]:
+    """The builds of ladders whose failure main does not show. Each would take a run to repeat, or an hour."""
     tests = [each for each in controls.of_main(state) if each.started_index >= state.doubt.since]
-    if any(each.silent_index for each in tests):
-        return set()
-    began = min((each.started_index for each in tests if each.failure), default=0)
-    hanging = (state.candidates[id] for id, ladder in state.ladders.items() if HUNG in ladder.causes)
     return {
-        each.id for suspect in hanging for each in state.builds_of(suspect) if 0 < each.silent_index < began
+        each.id
+        for id, ladder in state.ladders.items()
+        if ladder.may_outlast_red_main and not (ladder.setback or any(map(ladder.told_by, tests)))
+        for each in state.builds_of(state.candidates[id])
+        if each.kind != "main"
+        and (ladder.told_by(each) or (each.live and each.started_index < state.doubt.since))
     }
 
 

@@ -52,6 +52,29 @@ def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build
     ]
 
 
+def with_stand_ins(state: State, suspect: Candidate, since: int) -> list[Build]:
+    """If every build runs every test, the chain builds of the tree just ahead are controls too.
+
+    Not while an earlier one may pass, since the landing would cut them short.
+    """
+    own, ahead = of(state, suspect, since), state.candidates[suspect.parent or 0]
+    builds = state.chain_builds(ahead) if state.runs_all_tests else []
+    if any(0 < each.started_index < since and (each.may_pass or each.state == "passed") for each in builds):
+        return own
+    # On a team's own CI, only a control is sure to use no cached results.
+    later = (
+        each for each in builds if (each.state == "waiting" or each.started_index > since) and not each.ci
+    )
+    return sorted([*own, *(each for each in later if each.purpose == "queue")], key=lambda each: each.id)
+
+
+def has_stand_ins(state: State, change: Change) -> bool:
+    """Whether a verdict may yet rest on a build of this ended change."""
+    return change.id == state.root.change and not state.ladders.keys().isdisjoint(
+        state.root.children.values()
+    )
+
+
 def on_any_prefix(state: State, suspect: Candidate) -> list[Build]:
     tried = filter(None, map(state.candidates.get, state.changes[suspect.change or 0].candidates))
     by_prefix = {each.parent: each for each in tried if each.parent in state.candidates}
@@ -125,6 +148,8 @@ def is_needed(state: State, control: Build) -> bool:
 
 def may_decide(state: State, control: Build) -> bool:
     """Whether a verdict may yet rest on this ended build of main, so that it must stay in the state."""
+    if control.is_shared_sentry:
+        return any(ladder.is_open and control.id in ladder.builds for ladder in state.ladders.values())
     change = state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
         return False

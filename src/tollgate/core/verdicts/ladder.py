@@ -33,6 +33,8 @@ FAILURES = 12
 MORE_PER_FAILED_CONTROL = 4
 # As a share of a run: how long after one start another must be, to be later whatever the noise.
 MARGIN = 0.2
+# The same for two timeouts, while no sentry has gone silent. A hang's sentries are this close too.
+HUNG_APART = 0.05
 # So many failures of one test show a defect, or twice as many of any tests. So do as many of any kind, if
 # they span this share of a run.
 ALIKE, LASTING = 3, 0.75
@@ -64,8 +66,10 @@ class Evidence:
         if any(each.state == "passed" for each in self.with_it):
             return "passed"
         told = self.ladder.told_by
-        sentries = (each for each in self.sentries if each.state != "lost" or told(each))
-        if any(told(one) and told(other) for one, other in pairwise(sentries)):
+        sentries = [each for each in self.sentries if each.state != "lost" or told(each)]
+        # Those of bare main may lack a test that its own have.
+        own = (each for each in sentries if each.subject)
+        if any(told(one) and told(other) for one, other in (*pairwise(sentries), *pairwise(own))):
             return "sentries_failed"
         if len(self.failures) >= self.failures_needed and (cited := self._order()):
             return cited
@@ -96,10 +100,13 @@ class Evidence:
     def _has_hung_twice(self, control: Build) -> bool:
         """A silence may be a quiet rebuild. So two builds must be stopped, with sentries between them."""
         stopped = [each.started_at or 0 for each in self.with_it if each.reason == "timeout"]
-        return len(stopped) > 1 and max(stopped) - min(stopped) >= MARGIN * control.seconds
+        apart = MARGIN if any(each.silent_index for each in self.sentries) else HUNG_APART
+        return len(stopped) > 1 and max(stopped) - min(stopped) >= apart * control.seconds
 
     def _witnesses(self, control: Build, second: Build) -> tuple[int, ...]:
-        early, late = early_witness(self.ladder), late_witness(self.ladder)
+        # The two must be of a kind, so that they keep time with each other.
+        early = early_witness(self.ladder)
+        late = Witness.of(control) if early and early.of_main else late_witness(self.ladder)
         if not (early and late):
             return ()
         is_later = max(early.ended_index, late.started_index, control.started_index) < second.started_index
@@ -131,7 +138,7 @@ def _is_early(ladder: Ladder, witness: Witness) -> bool:
 
 
 def _is_late(ladder: Ladder, witness: Witness) -> bool:
-    return witness.started_index > ladder.opened_index
+    return witness.started_index > ladder.opened_index and not witness.of_main
 
 
 def early_witness(ladder: Ladder) -> Witness | None:

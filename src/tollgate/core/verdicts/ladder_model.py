@@ -30,10 +30,13 @@ class Witness(Struct, frozen=True, gc=False):
     started_index: int
     ended_index: int
     seconds: float
+    # It was a build of bare main instead. See `watch`.
+    of_main: bool = False
 
     @staticmethod
     def of(build: Build) -> "Witness":
-        return Witness(build.id, build.started_at or 0, build.started_index, build.ended_index, build.seconds)
+        began, of_main = build.started_at or 0, build.kind == "main"
+        return Witness(build.id, began, build.started_index, build.ended_index, build.seconds, of_main)
 
 
 class ShortTerms(Struct, frozen=True, gc=False):
@@ -42,7 +45,7 @@ class ShortTerms(Struct, frozen=True, gc=False):
     runs: int
     machines: int
     # The verdict then takes so many failures of the test in its usual place among the others.
-    in_place: int = 2
+    in_place: int = 5
 
 
 class Setup(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
@@ -94,6 +97,11 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def causes(self) -> set[str]:
         return {first.cause for first in self.setup.firsts}
+
+    @property
+    def may_outlast_red_main(self) -> bool:
+        """Its failure can be told from main's, and it has whole controls."""
+        return not self.setup.short and "" not in self.causes
 
     @property
     def whole_tries(self) -> int:

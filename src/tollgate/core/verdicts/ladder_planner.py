@@ -17,28 +17,30 @@ from tollgate.core.verdicts.controls import Width
 from tollgate.core.verdicts.ladder import FAILURES, Evidence, lacks
 from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, Setup, Witness
 from tollgate.core.verdicts.leads import Lead as Lead
-from tollgate.core.verdicts.leads import first_failures, holding, own_leads
+from tollgate.core.verdicts.leads import failing_shard, first_failures, holding, own_leads
 from tollgate.core.verdicts.short_planner import ShortPlanner
+from tollgate.core.verdicts.watch import AS_A_WITNESS, Watch
 
 # A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
 SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
 # In runs: each ladder of a tree puts the next off by so much more, up to a limit.
 REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 # One that has come to nothing after so many builds never will.
-MOST_BUILDS = 120
+MOST_BUILDS = 200
 
 
 class LadderPlanner:
     def __init__(self, ledger: Ledger, pauses: Pauses, shards: int, focusing: Collection[int]) -> None:
         self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
         self._short = ShortPlanner(ledger, pauses, shards, focusing)
+        self._watch = Watch(ledger, pauses, shards, has_short_runs=bool(focusing))
         # By candidate: each ladder that may have live builds, and when to look at it again.
         self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if _is_active(ladder)}
         self._wake_at = dict.fromkeys(self._open, -math.inf)
         # A clock that goes back must not put a rung off.
         self._stepped_at = -math.inf
         # Of the state when `step` last went through every ladder.
-        self._blame_from = self._dropped = -1
+        self._spell, self._dropped = (False, -1), -1
         # `_holdings`, and the record as of which they hold.
         self._held: tuple[int, list[tuple[int, int]]] = (-1, [])
         # The pass that began last. It may be early enough for a ladder that has yet to open.
@@ -48,7 +50,11 @@ class LadderPlanner:
         """The last leader may have stored a ladder's end, and not that of its builds."""
         owned = {id for ladder in self._open.values() for id in ladder.builds}
         for build in self._state.live():
-            if build.is_of_ladder and build.id not in owned and not _may_land(build):
+            if (
+                build.is_of_ladder
+                and build.id not in owned
+                and not (_may_land(build) or build.why == AS_A_WITNESS)
+            ):
                 self._ledger.cancel(build, "its ladder has ended")
 
     def serves(self, suspect: Candidate) -> bool:
@@ -57,6 +63,12 @@ class LadderPlanner:
 
     def serves_short(self, suspect: Candidate) -> bool:
         return self.serves(suspect) and self._state.ladders[suspect.id].setup.short is not None
+
+    def is_worth_opening_at(self, failed: Build) -> bool:
+        """Before a second failure. An idle pool can afford to, and a late failure has no time to lose."""
+        state, test = self._state, failed.failure and failed.failure.test
+        is_late = failed.seconds > rungs.LATE * state.trend.median_run_seconds > 0
+        return is_late and self._watch.pool_is_idle and bool(test) and test not in state.flaky_tests
 
     def may_open(self, suspect: Candidate) -> bool:
         state, before = self._state, self._state.ladders.get(suspect.id)
@@ -132,11 +144,19 @@ class LadderPlanner:
                 continue
             if not (build := state.builds.get(record.build)):
                 continue
-            if (build.is_of_ladder or build.subject) and (id := state.suspect_of(build)) in self._open:
+            if build.is_shared_sentry:
+                told = (id for id, ladder in self._open.items() if ladder.told_by(build))
+                self._wake_at |= dict.fromkeys(told, -math.inf)
+            elif (build.is_of_ladder or build.subject) and (id := state.suspect_of(build)) in self._open:
                 self._wake_at[id] = -math.inf
                 continue
             if (ladder := self._open.get(build.candidate)) and ladder.setup.short:
                 self._wake_at[build.candidate] = -math.inf
+            if isinstance(record, r.Started):
+                self._watch.follow(build)
+            if isinstance(record, r.BuildEnded) and build.kind == "chain":
+                behind = self._open.keys() & state.candidates[build.candidate].children.values()
+                self._wake_at |= dict.fromkeys(behind, -math.inf)
             if isinstance(record, r.BuildEnded) and self._is_witness(build):
                 self._offer(witness := Witness.of(build), self._open)
                 if not self._latest or self._latest.started_index < witness.started_index:
@@ -144,10 +164,8 @@ class LadderPlanner:
 
     def _is_witness(self, build: Build) -> bool:
         """A control is none, since it may reach the test system at another time than the queue's builds."""
-        is_whole_pass = (
-            build.state == "passed" and not (build.only or build.focus) and build.purpose == "queue"
-        )
-        is_whole_pass = is_whole_pass and not build.lost_shards
+        is_whole_pass = build.state == "passed" and not (build.only or build.focus or build.lost_shards)
+        is_whole_pass &= build.purpose == "queue" or build.is_shared_sentry
         # On a team's own CI, only a control is sure to use no cached results.
         if build.ci:
             return False
@@ -167,27 +185,26 @@ class LadderPlanner:
         """Returns when to call it again."""
         state, now = self._state, self._ledger.now
         went_back, self._stepped_at = now < self._stepped_at, now
-        was_red, self._blame_from = (
-            state.health == "red" or state.blame_from != self._blame_from,
-            state.blame_from,
-        )
-        for id, ladder in list(state.ladders.items()) if was_red else ():
+        spell = state.health == "red", state.blame_from
+        has_turned, self._spell = spell != self._spell, spell
+        for id, ladder in list(state.ladders.items()) if has_turned else ():
             # Even a complete one: its controls no longer count after a red spell.
             is_stale = not ladder.setback and (
                 state.health == "red" or ladder.opened_index < state.blame_from
             )
             if is_stale and not ladder_trial.outlasts_red_main(state, state.candidates[id]):
                 self.close(id, "dropped")
-        all_are_due = went_back or self._dropped != state.indexes.ladders_dropped
+        all_are_due = went_back or has_turned or self._dropped != state.indexes.ladders_dropped
         self._dropped = state.indexes.ladders_dropped
-        if not all_are_due and (first := min(self._wake_at.values(), default=math.inf)) > now:
+        watch_at = self._watch.step()
+        if not all_are_due and (first := min(watch_at, math.inf, *self._wake_at.values())) > now:
             return first if first < math.inf else None
         for id in [id for id, at in self._wake_at.items() if all_are_due or at <= now]:
             if not self._stands(id):
                 self._stop(id, "its ladder has ended")
-            elif went_back or self._wake_at[id] <= now:
+            elif went_back or has_turned or self._wake_at[id] <= now:
                 self._advance(state.candidates[id])
-        return min((at for at in self._wake_at.values() if now < at < math.inf), default=None)
+        return min((at for at in (watch_at, *self._wake_at.values()) if now < at < math.inf), default=None)
 
     def _advance(self, suspect: Candidate) -> None:
         if not (ladder := self._open[suspect.id]).setup.short:
@@ -207,54 +224,67 @@ class LadderPlanner:
             self._stop(suspect.id, "the proof is complete")
         elif outcome or len(evidence.ladder.builds) >= MOST_BUILDS:
             self.close(suspect.id, outcome or "mistaken")
-        elif (
-            not evidence.hopeful_controls and evidence.controls and evidence.controls[-1].state == "cancelled"
-        ):
+        elif not evidence.hopeful_controls and _was_given_up(evidence):
             # That is how a policy gives a suspect up.
             self.close(suspect.id, "dropped")
         else:
-            # Only a timeout shows that a silence was a hang, and a chain build may yet pass.
-            for build in () if HUNG in evidence.ladder.causes else evidence.failures:
-                if build.live and build.kind == "scout":
-                    ledger.cancel(build, "it has failed the test")
-            if self._pauses.may_build and state.health != "red":
+            for build in rungs.done(evidence):
+                ledger.cancel(build, "it has failed the test")
+            if state.health == "red":
+                self._wake_at[suspect.id] = math.inf
+            elif self._pauses.may_build:
                 self._climb(suspect, evidence)
 
     def _climb(self, suspect: Candidate, evidence: Evidence) -> None:
         state, ledger, setup = self._state, self._ledger, evidence.ladder.setup
+        kind, only = self._form(suspect, evidence)
+        for build in rungs.too_wide(evidence, ledger.now) if only else ():
+            ledger.cancel(build, "one shard of it is enough")
         due = rungs.starts(evidence, ledger.now, has_witnesses=state.runs_all_tests)
         self._wake_at[suspect.id] = due.wake_at
-        for _ in range(due.sentries):
+        if due.sentries and self._shares_sentries(evidence):
+            self._watch.start(setup.priority)
+        elif due.sentries:
             why = f"runs the tests of change {suspect.change} without it"
             ahead = state.candidates[suspect.parent or 0]
             planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, setup.base)
             width = min(map(controls.width, evidence.hopeful_controls), default=Width.NOTHING)
             sentry = as_control(planned, suspect.change, setup.also, width)
             ledger.begin(replace(sentry, purpose="sentry", only=setup.only))
-        kind, only = self._form(evidence)
         for _ in range(due.with_it):
             why = "It shows whether this change is broken"
             planned = ledger.planned(suspect, kind, self._shards, setup.priority, why, setup.base)
             ledger.begin(replace(planned, purpose="ladder", also=setup.also, only=only, fail_fast=False))
 
-    def _form(self, evidence: Evidence) -> tuple[BuildKind, tuple[int, ...]]:
-        """After a setback they are chain builds, so that each new try is also a chance to land."""
-        ladder = evidence.ladder
-        if ladder.setbacks or self._shards == 1:
-            return "chain", ()
-        if ladder.setup.only or not evidence.failures:
-            return "scout", ladder.setup.only
-        # Tests that move between shards from tree to tree still keep their place in this one.
-        return "scout", (min(map(evidence.failures[0].sign_of, ladder.causes))[1],)
+    def _shares_sentries(self, evidence: Evidence) -> bool:
+        """If that is cheaper, and nothing has cast doubt on its prefix or its test."""
+        ladder, is_on_ci = evidence.ladder, any(each.ci for each in evidence.with_it)
+        is_plain = evidence.failures_needed == FAILURES and not (ladder.setbacks or HUNG in ladder.causes)
+        if is_on_ci or not (self._state.runs_all_tests and evidence.run and is_plain):
+            return False
+        setups = (each.setup for each in self._open.values() if not each.setup.short)
+        return sum(len(each.only) or self._shards for each in setups) >= self._shards
 
-    def _live(self, ladder: Ladder) -> list[Build]:
-        return [self._state.builds[id] for id in ladder.builds if id in self._state.live_builds]
+    def _form(self, suspect: Candidate, evidence: Evidence) -> tuple[BuildKind, tuple[int, ...]]:
+        """After a setback they are chain builds, so that each new try is also a chance to land."""
+        if (ladder := evidence.ladder).setbacks or self._shards == 1:
+            return "chain", ()
+        return "scout", ladder.setup.only or failing_shard(self._state, suspect, evidence)
+
+    def _live(self, ladder: Ladder, *, shared: bool = False) -> list[Build]:
+        live = (self._state.builds[id] for id in ladder.builds if id in self._state.live_builds)
+        return [each for each in live if each.is_shared_sentry == shared]
 
     def _stop(self, candidate: int, why: str) -> None:
         if ladder := self._open.pop(candidate, None):
             del self._wake_at[candidate]
             for build in filterfalse(_may_land, self._live(ladder)):
                 self._ledger.cancel(build, why)
+            self._watch.release(self._live(ladder, shared=True), self._open.values())
+
+
+def _was_given_up(evidence: Evidence) -> bool:
+    return any(each.state == "cancelled" for each in evidence.controls[-1:])
 
 
 def _is_active(ladder: Ladder) -> bool:

@@ -1,7 +1,7 @@
 """What a verdict needs besides a ladder's own builds: controls, and whole builds that really fail.
 
 A ladder's builds may be single shards, stopped at the first word of a failed test, which the job might have
-tolerated. So the *deciding build* is a chain build that began after the ladder's control, and failed in the
+tolerated. So the *deciding build* is a chain build that began after the ladder opened, and failed in the
 same way. A *last control*, which may be that same one, must then pass.
 """
 
@@ -26,7 +26,7 @@ STRAGGLES = 1.1
 
 def evidence(state: State, suspect: Candidate) -> Evidence:
     ladder = state.ladders[suspect.id]
-    later = controls.of(state, suspect, ladder.opened_index)
+    later = controls.with_stand_ins(state, suspect, ladder.opened_index)
     fit = [
         each
         for each in later
@@ -36,10 +36,16 @@ def evidence(state: State, suspect: Candidate) -> Evidence:
 
 
 def outlasts_red_main(state: State, suspect: Candidate) -> bool:
-    """Whether it has a hung deciding build that the red spell does not excuse."""
+    """Whether it has a deciding build that the red spell does not excuse."""
     ladder = state.ladders[suspect.id]
-    hung = (each for each in state.chain_builds(suspect) if each.silent_index and not each.excused)
-    is_under_way = HUNG in ladder.causes and any(each.started_index > ladder.opened_index for each in hung)
+    standing = (
+        each
+        for each in state.chain_builds(suspect)
+        if (each.live or ladder.told_by(each)) and not each.excused
+    )
+    is_under_way = ladder.may_outlast_red_main and any(
+        each.started_index > ladder.opened_index for each in standing
+    )
     return is_under_way and bool(evidence(state, suspect).hopeful_controls)
 
 
@@ -62,6 +68,9 @@ class LadderTrial:
         repeated = {test for test, count in named.items() if count > 1 and not self._is_hang}
         self._causes = self._ladder.causes | repeated
         self._failed = proof.fit_to_blame(state, suspect, failed)
+        scouts = (each for each in self._evidence.failures if each.kind == "scout" and not each.excused)
+        # The builds that did not just name the test.
+        self._outright = len(self._failed) + sum(each.state == "failed" for each in scouts)
         reason = "timeout" if self._is_hang else "tests"
         self._alike = [each for each in self._failed if each.reason == reason and self._told(each)]
 
@@ -93,35 +102,29 @@ class LadderTrial:
         has_ended = any(each.shard in self._ladder.setup.only for each in build.results)
         return bool(self._evidence.failures) and not has_ended and not self._told(build)
 
-    def _control_began(self) -> int | None:
-        """The start of the control that is cited, or is likeliest to be. None until one has started."""
-        cited, hopeful = self._ladder.cited, self._evidence.hopeful_controls
-        starts = (each.started_index for each in hopeful if not cited or each.id == cited.control)
-        return min(filter(None, starts), default=None)
-
     def _is_in_time(self, build: Build) -> bool:
-        began = self._control_began()
-        return build.state == "waiting" or (
-            began is not None and self._round_began(began) < build.started_index
-        )
-
-    def _round_began(self, began: int) -> int:
-        """The copies of a control start together, in any order."""
-        own = self._evidence.controls
-        planned_at = next(each.planned_at for each in own if each.started_index == began)
-        return min(each.started_index for each in own if each.planned_at == planned_at and each.started_index)
+        """One that began before any good control does not count if an outage may have struck it."""
+        if build.state == "waiting":
+            return True
+        own, began = self._evidence.controls, build.started_index
+        # The copies of a control start together, in any order.
+        rounds = {each.planned_at for each in self._evidence.hopeful_controls}
+        follows_one = any(each.planned_at in rounds and 0 < each.started_index < began for each in own)
+        failed = (each for each in own if each.failed_index > began)
+        is_struck = any(not each.named_at or each.named_at.keys() & build.named_at for each in failed)
+        return began > self._ladder.opened_index and (follows_one or not is_struck)
 
     def _deciding(self) -> list[Build]:
         return list(filter(self._is_in_time, self._alike))
 
     def _last_control(self, deciding: Build) -> Build | None:
-        passed = (each for each in controls.of(self._state, self._suspect) if each.state == "passed")
-        later = (each for each in passed if each.ended_index > self._told(deciding))
+        own = (*controls.of(self._state, self._suspect), *self._evidence.controls)
+        later = (each for each in own if each.state == "passed" and each.ended_index > self._told(deciding))
         return next((each for each in later if bases.selects_all_of(self._state, each, deciding)), None)
 
     def proof(self) -> Proof | None:
         cited = self._ladder.cited
-        for build in self._deciding() if len(self._failed) >= LEAST_FAILURES else ():
+        for build in self._deciding() if self._outright >= LEAST_FAILURES else ():
             if cited and (last := self._last_control(build)):
                 return Proof(cited.first, cited.control, build, last.id, cited.second)
         return None
@@ -132,15 +135,12 @@ class LadderTrial:
         base, deciding = min(base, self._ladder.setup.base), self._deciding()
         if not evidence.hopeful_controls:
             return Needs(0, 0, CONTROLS, now, base, controls_first=True)
-        if self._control_began() is None:
-            # A build that began first could not decide.
-            return Needs()
         builds = (each for each in state.chain_builds(self._suspect) if each.live and self._is_in_time(each))
         live = [each for each in builds if debts.may_blame(state, self._suspect, each.also)]
         on_time = [each for each in live if not 0 < STRAGGLES * run < now - (each.began_at or now)]
         counted = on_time if len(live) - len(on_time) == 1 and not self._is_hang else live
         # A hung build that is lost would cost another hour.
-        wanted = max(0, LEAST_FAILURES - len(self._failed)) if deciding else LEAST_FAILURES + self._is_hang
+        wanted = max(0, LEAST_FAILURES - self._outright) if deciding else LEAST_FAILURES + self._is_hang
         more = max(0, wanted - len(counted))
         told = [*deciding, *filter(self._told, live)]
         if any(map(self._last_control, told)):
@@ -148,12 +148,16 @@ class LadderTrial:
         oldest = min([base, *map(Base.of, told or live)])
         starts_at = min((each.started_at or now for each in live), default=now)
         just_in_time = now if told else starts_at + self._fails_after() - run
-        serving = sum(
-            each.live
+        kinds = Counter(
+            each.kind
+            for each in evidence.controls
+            if each.live
+            and not each.binds
             and (state.runs_all_tests or each.base_depth <= oldest.depth)
             and (bool(told) or (each.started_at or now) >= min(just_in_time, now))
-            for each in evidence.controls
         )
+        # One of them lands as soon as it passes, and ends the rest. So a further copy is a true control.
+        serving = kinds["main"] + min(kinds["chain"], CONTROLS)
         return Needs(more, serving, 1, now if told else just_in_time + MARGIN * run, oldest)
 
     def _fails_after(self) -> float:

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from tollgate.core.model import HUNG, Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.ladder import Evidence
 from tollgate.core.verdicts.ladder_model import FirstFailure
 
 MOST_CAUSES = 4
@@ -41,6 +42,21 @@ def own_leads(state: State, suspect: Candidate) -> list[Lead]:
     least = 1 if len(failed) == 1 else max(2, named / 3)
     causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
     return [Lead(each, cause) for cause in causes for each in failed]
+
+
+def failing_shard(state: State, suspect: Candidate, evidence: Evidence) -> tuple[int, ...]:
+    """Where its ladder's failure shows, once that is clear. Tests that move keep their place in one tree."""
+    ladder = evidence.ladder
+    own = (
+        each for each in state.builds_of(suspect) if each.kind != "main" and not (each.focus or each.excused)
+    )
+    # An earlier failure that names nothing may be an outage's, in any shard.
+    failed = (each for each in own if ladder.told_by(each) and (each.named_at or each.is_of_ladder))
+    shards = Counter(min(map(each.sign_of, ladder.causes))[1] for each in evidence.without_outages(failed))
+    may_be_a_flake = len(ladder.causes) > 1 or any(
+        not each or each in state.flaky_tests for each in ladder.causes
+    )
+    return tuple(shard for shard, count in shards.most_common(1) if count > may_be_a_flake)
 
 
 def first_failures(leads: Iterable[Lead]) -> tuple[FirstFailure, ...]:

@@ -182,7 +182,9 @@ def _has_flaked_alone(state: State, suspect: Candidate, test: str) -> bool:
     def is_mixed(failing: Sequence[Build], passing: Sequence[Build]) -> bool:
         return any(each.told_of(test) for each in failing) and any(each.confirms(test) for each in passing)
 
-    return is_mixed(with_it + without, with_it) or is_mixed(without, without)
+    in_place = (each for each in state.builds_of(suspect) if each.purpose == "ladder" and not each.focus)
+    has_passed = any(each.state == "passed" for each in in_place)
+    return has_passed or is_mixed(with_it + without, with_it) or is_mixed(without, without)
 
 
 def _causes(build: Build) -> set[str]:

@@ -5,20 +5,29 @@ sentry. Spread out so, the failures are unlikely to fall all within the bad spel
 """
 
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core.model import HUNG
-from tollgate.core.verdicts.ladder import FAILURES, MARGIN, Evidence, early_witness
+from tollgate.core.model import HUNG, Build
+from tollgate.core.verdicts.ladder import FAILURES, HUNG_APART, MARGIN, Evidence, early_witness
 
 # From one rung to the next, as a share of a run or of the ladder's longest, whichever is longer.
 STEP = 0.1
-# So that the second rung is far enough from the first builds for their timeouts to count, in most runs.
-HANG_STEP_FACTOR = 1.1
+# The rule's margins are shares of one build's length, which may be above the usual.
+SLACK = 1.1
 LEAST_STEP_SECONDS = 0.2
 # Until some build has passed, a run is taken to last so many times the ladder's longest.
 BLIND_FACTOR = 4
-# The builds that start beside the controls. If tests are shuffled, half of the rungs fail too late to count.
+# The builds that start beside the controls.
 LEAST_AT_FIRST = 7
+# Up to this share of a run, it pays to start a build of all shards again with only the one that fails.
+YOUNG = 0.3
+# A failure that shows after this share of a run holds the queue up.
+LATE = 0.5
+# A build may straggle or be lost.
+SPARES = 2
+# The quickest of so many serves as the second failure.
+SECONDS_IF_SHUFFLED = 8
 
 
 class Starts(NamedTuple):
@@ -33,23 +42,61 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool) -> Starts:
     if not evidence.hopeful_controls:
         return Starts()
     longest, fails_after = _longest_run(evidence, now), max(each.seconds for each in ladder.setup.firsts)
-    step = max(STEP * max(run or BLIND_FACTOR * longest, longest, fails_after), LEAST_STEP_SECONDS)
-    step *= HANG_STEP_FACTOR if HUNG in ladder.causes else 1
-    at_first = _at_first(fails_after, run) if has_witnesses else LEAST_AT_FIRST
+    share = SLACK * HUNG_APART if (is_hang := HUNG in ladder.causes) else STEP
+    step = max(share * max(run or BLIND_FACTOR * longest, longest, fails_after), LEAST_STEP_SECONDS)
+    at_first = _at_first(fails_after, run) if has_witnesses and not is_hang else LEAST_AT_FIRST
     if not evidence.with_it:
         return Starts(at_first, 0, now + step)
-    last = evidence.with_it[-1]
-    if last.state == "waiting":
-        # Rungs that wait for workers would all begin together. Its start is news.
-        return Starts()
-    due = min((last.started_at or last.planned_at) + step, _second_due(evidence, now))
-    # A clock that went back must not put it off.
-    if now < due <= now + step:
-        return Starts(wake_at=due)
-    hopeful = sum(bool(each.live or ladder.told_by(each)) for each in evidence.with_it)
+    sentry_at = _next(evidence.sentries or evidence.with_it[:1], step, now)
+    rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)
+    is_shuffled, count = _is_shuffled(evidence), 1
+    hopeful, needed = _count_hopeful(evidence, evidence.with_it), evidence.failures_needed
+    is_enough = len(evidence.failures) >= needed or (hopeful >= needed + SPARES and not is_shuffled)
+    has_second = any(map(ladder.told_by, seconds)) or (
+        _count_hopeful(evidence, seconds) > SPARES and not is_shuffled
+    )
+    if not seconds and second_from <= now and rung_at < math.inf:
+        rung_at = now
+        count = SECONDS_IF_SHUFFLED if is_shuffled else 1 + SPARES * (fails_after > LATE * run > 0)
+    elif is_enough and (has_second or not seconds) and _may_hang_twice(evidence):
+        rung_at = math.inf
     # An outage may have taken the first ones.
-    lacking = (evidence.failures_needed if evidence.passed_controls else at_first) - hopeful
-    return Starts(max(1, lacking), 1, now + step)
+    wanted = needed + SPARES + 1 if is_shuffled else needed if evidence.passed_controls else at_first
+    lacking = 0 if is_enough else wanted - hopeful
+    wake_at = min(at for at in (now + step, rung_at, sentry_at, second_from) if at > now)
+    return Starts(max(count, lacking) * (rung_at <= now), int(sentry_at <= now), wake_at)
+
+
+def done(evidence: Evidence) -> list[Build]:
+    """Only a timeout shows that a silence was a hang, and a chain build may yet pass.
+
+    A few single shards go on, to show that the job does not tolerate the failure.
+    """
+    scouts = [
+        each for each in evidence.failures if each.kind == "scout" and HUNG not in evidence.ladder.causes
+    ]
+    kept = [each.id for each in scouts if each.only and each.state in ("running", "failed")][:SPARES]
+    return [each for each in scouts if each.live and each.id not in kept]
+
+
+def too_wide(evidence: Evidence, now: float) -> list[Build]:
+    """Once the shard that fails is known."""
+    if evidence.ladder.causes & {HUNG, ""}:
+        return []
+    wide = (each for each in evidence.with_it if each.live and each.kind == "scout" and not each.only)
+    return [each for each in wide if now - each.planned_at < YOUNG * evidence.run]
+
+
+def _count_hopeful(evidence: Evidence, builds: Sequence[Build]) -> int:
+    return sum(bool(each.live or evidence.ladder.told_by(each)) for each in builds)
+
+
+def _next(builds: Sequence[Build], step: float, now: float) -> float:
+    if (last := builds[-1]).state == "waiting":
+        # Rungs that wait for workers would all begin together.
+        return math.inf
+    # A clock that went back must not put it off.
+    return began + step if (began := last.started_at or last.planned_at) <= now else now
 
 
 def _longest_run(evidence: Evidence, now: float) -> float:
@@ -64,15 +111,30 @@ def _at_first(fails_after: float, run: float) -> int:
     return max(LEAST_AT_FIRST, FAILURES - int(in_time / STEP))
 
 
-def _second_due(evidence: Evidence, now: float) -> float:
-    """From when a new build could be the second, if that is known and the last one can't."""
-    last = evidence.with_it[-1]
-    if not last.started_index:
-        return math.inf
-    if evidence.passed_controls:
-        is_in_turn = last.started_index > min(each.ended_index for each in evidence.passed_controls)
-        return math.inf if is_in_turn else now
-    if not (early := early_witness(evidence.ladder)):
-        return math.inf
-    apart = min(each.started_at or math.inf for each in evidence.hopeful_controls) + MARGIN * early.seconds
-    return apart if last.started_index < early.ended_index or (last.started_at or now) < apart else math.inf
+def _is_shuffled(evidence: Evidence) -> bool:
+    """Only failures tell. A build that is past the usual moment may be about to pass."""
+    shown = [min(map(each.sign_of, evidence.ladder.causes))[0] for each in evidence.failures]
+    shown += (each.seconds for each in evidence.ladder.setup.firsts)
+    return max(shown) > 2 * min(shown)
+
+
+def _may_hang_twice(evidence: Evidence) -> bool:
+    """A hung build that is lost must be replaced."""
+    hung = [each.started_at or 0 for each in evidence.failures if each.live or each.reason == "timeout"]
+    is_apart = max(hung, default=0) - min(hung, default=0) > 2 * MARGIN * evidence.run > 0
+    return is_apart or HUNG not in evidence.ladder.causes
+
+
+def _seconds(evidence: Evidence, now: float) -> tuple[float, list[Build]]:
+    """From when a new build could be the second failure, and those that already could."""
+    passed = min((each.ended_index for each in evidence.passed_controls), default=math.inf)
+    witnessed = apart = math.inf
+    if (early := early_witness(evidence.ladder)) and not evidence.passed_controls:
+        began = min(each.started_at or math.inf for each in evidence.hopeful_controls)
+        witnessed, apart = early.ended_index, began + MARGIN * early.seconds
+    found = [
+        each
+        for each in evidence.with_it
+        if each.started_index > passed or (each.started_index > witnessed and (each.started_at or 0) >= apart)
+    ]
+    return now if evidence.passed_controls else apart, found

@@ -15,7 +15,7 @@ from collections.abc import Sequence
 from itertools import cycle, islice, pairwise
 
 from tollgate.core.model import Build
-from tollgate.core.verdicts.ladder import ALIKE, FAILURES, names_nothing
+from tollgate.core.verdicts.ladder import ALIKE, FAILURES, MORE_PER_FAILED_CONTROL, names_nothing
 from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, ShortTerms
 from tollgate.core.verdicts.proof import SHARE_IF_MIXED, UNSTEADY_SHARE, beyond_chance
 
@@ -25,17 +25,19 @@ FEWEST_RUNS = 5
 # For one that has. Chance alone then does it under 20 times in a million, at any rate of flakes.
 UNSTEADY_RUNS = 9
 MACHINES = 3
-# As many as runs in turn give a steady test: two tries, and the deciding build.
-FEWEST_IN_PLACE = 3
+# Failures of the test in its usual place, in a small pool and a large one. With 4, chance would do it more
+# often than in turn.
+FEWEST_IN_PLACE, THOROUGH_IN_PLACE = 5, 7
 # It waits an outage out for so many runs. Only whole controls can find main red.
 LOST_TO_AN_OUTAGE = 14
 
 
 def terms(machines: int, flakes: float, *, thorough: bool, is_unsteady: bool, is_own: bool) -> ShortTerms:
     """Unless the first failure `is_own`, by this very tree, it may have had another cause."""
-    in_place = beyond_chance(flakes) if flakes >= UNSTEADY_SHARE else FEWEST_IN_PLACE
+    fewest = THOROUGH_IN_PLACE if thorough else FEWEST_IN_PLACE
+    in_place = max(fewest, beyond_chance(flakes) if flakes >= UNSTEADY_SHARE else 0)
     # Two more failures in place weigh as much as a pair of short runs.
-    if_unsteady = UNSTEADY_RUNS - (in_place - FEWEST_IN_PLACE) // 2
+    if_unsteady = UNSTEADY_RUNS - (in_place - FEWEST_IN_PLACE + 1) // 2
     runs = FAILURES if thorough else max(is_unsteady * if_unsteady, FEWEST_RUNS + (not is_own))
     return ShortTerms(runs, min(MACHINES, machines), in_place)
 
@@ -44,9 +46,10 @@ class ShortEvidence:
     def __init__(self, ladder: Ladder, builds: Sequence[Build]) -> None:
         """`builds` are its own, oldest first."""
         assert ladder.setup.short
-        self.ladder, self._terms, self.test = ladder, ladder.setup.short, ladder.setup.firsts[0].cause
-        self.with_it = [each for each in builds if each.purpose == "ladder"]
-        self.sentries = [each for each in builds if each.purpose == "sentry"]
+        self.ladder, self.terms, self.test = ladder, ladder.setup.short, ladder.setup.firsts[0].cause
+        self.with_it = [each for each in builds if each.purpose == "ladder" and each.focus]
+        self.sentries = [each for each in builds if each.purpose == "sentry" and each.focus]
+        self.in_place = [each for each in builds if not each.focus]
         # A job may name a test whose failure it tolerates, so the run itself must fail.
         self.failures = [each for each in self.with_it if each.reason == "tests" and each.told_of(self.test)]
         self.passes = [each for each in self.sentries if each.state == "passed" and each.confirms(self.test)]
@@ -55,15 +58,18 @@ class ShortEvidence:
     @property
     def runs_needed(self) -> int:
         """So many failures, and as many passes."""
-        return max(self._terms.runs, UNSTEADY_RUNS) + self._flakes if self._flakes else self._terms.runs
+        return max(self.terms.runs, UNSTEADY_RUNS) + self._flakes if self._flakes else self.terms.runs
 
     @property
     def needed_in_place(self) -> int:
-        return max(self._terms.in_place, beyond_chance(SHARE_IF_MIXED) if self._flakes else 0)
+        # Whatever failed a sentry in place may have failed all that began with it.
+        struck = sum(bool(each.subject and each.told_of(self.test)) for each in self.in_place)
+        by_chance = max(self.terms.in_place, beyond_chance(SHARE_IF_MIXED) if self._flakes else 0)
+        return by_chance + MORE_PER_FAILED_CONTROL * struck
 
     @property
     def is_spread(self) -> bool:
-        return len({seat.machine for each in self.failures for seat in each.seats}) >= self._terms.machines
+        return len({seat.machine for each in self.failures for seat in each.seats}) >= self.terms.machines
 
     def turns(self) -> list[Build]:
         """As many as there are so far: a pass, a failure, a pass and a failure."""

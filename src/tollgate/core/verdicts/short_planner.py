@@ -97,11 +97,17 @@ class ShortPlanner:
                 self._rest = 0
         if not self._pauses.may_build:
             return -math.inf
+        wake_at = self._run_alone(suspect, trial)
+        self._fail_in_place(suspect, trial)
+        return min(too_slow_at, wake_at)
+
+    def _run_alone(self, suspect: Candidate, trial: ShortTrial) -> float:
+        evidence, ladder, now = trial.evidence, trial.evidence.ladder, self._ledger.now
         if not ladder.cited:
             due = short_rounds.starts(evidence, now)
             for is_sentry in [True] * due.sentries + [False] * due.with_it:
                 self._start(suspect, ladder.setup.base, ladder.setup.also, is_sentry=is_sentry)
-            return min(too_slow_at, due.wake_at)
+            return due.wake_at
         if not (last := trial.next_last_control(now)):
             return math.inf
         due_at, deciding = last
@@ -110,13 +116,33 @@ class ShortPlanner:
         self._start(suspect, Base.of(deciding), deciding.also, is_sentry=True)
         return math.inf
 
+    def _fail_in_place(self, suspect: Candidate, trial: ShortTrial) -> None:
+        evidence, base = trial.evidence, trial.evidence.ladder.setup.base
+        is_done = trial.lacking_in_place() <= 0
+        for build in (each for each in evidence.in_place if each.live and each.kind != "chain"):
+            if build.told_of(evidence.test) or (is_done and trial.proof()):
+                self._ledger.cancel(build, "it can tell nothing more")
+        free = self._pauses.workers - self._ledger.workers_wanted
+        due = short_rounds.in_place(evidence, trial.lacking_in_place(hoping=True), free)
+        for is_sentry in [True] * due.sentries + [False] * due.with_it:
+            also = debts.to_blame(self._state, suspect, base.depth)
+            self._start(suspect, base, also, is_sentry=is_sentry, in_place=True)
+
     def _note_slow(self, ladder: Ladder) -> None:
         # Those that were open together count once.
         if self._slow_at <= ladder.opened_at:
             self._rest = min(REST_FACTOR * max(self._rest, 1), LONGEST_REST)
         self._slow_at = self._ledger.now
 
-    def _start(self, suspect: Candidate, base: Base, also: tuple[Span, ...], *, is_sentry: bool) -> None:
+    def _start(
+        self,
+        suspect: Candidate,
+        base: Base,
+        also: tuple[Span, ...],
+        *,
+        is_sentry: bool,
+        in_place: bool = False,
+    ) -> None:
         ledger, setup = self._ledger, self._state.ladders[suspect.id].setup
         if is_sentry:
             why = f"runs the failed test of change {suspect.change} without it"
@@ -124,8 +150,12 @@ class ShortPlanner:
             planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, base)
             planned = replace(planned, purpose="sentry", subject=suspect.change)
         else:
-            why = "It runs only the failed test"
+            why = "It shows whether this change is broken" if in_place else "It runs only the failed test"
             planned = replace(
                 ledger.planned(suspect, "scout", self._shards, setup.priority, why, base), purpose="ladder"
             )
-        ledger.begin(replace(planned, also=also, only=setup.only, focus=Focus((setup.firsts[0].cause,))))
+        if not in_place:
+            planned = replace(planned, focus=Focus((setup.firsts[0].cause,)))
+        may_land = in_place and not is_sentry and self._shards == 1
+        planned = replace(planned, kind="chain") if may_land else replace(planned, only=setup.only)
+        ledger.begin(replace(planned, also=also))

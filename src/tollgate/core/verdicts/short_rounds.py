@@ -8,7 +8,7 @@ import math
 import statistics
 
 from tollgate.core.verdicts.rungs import LEAST_STEP_SECONDS, Starts
-from tollgate.core.verdicts.short_ladder import TURNS, ShortEvidence
+from tollgate.core.verdicts.short_ladder import THOROUGH_IN_PLACE, TURNS, ShortEvidence
 
 # A turn does not wait for a run that has lasted so many times as long as the sentries that passed.
 STRAGGLES = 1.5
@@ -17,6 +17,7 @@ LONGEST_SHARE = 0.35
 # A checkout or a busy machine may cost this much.
 LEAST_PATIENCE_SECONDS = 30.0
 GOLDEN_RATIO = 1.618
+SENTRIES_IN_PLACE = 2
 
 
 def starts(evidence: ShortEvidence, now: float) -> Starts:
@@ -42,6 +43,17 @@ def starts(evidence: ShortEvidence, now: float) -> Starts:
     # A clock that went back must not put it off.
     is_later = now < due <= now + STRAGGLES * length or (due > now and live)
     return Starts(wake_at=due) if is_later else Starts(1, 1)
+
+
+def in_place(evidence: ShortEvidence, lacking: int, free_workers: int) -> Starts:
+    """Where workers are short or a flake is likely, they wait for a short failure."""
+    is_steady = evidence.terms.in_place <= THOROUGH_IN_PLACE
+    is_at_once = is_steady and free_workers >= 2 * (lacking + 1)
+    if lacking <= 0 or not (is_at_once or len(evidence.failures) > (not is_steady)):
+        return Starts()
+    # With a spare, the slowest need not be waited for.
+    spares = int(is_at_once and evidence.terms.in_place == THOROUGH_IN_PLACE)
+    return Starts(lacking + spares, SENTRIES_IN_PLACE * (lacking > 1 and is_steady))
 
 
 def too_slow_at(evidence: ShortEvidence, run: float) -> float:

@@ -1,7 +1,7 @@
 """What a verdict needs besides a short ladder: whole builds that fail the test, and a sentry after that.
 
-A good change may make a test need the ones before it. So it must also fail in its usual place, as often as
-runs in turn would ask, and once after a sentry has passed.
+A good change may make a test need the ones before it. So it must also fail *in place*, among the others of
+its shard, too often for chance. Two of those failures must be chain builds', one after a sentry has passed.
 """
 
 from collections import Counter
@@ -13,9 +13,9 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.ladder import is_a_defect
 from tollgate.core.verdicts.ladder_trial import LadderTrial
-from tollgate.core.verdicts.proof import Proof
-from tollgate.core.verdicts.short_ladder import FEWEST_IN_PLACE, FEWEST_RUNS, ShortEvidence
-from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs
+from tollgate.core.verdicts.proof import LEAST_FAILURES, Proof
+from tollgate.core.verdicts.short_ladder import FEWEST_RUNS, ShortEvidence
+from tollgate.core.verdicts.trial import Needs
 
 # The last control starts this share of its length before the deciding build is expected to fail.
 OVERLAP = 0.75
@@ -38,7 +38,8 @@ class ShortTrial:
 
     @property
     def has_passed(self) -> bool:
-        return any(each.state == "passed" for each in self._state.chain_builds(self._suspect))
+        own = (*self._state.chain_builds(self._suspect), *self.evidence.in_place)
+        return any(each.state == "passed" and not each.subject for each in own)
 
     @property
     def is_mistaken(self) -> bool:
@@ -69,7 +70,17 @@ class ShortTrial:
         """How many more chain builds must name the test."""
         told = [at for each in self._tries() if (at := each.told_of(self._test))]
         passed_at = min((each.ended_index for each in self.evidence.passes), default=0)
-        return max(self.evidence.needed_in_place - len(told), max(told, default=0) < passed_at)
+        return max(LEAST_FAILURES - len(told), max(told, default=0) < passed_at)
+
+    def lacking_in_place(self, *, hoping: bool = False) -> int:
+        """How many more failures it takes. If `hoping`, those that may yet come are counted."""
+        own = (
+            each for each in self._state.builds_of(self._suspect) if each.kind != "main" and not each.focus
+        )
+        counted = [
+            each for each in own if (each.told_of(self._test) or (hoping and each.live)) and not each.excused
+        ]
+        return self.evidence.needed_in_place - len(proof.fit_to_blame(self._state, self._suspect, counted))
 
     def _tries(self) -> list[Build]:
         builds = [each for each in self._state.chain_builds(self._suspect) if not each.excused]
@@ -97,7 +108,7 @@ class ShortTrial:
         cited = self._ladder.cited
         if not cited or self.has_passed or self.evidence.setback() or self._is_main_in_doubt:
             return None
-        for build in () if self._lacking() else self._deciding:
+        for build in () if self._lacking() or self.lacking_in_place() > 0 else self._deciding:
             if last := self._last_control(build):
                 return Proof(cited.first, cited.control, build, last.id, cited.second)
         return None
@@ -109,10 +120,7 @@ class ShortTrial:
         # A large pool affords a spare, since a flake or a straggler would cost a run.
         wanted = 1 + (self.evidence.runs_needed > FEWEST_RUNS)
         awaited = sum(not each.told_of(self._test) for each in hopeful)
-        # What an unsteady test adds waits for the first short runs, which mostly show a mere flake.
-        is_early = len(self.evidence.failures) < PROMPT_TRIES
-        put_off = is_early * (self.evidence.needed_in_place - FEWEST_IN_PLACE)
-        builds = max(0, 0 if is_told else wanted - awaited, self._lacking() - put_off - awaited)
+        builds = max(0, 0 if is_told else wanted - awaited, self._lacking() - awaited)
         if not self._is_main_in_doubt:
             return Needs(builds)
         serving = sum(each.live for each in controls.of(self._state, self._suspect))

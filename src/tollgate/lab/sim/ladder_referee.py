@@ -6,9 +6,9 @@ from itertools import pairwise
 from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 
 HUNG = "(a timeout)"
-FAILURES, MORE_PER_FAILED_SENTRY, MARGIN = 12, 4, 0.2
+FAILURES, MORE_PER_FAILED_SENTRY, MARGIN, HUNG_APART = 12, 4, 0.2, 0.05
 FEWEST_SHORT_RUNS, UNSTEADY_SHORT_RUNS, SHORT_MACHINES = 5, 9, 3
-FEWEST_IN_PLACE, UNSTEADY_IN_PLACE = 3, 8
+FEWEST_IN_PLACE, UNSTEADY_IN_PLACE = 5, 8
 
 
 def told(build: Attempt, cause: str) -> int:
@@ -24,6 +24,7 @@ class _Ladder:
     opened: int
     with_it: list[Attempt] = field(default_factory=list)
     sentries: list[Attempt] = field(default_factory=list)
+    sentries_in_place: list[Attempt] = field(default_factory=list)
     cited: Json | None = None
 
     def told(self, build: Attempt) -> int:
@@ -36,6 +37,8 @@ class LadderReferee:
     def __init__(self, builds: dict[int, Attempt]) -> None:
         self._builds = builds
         self._ladders: dict[Path, _Ladder] = {}
+        # The sentries of bare main, which count for every whole ladder.
+        self._shared: list[Attempt] = []
         # The candidates that have had a ladder's build.
         self._climbed = set[int]()
 
@@ -59,7 +62,13 @@ class LadderReferee:
     def planned(self, build: Attempt) -> None:
         if build.purpose not in ("ladder", "sentry"):
             return
+        if build.purpose == "sentry" and not build.subject:
+            self._shared.append(build)
+            return
         ladder = self._ladders[build.path.plus([build.subject]) if build.subject else build.path]
+        if "short" in ladder.setup and not build.focus:
+            ladder.sentries_in_place += [build] * bool(build.subject)
+            return
         is_alike = build.base == ladder.setup["base"]["commit"] and not ladder.cited
         is_last_control = ladder.cited and build.subject and build.focus
         promise(3, is_alike or is_last_control, f"build {build.id} is not of its ladder's base and time")
@@ -77,9 +86,14 @@ class LadderReferee:
     def proved(self, path: Path, cited: Json, *, runs_all_tests: bool) -> None:
         ladder, what = self._ladders[path], f"the ladder of change {path.last}"
         promise(3, all(each.state != "passed" for each in ladder.with_it), f"{what} has a pass")
-        sentries = (each for each in ladder.sentries if each.state != "lost" or ladder.told(each))
-        in_a_row = any(ladder.told(one) and ladder.told(other) for one, other in pairwise(sentries))
-        promise(3, not in_a_row, f"an outage began during {what}")
+        own = ladder.sentries
+        if "short" not in ladder.setup:
+            shared = (each for each in self._shared if each.planned > ladder.opened)
+            ladder.sentries = sorted([*own, *shared], key=lambda each: each.id)
+        for row in own, ladder.sentries:
+            sentries = (each for each in row if each.state != "lost" or ladder.told(each))
+            in_a_row = any(ladder.told(one) and ladder.told(other) for one, other in pairwise(sentries))
+            promise(3, not in_a_row, f"an outage began during {what}")
         if "short" in ladder.setup:
             self._check_short(ladder, cited, what)
         else:
@@ -115,18 +129,39 @@ class LadderReferee:
         promise(3, is_control, f"{what} has no control")
         if HUNG in causes:
             stopped = [each.started_at for each in ladder.with_it if each.reason == "timeout"]
-            is_hang = len(stopped) > 1 and max(stopped) - min(stopped) >= MARGIN * control.seconds
+            is_hang = (
+                len(stopped) > 1
+                and max(stopped) - min(stopped) >= (MARGIN if flakes else HUNG_APART) * control.seconds
+            )
             promise(3, is_hang, f"{what} has only silence")
         if control.ended > second.started:
             promise(3, runs_all_tests and "witnesses" in cited, f"{what} is out of turn")
             early, late = witnesses = [self._builds[id] for id in cited["witnesses"]]
-            passed = all(each.state == "passed" and each.is_whole and not each.subject for each in witnesses)
+            passed = all(each.state == "passed" and each.is_whole for each in witnesses)
+            of_a_kind = (
+                late is control if early.purpose == "sentry" else early.purpose == late.purpose == "queue"
+            )
+            promise(3, of_a_kind and not early.subject, f"the witnesses of {what} may not keep time")
             promise(3, not (early.lost_workers or late.lost_workers), f"a witness of {what} began twice")
             margin = MARGIN * early.seconds
             is_early = early.started_at >= first.started_at + margin and early.ended < second.started
             is_late = ladder.opened < late.started < second.started
             is_apart = second.started_at >= control.started_at + margin
             promise(3, passed and is_early and is_late and is_apart, f"one outage may explain {what}")
+
+    def _is_struck(self, ladder: _Ladder, deciding: Attempt) -> bool:
+        """Whether a control failed like it, and none that was planned before it did well."""
+        ahead = (each for each in self._builds.values() if each.path is deciding.path.before)
+        own = [each for each in ahead if each.purpose != "sentry" and each.started > ladder.opened]
+        failed = (
+            each for each in own if each.purpose == "control" and each.failed_outright > deciding.started
+        )
+        is_alike = any(
+            not (tests := {*filter(None, each.failed)}) or tests & {*deciding.failed} for each in failed
+        )
+        return is_alike and all(
+            each.state in ("failed", "lost") for each in own if each.planned < deciding.started
+        )
 
     def check_verdict(self, record: Json, deciding: Attempt, last: Attempt, own: list[Attempt]) -> None:
         """`own` are all the builds of its tree."""
@@ -142,12 +177,19 @@ class LadderReferee:
             named = [at for each in own if each.kind == "chain" and (at := ladder.told(each))]
             fewest = UNSTEADY_IN_PLACE if any(map(ladder.told, ladder.sentries)) else FEWEST_IN_PLACE
             needed = max(fewest, ladder.setup["short"]["in_place"])
-            is_repeated = len(named) >= needed and max(named) > self._builds[record["control"]].ended
+            needed += MORE_PER_FAILED_SENTRY * sum(
+                bool(ladder.told(each)) for each in ladder.sentries_in_place
+            )
+            in_place = sum(each.kind != "main" and not each.focus and bool(ladder.told(each)) for each in own)
+            promise(3, in_place >= needed, f"change {change} may only make its test need others")
+            is_repeated = len(named) > 1 and max(named) > self._builds[record["control"]].ended
             promise(3, is_repeated, f"chance may have failed the whole builds of change {change}")
             is_last = last in ladder.sentries and last.confirmed and last.ended > failed
             promise(3, is_last, f"an outage may be going on since build {last.id}")
             return
-        is_later = deciding.started > self._builds[record["control"]].planned
+        is_later = deciding.started > self._builds[record["control"]].planned or not self._is_struck(
+            ladder, deciding
+        )
         promise(3, is_later and deciding.started > ladder.opened, f"build {deciding.id} began too early")
         counts = {
             test: sum(test in each.failed for each in ladder.with_it) for test in deciding.failed if test

@@ -564,6 +564,7 @@ class Referee:
         is_widest = any(not span["new"] for span in failed.also)
         promise(3, is_own or is_widest, f"the files of other changes may have failed build {failed.id}")
         same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
+        same_tests |= self._runs_all_tests and passed.kind == "chain"
         promise(3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}")
         promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
 

@@ -100,6 +100,8 @@ class Runs:
         return Course(exposed, ends, ends, ends)
 
     def short_bad_until(self, at: float, tree: Tree) -> float | None:
+        if self._world.alone == "needs others" and tree == "with":
+            return math.inf
         if self._world.alone in ("passes", "fails"):
             return math.inf if self._world.alone == "fails" else None
         return None if self._world.blind and tree == "without" else self.bad_until(at, tree)

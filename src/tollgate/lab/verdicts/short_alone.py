@@ -7,7 +7,7 @@ import heapq
 import itertools
 import math
 
-from tollgate.core.model import Base, Build, Seat, ShardResult
+from tollgate.core.model import Base, Build, Focus, Seat, ShardResult
 from tollgate.core.verdicts import short_ladder, short_rounds
 from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setup
 from tollgate.core.verdicts.ladder_planner import MOST_BUILDS
@@ -64,6 +64,7 @@ def _started(id: int, tree: Tree, now: float, index: int) -> Build:
         base_depth=0,
         job="",
         shards=1,
+        focus=Focus((TEST,)),
         planned_at=now,
         state="running",
         started_at=now,

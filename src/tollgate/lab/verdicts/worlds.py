@@ -47,8 +47,8 @@ class World:
     # No build has passed yet, so the gate does not know how long one takes.
     young: bool = False
     # A job that is asked for the one test may run all the same. Alone, that test may never meet the trouble,
-    # or fail on any tree.
-    alone: Literal["", "ignored", "passes", "fails"] = ""
+    # or fail on any tree. Or the suspect makes it need the tests before it.
+    alone: Literal["", "ignored", "passes", "fails", "needs others"] = ""
 
     @property
     def has_change_ahead(self) -> bool:
@@ -188,12 +188,13 @@ _ALONE: dict[str, dict[str, Any]] = {
     "the request is ignored": {"alone": "ignored"},
     "passes alone": {"alone": "passes"},
     "fails alone": {"alone": "fails"},
+    "needs others": {"alone": "needs others"},
 }
 # What short runs invite.
 SHORT_TRAPS = {
     f"{told}: {name}": replace(FAILURES[name], named=True, **how)
     for told, how in _ALONE.items()
-    for name in ("one outage", "flapping", "flaky 25%", "flaky 50%")
+    for name in ("one outage", "flapping", "flaky 5%", "flaky 25%", "flaky 50%")
 }
 
 GROUPS = {"failures": FAILURES, "hangs": HANGS, "traps": TRAPS, "short": SHORT_TRAPS}
