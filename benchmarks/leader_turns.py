@@ -4,15 +4,20 @@
 
 It asks for /healthz without rest, which takes a few turns of the leader's loop. Once the backlog is in, a
 change near the front is withdrawn, which voids the chain. Later the leader is killed.
+`turn_meter` times each turn from inside, and says what the longest ones did.
 """
 
 import asyncio
+import json
+import os
 import time
 from collections import Counter, defaultdict
+from collections.abc import Iterable
 from contextlib import closing
 from dataclasses import replace
 from http.client import HTTPConnection
 from pathlib import Path
+from tempfile import NamedTemporaryFile
 
 import click
 
@@ -87,6 +92,14 @@ def _spread(waits: list[float]) -> list[float]:
     return [round(waits[round(share * (len(waits) - 1))], 3) for share in (0.5, 0.99, 1)]
 
 
+def _longest_turns(lines: Iterable[str]) -> dict:
+    turns = sorted((Counter(json.loads(line)) for line in lines), key=Counter.total, reverse=True)
+    return {
+        "turns_over": {seconds: sum(each.total() > seconds for each in turns) for seconds in (0.05, 0.1)},
+        "longest_turns": [f"{each.total():.3f} {each.most_common(1)[0][0][-150:]}" for each in turns[:5]],
+    }
+
+
 @click.command(help=__doc__)
 @click.option("--queued", default=10_000)
 @click.option("--rate", default=100.0, help="Approvals a second. Thousands swamp the leader.")
@@ -114,8 +127,10 @@ def main(queued, rate, workers, policy, speed, seconds, out) -> None:
             trial = Trial(local.cluster, len(workload.approvals), seconds)
             return await race(local.play(trial.run), asyncio.wait_for(trial.figures, None))
 
-    with work_folder(out) as folder, watching() as watcher:
-        print_json(run_to_end(play(folder, watcher)))
+    with work_folder(out) as folder, watching() as watcher, NamedTemporaryFile("r") as turns:
+        os.environ["PYTHONPATH"] = str(Path(__file__).with_name("turn_meter"))
+        os.environ["TURN_METER"] = turns.name
+        print_json(run_to_end(play(folder, watcher)) | _longest_turns(turns))
 
 
 if __name__ == "__main__":
