@@ -26,9 +26,9 @@ class Meter:
         step = Gate.step
 
         def timed(gate: Gate, now: float) -> Ready:
-            began = time.perf_counter()
+            began = time.thread_time()
             ready = step(gate, now)
-            self.steps.append(time.perf_counter() - began)
+            self.steps.append(time.thread_time() - began)
             self.most_queued = max(self.most_queued, len(gate.state.queue))
             self.most_candidates = max(self.most_candidates, len(gate.state.candidates))
             return ready

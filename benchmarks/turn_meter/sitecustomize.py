@@ -1,7 +1,7 @@
-"""Times the turns of a coordinator's loop in processor seconds, which other load on the machine hardly changes.
+"""Times the turns of a coordinator's loop in processor seconds, which other load changes little.
 
-Python runs this file at start-up if its folder is on PYTHONPATH. A turn lasts from scheduling a callback until
-that runs. Each long one is written to $TURN_METER as a line of JSON, with the stacks that were sampled in it.
+Python runs this file at start-up if its folder is on PYTHONPATH. A turn lasts from scheduling a callback
+until that runs. Each long one goes to $TURN_METER as a line of JSON, with the stacks that were sampled in it.
 """
 
 import asyncio

@@ -1,5 +1,6 @@
 """Keeps a pin on the origin for each queued change, and drops it only with or after that change's ending."""
 
+import asyncio
 import time
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
@@ -85,6 +86,8 @@ class QueuePins:
             self._sweep_gap = min(2 * self._sweep_gap, LONGEST_SWEEP_SECONDS)
 
     async def _replace_missing(self) -> None:
+        # Its callers have just gone through every pin too, which is enough for one turn of the loop.
+        await asyncio.sleep(0)
         state = self._state
         pinned = {(pin.approval.id, pin.key) for pin in self._origin.pins if self._is_current(pin)}
         missing = [

@@ -22,6 +22,7 @@ from msgspec import Struct
 
 from tollgate.core.model import Approval
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.runtime.turns import Turns
 
 log = structlog.get_logger()
 
@@ -36,7 +37,7 @@ _HOLDER = "Tollgate's hold on queued commits\n"
 _LONG_AGO = 10**9
 
 
-class Pin(Struct, frozen=True, omit_defaults=True):
+class Pin(Struct, frozen=True, omit_defaults=True, gc=False):
     epoch: int
     # How far the record had got.
     index: int
@@ -101,7 +102,9 @@ class Pins:
     async def read(self, folder: str | None = None) -> dict[str, Group]:
         """As of the mirror's last `refresh`."""
         groups, fields = {}, iter((await self._mirror.pins(folder or self._folder)).split(b"\0"))
+        turns = Turns()
         for name, commit, message in zip(fields, fields, fields, strict=False):
+            await turns.take()
             ref = name.decode(errors="replace").strip()
             try:
                 pins = msgspec.json.decode(message if commit else b"", type=_Message).pins
