@@ -57,10 +57,10 @@ def test_a_busy_gate_gives_way_and_its_other_builds_outlast_what_befalls_the_res
         signal.SIGSTOP
     )
     assert "gate rel does not answer" in gate.cli("status").stdout
+    assert (main.get(f"/v1/builds/{head}")["state"], main.status()["epoch"]) == ("running", 1)
     gate.release()
     assert main.endings(*changes) == ["merged"] * 6
     process.kill()
-    assert (main.change(changes[0])["build"], main.status()["epoch"]) == (head, 1)
     assert "another gate needs its share" in json.dumps(main.get("/v1/events?after=0"))
 
     until(lambda: api_of(gate, "rel").status()["leader"])

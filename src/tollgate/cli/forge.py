@@ -6,11 +6,11 @@ from pathlib import Path
 
 import click
 
-from tollgate.base.config import load_config
+from tollgate.base.config import Config, load_config
 from tollgate.base.errors import TollgateError
-from tollgate.cli.options import config_option
+from tollgate.cli.options import config_option, gate_option
 from tollgate.cli.output import say
-from tollgate.forge.interface import ForgeError, Setup
+from tollgate.forge.interface import Forge, ForgeError, Setup
 from tollgate.forge.registry import open_forge
 from tollgate.forge.webhooks import secret_file
 from tollgate.runtime.net import client_session
@@ -19,41 +19,53 @@ from tollgate.runtime.tokens import Tokens, write_token
 
 @click.command()
 @config_option
+@gate_option
 @click.option("--gate-url", help="Where the forge reaches the gate.  [default: the dashboard's address]")
 @click.pass_context
-def connect(context: click.Context, config_file: Path, gate_url: str | None) -> None:
+def connect(context: click.Context, config_file: Path, gate_name: str | None, gate_url: str | None) -> None:
     """Point the forge's webhook at the gate, and set what else the gate can set by itself.
 
     It signs in with a file in the tokens folder: `gitea`, an access token, or `github.pem`, the App's private
     key. Pull requests that were approved before now are left alone. Exits 1 if a setting is left for you.
     """
     config, name = load_config(config_file), (context.parent and context.parent.info_name) or ""
-    if not (settings := getattr(config, name)):
+    asked = [config.for_gate(gate_name)] if gate_name else config.every_gate
+    if not (gates := [gate for gate in asked if getattr(gate, name)]):
         raise TollgateError(f"{config_file} has no [{name}] table")
     if not (url := gate_url or config.dashboard_url):
         raise TollgateError(f"{config_file} lists no coordinator: give the gate's own file, or --gate-url")
     tokens = Tokens(config.security.tokens_dir)
 
-    async def run() -> Setup:
-        async with client_session() as session:
-            forge = open_forge(config, tokens, session)
-            await forge.require_access()
-            if config.repo.dry_run:
-                # The webhook may be a live gate's. A dry run does without, by asking every few seconds.
-                with contextlib.suppress(ForgeError):
-                    return await forge.check()
-            if not tokens.lines(secret_file(name)):
-                write_token(path := Path(config.security.tokens_dir, secret_file(name)))
-                say(f"Wrote {path}. Every coordinator needs a copy.")
-            await forge.connect(url, tokens.own(secret_file(name)))
-            return await forge.check()
+    async def tie(gate: Config, forge: Forge) -> None:
+        await forge.require_access()
+        if gate.repo.dry_run:
+            # The webhook may be a live gate's. A dry run does without, by asking every few seconds.
+            with contextlib.suppress(ForgeError):
+                await forge.check()
+                return
+        if not tokens.lines(secret_file(name)):
+            write_token(path := Path(config.security.tokens_dir, secret_file(name)))
+            say(f"Wrote {path}. Every coordinator needs a copy.")
+        await forge.connect(url, tokens.own(secret_file(name)))
 
-    standing = asyncio.run(run())
-    ways = "An approving review or /merge" if settings.queue_on == "review" else "/merge"
-    say(f"Connected to {settings.repo} as {standing.account}. {ways} now queues a change.")
-    for problem in standing.problems:
-        say(problem, err=True)
-    if standing.problems:
+    async def run() -> list[Setup]:
+        async with client_session() as session:
+            forges = [open_forge(gate, tokens, session) for gate in gates]
+            for gate, forge in zip(gates, forges, strict=True):
+                await tie(gate, forge)
+            # Only now, since what a gate needs depends on which other branches have one.
+            return [await forge.check() for forge in forges]
+
+    problems = []
+    for gate, standing in zip(gates, asyncio.run(run()), strict=True):
+        settings = getattr(gate, name)
+        ways = "An approving review or /merge" if settings.queue_on == "review" else "/merge"
+        where = f" for {gate.repo.branch}" if config.gates else ""
+        say(f"Connected to {settings.repo} as {standing.account}. {ways} now queues a change{where}.")
+        problems += standing.problems
+        for problem in standing.problems:
+            say(problem, err=True)
+    if problems:
         raise SystemExit(1)
 
 

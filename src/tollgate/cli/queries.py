@@ -1,6 +1,5 @@
 """Looking at the gate: the queue, and one change's story."""
 
-import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -8,7 +7,7 @@ from typing import Any
 
 import click
 
-from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.errors import Unavailable
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
 from tollgate.cli.wording import (
@@ -46,8 +45,7 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
             except Unavailable as error:
                 # The summary says why.
                 summary["notices"].append(f"the changes can't be listed now: {error}")
-        # A gate that runs alone has no such list.
-        with contextlib.suppress(TollgateError):
+        if summary.get("gate"):
             summary["gates"] = (await client.get("/v1/gates"))["gates"]
     if gate.as_json:
         print_json(summary | {"changes": page["changes"]})

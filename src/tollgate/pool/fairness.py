@@ -1,4 +1,4 @@
-"""One gate's part of a pool that several share. It does no I/O.
+"""One gate's part of a pool that several share. It does no I/O. See journal/several-gates.md.
 
 Every leader sees every worker, says what it wants in a `Claim`, and keeps two rules. While another gate
 waits, it starts nothing beyond its share. And it leaves room for a build of each gate that has waited longer.

@@ -89,5 +89,6 @@ class Readers:
             workers=Workers(),
             policy=config.queue.policy,
             branch=config.repo.branch,
+            gate=config.gate if config.tenant else None,
             api=config.cluster.coordinators,
         )

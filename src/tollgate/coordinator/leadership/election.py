@@ -53,7 +53,7 @@ class Election:
         self.terms_ended = 0
         self._term: Term | None = None
         self._renewed_at = 0.0
-        self._follower = Follower(context.store)
+        self._follower = Follower(context.store, is_shared=context.config.tenant is not None)
         # A standby's last look at the other's term: its answer, or None if it has stopped giving any.
         self._looked: tuple[Term, CoordinatorHealth | None] | None = None
 
@@ -110,7 +110,7 @@ class Election:
             except StoreUnavailable as error:
                 self.why_leaderless = str(error)
                 self._announce(None, None)
-            await asyncio.sleep(WATCH_SECONDS)
+            await asyncio.sleep(WATCH_SECONDS * (self._follower.rest_factor if self.other else 1))
 
     async def _campaign(self) -> Term | None:
         if self._context.disk.problem:

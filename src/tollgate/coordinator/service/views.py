@@ -121,6 +121,7 @@ class Views:
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
             runs_all_tests=self._config.runs_all_tests,
+            gate=self._config.gate if self._config.tenant else None,
             api=self._config.cluster.coordinators,
         )
 

@@ -7,6 +7,7 @@ import { changePage } from "./change.js";
 import { h, patch } from "./dom.js";
 import { flakesPage } from "./flakes.js";
 import { moment, sentence } from "./format.js";
+import { gatesPage } from "./gates.js";
 import { historyPage } from "./lists.js";
 import { overviewPage } from "./overview.js";
 import { adminsWords, changeUrl, hash, linked } from "./parts.js";
@@ -17,7 +18,7 @@ const POLL_MS = 1000;
 // A leader that is slow to answer is asked less often: a viewer takes this share of its time at most.
 const BUSY_SHARE = 0.1;
 const LONGEST_POLL_MS = 10_000;
-const PAGES = { "/": overviewPage, "/history": historyPage, "/flakes": flakesPage, "/report": reportPage };
+const PAGES = { "/": overviewPage, "/history": historyPage, "/flakes": flakesPage, "/report": reportPage, "/gates": gatesPage };
 // After so long without an answer, the page no longer looks live.
 const SILENT_MS = 4000;
 const TYPING_MS = 200;
@@ -129,6 +130,7 @@ async function refresh() {
   draw?.();
   root.classList.toggle("stale", !draw);
   if (status) patch(gate, describeGate(status));
+  if (status) links.lastElementChild.hidden = !status.gate;
   if (status) patch(about, `Policy: ${status.policy} · Leader: ${status.leader ?? "none"}`);
   patch(banners, trouble && describeTrouble(trouble), describeConnection(), status && describeWarnings(status));
 }
@@ -157,7 +159,8 @@ function banner(colour, headline, ...details) {
 
 function describeGate(status) {
   const health = `${status.branch} is ${status.main_health === "unknown" ? "not tested yet" : status.main_health}`;
-  return h("span.chip", { title: health }, h(`i.${HEALTH[status.main_health]}`), status.branch, hash(status.main));
+  const name = status.gate && status.gate !== "default" ? status.gate : status.branch;
+  return h("span.chip", { title: health }, h(`i.${HEALTH[status.main_health]}`), name, hash(status.main));
 }
 
 function describeTrouble(error) {

@@ -70,6 +70,7 @@ class GiteaForge:
     ) -> None:
         self._api, self._settings = GiteaApi(gitea, config.security, tokens, session), gitea
         self._repo, self._branch, self._tokens = self._api.repo, config.repo.branch, tokens
+        self._is_shared = config.tenant is not None
         self._landing, ci = config.repo, config.ci
         self.ci_source: CheckSource | None = GiteaSource(self._api, gitea, ci) if ci and ci.account else None
         self._commits, self.clock = commits, self._api.clock
@@ -85,7 +86,9 @@ class GiteaForge:
         await settings.require_scopes(self._api)
 
     async def connect(self, gate_url: str, secret: str) -> None:
-        await settings.connect(self._api, self._branch, gate_url, secret, has_ci=bool(self.ci_source))
+        await settings.connect(
+            self._api, self._branch, gate_url, secret, has_ci=bool(self.ci_source), is_shared=self._is_shared
+        )
 
     async def check(self) -> Setup:
         self.standing = await settings.read_standing(

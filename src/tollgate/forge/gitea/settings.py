@@ -1,6 +1,7 @@
 """What the gate needs of the repository's settings: how to check it, and how to set it."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
+from itertools import zip_longest
 from urllib.parse import quote
 
 from yarl import URL
@@ -46,7 +47,7 @@ async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: b
         )
     if why := rules.beyond_judging(api.version, rule, settings):
         problems.append(f"No pull request is queued, as {why}.")
-    return Setup(account, min(map(_connected_at, hooks)), problems, gated)
+    return Setup(account, _connected_at(hooks, branch), problems, gated)
 
 
 async def read_gated(api: GiteaApi, branch: str) -> frozenset[str]:
@@ -57,29 +58,59 @@ def _gated(own: str, named_by_hooks: Iterable[str]) -> frozenset[str]:
     return frozenset({own, *filter(None, named_by_hooks)})
 
 
-async def connect(api: GiteaApi, branch: str, gate_url: str, secret: str, *, has_ci: bool) -> None:
+async def connect(
+    api: GiteaApi, branch: str, gate_url: str, secret: str, *, has_ci: bool, is_shared: bool
+) -> None:
     """Lets pull requests be marked as merged, and gives the gate its webhook. Safe to repeat."""
     # Unless Gitea detects a merge by itself, it may first recompute the diff, against a main that has it.
     styles = {"has_pull_requests": True, "allow_manual_merge": True, "autodetect_manual_merge": True}
     await api.send("PATCH", api.repo, styles)
     # Gitea can't change a webhook's secret through its API, so each is replaced.
     every, url = await _hooks(api), gate_url.rstrip("/") + WEBHOOK_PATH
-    earlier = every.get(branch, []) + [hook for hook in every.get("", ()) if hook.config["url"] == url]
-    url += f"?branch={quote(branch, safe='')}"
-    if counted := every.get(branch) or earlier:
-        url += f"&since={min(map(_connected_at, counted))}"
-    target = {"url": url, "content_type": "json", "secret": secret}
+    # The gates of one installation have one address, and share a webhook.
+    shared = {
+        name: here for name, hooks in every.items() if (here := [h for h in hooks if _address(h) == url])
+    }
+    shared = {name: hooks for name, hooks in shared.items() if is_shared or not name}
+    ages = {name: _connected_at(hooks, name) for name, hooks in shared.items() if name}
+    counted = every.get(branch) or shared.get("")
+    ages.pop(branch, None)
+    # It comes last, since it may have no age.
+    served = ages | {branch: _connected_at(counted, branch) if counted else None}
+    target = {"url": _with_branches(url, served), "content_type": "json", "secret": secret}
+    earlier = {hook.id: hook for hooks in shared.values() for hook in hooks}
+    has_ci |= any({*CI_EVENTS} <= {*(hook.events or ())} for hook in earlier.values() if len(served) > 1)
     events = ["pull_request", *CI_EVENTS] if has_ci else ["pull_request"]
     hook = {"type": "gitea", "active": True, "events": events, "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
-    for each in earlier:
-        await api.send("DELETE", f"{api.repo}/hooks/{each.id}")
+    for each in {**earlier, **{each.id: each for each in every.get(branch, ())}}.values():
+        others = {name: _connected_at([each], name) for name in _branches(each) if name != branch}
+        if others and each.id not in earlier:
+            left = {"url": _with_branches(_address(each), others)}
+            await api.send("PATCH", f"{api.repo}/hooks/{each.id}", {"config": left, "events": each.events})
+        else:
+            await api.send("DELETE", f"{api.repo}/hooks/{each.id}")
 
 
-def _connected_at(hook: wire.Hook) -> int:
+def _address(hook: wire.Hook) -> str:
+    return hook.config["url"].partition("?")[0]
+
+
+def _with_branches(address: str, ages: Mapping[str, int | None]) -> str:
     """A webhook that replaces another has the first one's age in its address."""
-    since = URL(hook.config["url"]).query.get("since", "")
-    return int(since if since.isdecimal() else hook.created_at.timestamp())
+    return f"{address}?" + "&".join(
+        f"branch={quote(name, safe='')}" + f"&since={at}" * bool(at) for name, at in ages.items()
+    )
+
+
+def _branches(hook: wire.Hook) -> dict[str, str]:
+    query = URL(hook.config["url"]).query
+    return dict(zip_longest(query.getall("branch", [""]), query.getall("since", []), fillvalue=""))
+
+
+def _connected_at(hooks: Iterable[wire.Hook], branch: str) -> int:
+    ages = ((_branches(hook).get(branch, ""), hook.created_at.timestamp()) for hook in hooks)
+    return min(int(since if since.isdecimal() else made_at) for since, made_at in ages)
 
 
 async def require_admin(api: GiteaApi) -> tuple[str, wire.Repository]:
@@ -114,6 +145,7 @@ async def _hooks(api: GiteaApi) -> dict[str, list[wire.Hook]]:
     """The gates' webhooks, by the branch that each names. Those of Tollgate 0.1 name none."""
     found: dict[str, list[wire.Hook]] = {}
     async for hook in api.paged(f"{api.repo}/hooks", list[wire.Hook], list):
-        if (url := URL(hook.config.get("url", ""))).path.endswith(WEBHOOK_PATH):
-            found.setdefault(url.query.get("branch", ""), []).append(hook)
+        if URL(hook.config.get("url", "")).path.endswith(WEBHOOK_PATH):
+            for branch in _branches(hook):
+                found.setdefault(branch, []).append(hook)
     return found

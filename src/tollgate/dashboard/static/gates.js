@@ -1,0 +1,33 @@
+// Every gate that shares this one's workers.
+
+import { get } from "./api.js";
+import { h, patch } from "./dom.js";
+import { count, plural } from "./format.js";
+import { card, row, table } from "./parts.js";
+
+const ROOT = location.pathname.replace(/gates\/[^/]+\/$/, "");
+
+export function gatesPage() {
+  const element = h("div.stack");
+
+  async function load() {
+    const { gates } = await get("gates");
+    return () => {
+      document.title = "Gates · Tollgate";
+      patch(element, card("gates", "Gates", plural(gates.length, "gate"), table(["Gate", "Branch", "Queued", "Workers", "Share", "Merging"], gates.map(gateRow))));
+    };
+  }
+
+  return { element, load, slow: true };
+}
+
+function gateRow({ name, branch, repository, queued, workers, share, paused, stalled }) {
+  return row([
+    h("a", { href: `${ROOT}${name === "default" ? "" : `gates/${name}/`}#/` }, name),
+    [branch, h("span.dim", { title: repository }, ` of ${repository.split("/").at(-1)}`)],
+    count(queued),
+    count(workers.busy),
+    String(share),
+    paused ? `Paused: ${paused}` : stalled ? `Stalled: ${stalled}` : "Yes",
+  ]);
+}
