@@ -18,11 +18,11 @@ SUSPECTED_AFTER, HUNG_SECONDS = 0.25, HOUR
 
 def floor_percentiles(workload: Workload) -> tuple[float, float]:
     """The median and the 99th percentile, in minutes."""
-    waits = sorted(_ideal_waits(workload)) or [0.0]
+    waits = sorted(ideal_waits(workload)) or [0.0]
     return round(waits[len(waits) // 2], 1), round(waits[len(waits) * 99 // 100], 1)
 
 
-def _ideal_waits(workload: Workload) -> Iterator[float]:
+def ideal_waits(workload: Workload) -> Iterator[float]:
     header = workload.header
     slowest_shard = header.run_seconds * (1 + header.run_spread * (header.shards - 1) / (header.shards + 1))
     withdrawals = {event.id: event.at for event in workload.events if isinstance(event, Withdraw)}
