@@ -56,7 +56,9 @@ def test_scouts_that_wait_for_their_merges_are_not_sent_again():
         max(build.started_at - build.planned_at for build in scouts(play, "early") if build.started_at)
         > RUN / 2
     )
-    assert not [build for build in scouts(play, "early") if not build.live and build.started_at is None]
+    unstarted = [build for build in scouts(play, "early") if not build.live and build.started_at is None]
+    # One is needless once its changes are known to fail.
+    assert all(set(play.state.members(build)) <= set(BROKEN) for build in unstarted)
     assert len(scouts(play, "early")) < 130
 
 

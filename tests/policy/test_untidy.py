@@ -45,7 +45,7 @@ def test_the_slowest_wait_about_three_runs_however_tests_move(job):
     assert play.failed == list(BROKEN)
     assert runs(report.wait_p99) < 2.5 + PROOF
     # If tests move between shards, a sentry must run them all.
-    assert report.runs_per_change < (2.75 if JOBS[job].get("sharding") == "moving" else 2.5)
+    assert report.runs_per_change < (2.75 if JOBS[job].get("sharding") == "moving" else 2.65)
 
 
 @pytest.mark.parametrize("keep_going", [True, False])

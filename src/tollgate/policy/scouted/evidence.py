@@ -128,6 +128,9 @@ class Evidence:
     def held(self, row: int, columns: range) -> Flags:
         return self._flags(self.bits(row), columns)
 
+    def relatives(self, columns: Indexes) -> list[dict[int, float]]:
+        return [self._line.columns[column].relatives for column in columns.tolist()]
+
     def lands(self) -> Flags:
         """By column, from `first`: whether it has landed, or is expected to."""
         line = self._line

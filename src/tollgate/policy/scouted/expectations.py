@@ -1,22 +1,43 @@
 """Says which changes will fail, and works out how far the line can be trusted."""
 
-from collections.abc import Generator
+from collections.abc import Generator, Mapping
+from typing import NamedTuple
 
 from tollgate.policy.scouted import verdicts
+from tollgate.policy.scouted.blame import Hunt
+from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.weighing import PAIR
 
 # The line is laid so many places further than anything is built on it.
 LAID_AHEAD = 256
+IN_DOUBT = 0.02
+
+
+class Outlook(NamedTuple):
+    """One future of the queue, as far as some change."""
+
+    likely: float
+    # For each hunt that it has met: the chance of its changes so far, and whether one of them fails here.
+    hunts: Mapping[Hunt, tuple[float, bool]]
+
+    def past(self, round: Round, entry: Entry, *, fails: bool) -> "Outlook":
+        """A hunt has one culprit, so each of its changes that lands makes the next likelier to be it."""
+        chance, hunts = entry.chance, self.hunts
+        if IN_DOUBT < chance < 1 - IN_DOUBT and (against := round.blame.against(entry)):
+            before, is_found = hunts.get(against[0], (0.0, False))
+            hunts = {**hunts, against[0]: (before + chance, is_found or fails)}
+            chance = IN_DOUBT if is_found else min(chance / max(1 - before, chance), 1 - IN_DOUBT)
+        return Outlook(self.likely * (chance if fails else (1 - chance) * entry.stays), hunts)
 
 
 def expect(round: Round) -> Generator[int, None, int]:
     """Yields the work done. Returns the column up to which the line should be laid."""
     state, now = round.planner.state, round.planner.now
     line, tuning, job = round.line, round.tuning, round.job
-    likely, masks, hidden, laid_to = 1.0, 0.0, 0.0, line.head
+    outlook, masks, hidden, laid_to = Outlook(1.0, {}), 0.0, 0.0, line.head
     for entry in line.queued(0, round.horizon):
-        entry.likely, entry.masks = likely, masks
+        entry.likely, entry.masks = outlook.likely, masks
         if hidden <= tuning.base_breaks:
             line.clean = entry
         tried = entry.candidate and entry.candidate.builds and not entry.unmergeable and line.laid(entry)
@@ -25,14 +46,13 @@ def expect(round: Round) -> Generator[int, None, int]:
         line.expect(entry, to_fail=chance >= (tuning.back_below if entry.suspect else tuning.out_at))
         if entry.unmergeable:
             continue
-        likely *= chance if entry.suspect else 1 - chance
-        if not entry.suspect:
-            likely *= 1 - job.leaving[job.step(now - entry.change.approved_at)]
+        entry.stays = 1 - job.leaving[job.step(now - entry.change.approved_at)]
         if not entry.suspect and known is None:
             tested, placed = job.step(now - entry.tested_at), job.step(now - entry.placed_at)
-            likely *= 1 - job.unseen[tested] - PAIR / 2 * job.unseen[placed]
+            entry.stays *= 1 - job.unseen[tested] - PAIR / 2 * job.unseen[placed]
             hidden += job.unseen[tested] + chance
             masks += job.masks[tested] + (chance and round.blame.masks(entry.column))
+        outlook = outlook.past(round, entry, fails=entry.suspect)
         if masks <= 2 * tuning.survey_masks:
             laid_to = entry.column
         yield 1

@@ -85,7 +85,9 @@ class Likelihood:
             # Under a parallel runner, a hung test leaves its shard talking until the others have ended.
             quiet = np.maximum(quiet, 0.5)
         elif not pattern.is_broad:
-            quiet += job.shuffled * (left.take(rows, axis=1) - quiet)
+            either = quiet + job.shuffled * (left.take(rows, axis=1) - quiet)
+            # All builds have the same order, so a small chance that it is shuffled must not add up.
+            quiet = either if job.shuffled > 0.5 else np.maximum(quiet, either)
         quiet = np.where(reach == math.inf, MISSED, np.maximum(quiet, LATE))
         if pattern.is_broad:
             return np.asarray(quiet.min(axis=0))

@@ -35,12 +35,16 @@ class Entry:
     # That it fails where it stands, and that the line ahead of it is what will land.
     chance: float = 0.0
     likely: float = 0.0
+    # That it is not withdrawn, and has no defect that is yet to show.
+    stays: float = 1.0
     # The hidden defects ahead that are expected to stop a given shard.
     masks: float = math.inf
     # Its first looks and its surveys, and since when some build has been testing it at all, and in place.
     looks: tuple[list[Build], list[Build]] = field(default_factory=lambda: ([], []))
     tested_at: float = math.inf
     placed_at: float = math.inf
+    # By column, for changes ahead to the same projects: the chance that a defect with a partner has that one.
+    relatives: dict[int, float] = field(default_factory=dict)
     probes: list[Build] = field(default_factory=list)
     was_alone: bool = False
     # The first build that was planned after it had passed as a suspect.

@@ -12,9 +12,9 @@ from functools import cache
 from hashlib import blake2b
 
 from tollgate.base.config import Queue
-from tollgate.base.projects import projects_of
 from tollgate.core.model import Build, Candidate
 from tollgate.policy.scouted.line import Entry, Line
+from tollgate.policy.scouted.relatives import MOST_RELATIVES, Relatives
 from tollgate.policy.scouted.round import Round
 
 FIRST, SURVEY = 0, 1
@@ -26,7 +26,7 @@ WHY = (
 PRIORITY = 1
 # A change whose prefix is this likely needs no scout, since the chain tests it at once.
 UNSCOUTED_FROM = 0.6
-MOST_SCOUTS, MOST_RELATIVES = 32, 24
+MOST_SCOUTS = 32
 MOST_WANTING = 16_000
 # In runs.
 LIFE = 1.35
@@ -38,15 +38,13 @@ Shards = tuple[int, ...]
 
 class Looks:
     def __init__(self, line: Line, settings: Queue) -> None:
-        self._line, self._settings = line, settings
+        self._line, self._relatives = line, Relatives(settings)
         # For each kind: the first column that it has not come to, and since when each change has wanted one.
         self._fronts = [0, 0]
         self._wanting: tuple[dict[Entry, float], dict[Entry, float]] = ({}, {})
         # By build: its kind, and the changes that it is for.
         self._running: dict[int, tuple[Build, int, Sequence[Entry]]] = {}
         self._doomed: dict[int, set[int]] = {}
-        self._projects: dict[Entry, list[str]] = {}
-        self._by_project: dict[str, dict[Entry, None]] = {}
 
     def adopt(self, build: Build, members: Sequence[Entry]) -> None:
         kind = WHY.index(build.why)
@@ -70,10 +68,7 @@ class Looks:
                     entry.placed_at = min(entry.placed_at, build.began_at)
 
     def ended(self, entry: Entry) -> None:
-        for project in self._projects.pop(entry, ()):
-            del self._by_project[project][entry]
-            if not self._by_project[project]:
-                del self._by_project[project]
+        self._relatives.remove(entry)
 
     def recall(self, round: Round) -> Iterator[int]:
         """Cancels those that can tell nothing more, and notes the shards that a known defect will stop."""
@@ -99,9 +94,7 @@ class Looks:
             self._fronts[kind] = entry.column + 1
             wanting.setdefault(entry, now if kind == SURVEY else min(now, entry.change.approved_at))
             if kind == FIRST:
-                self._projects[entry] = sorted(projects_of(entry.change.paths, self._settings))
-                for project in self._projects[entry]:
-                    self._by_project.setdefault(project, {})[entry] = None
+                self._relatives.add(entry)
             yield 2
         batches: dict[Shards, list[Entry]] = {}
         for entry in sorted(wanting, key=lambda each: each.column):
@@ -215,16 +208,16 @@ class Looks:
             )
 
     def relatives(self, round: Round, members: Sequence[Entry], base: Candidate) -> list[Entry]:
-        """Changes ahead to the same projects. A partner is likeliest in a quiet project."""
+        """The likeliest partners that `base` lacks, for as long as they are unlikely to hide a defect."""
         after = last.column if (last := self._line.entries.get(base.change or 0)) else -1
-        projects = [
-            (self._by_project[each], member) for member in members for each in self._projects.get(member, ())
-        ]
+        likeliest = sorted(
+            ((chance, column, member) for member in members for column, chance in member.relatives.items()),
+            key=lambda each: -each[0],
+        )
         ahead = (
             each
-            for project, member in sorted(projects, key=lambda pair: len(pair[0]))
-            for each in itertools.islice(reversed(project), 4 * MOST_RELATIVES)
-            if after < each.column < member.column and each.queued and not each.out
+            for _, column, member in likeliest
+            if column > after and (each := self._line.columns.get(column)) and each.queued and not each.out
             if each.chance < round.tuning.cancel_below and not each.change.needs
             # A conflict would cost the whole scout.
             if member.conflicts is False or set(member.change.paths).isdisjoint(each.change.paths)

@@ -20,6 +20,7 @@ from tollgate.policy.scouted.cancel import cut, make_way
 from tollgate.policy.scouted.chain import Chain
 from tollgate.policy.scouted.evidence import Evidence
 from tollgate.policy.scouted.expectations import expect
+from tollgate.policy.scouted.futures import build_futures
 from tollgate.policy.scouted.job import Job
 from tollgate.policy.scouted.learning import Learner
 from tollgate.policy.scouted.likelihood import Likelihood
@@ -254,4 +255,5 @@ class Scouted:
         yield from self._looks.send(round, SURVEY)
         yield from self._looks.send(round, FIRST)
         yield from chain.build_needed(tuning.build_at[0], chain.reserve, eager=True)
+        yield from build_futures(round, planner.capacity // 25)
         yield from chain.build_the_rest(tuning.build_at[0])

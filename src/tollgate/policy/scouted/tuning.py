@@ -41,6 +41,9 @@ class Tuning:
     build_at: tuple[float, float] = (0.2, 0.5)
     # With workers to spare, for a change that has waited a run.
     build_late_at: float = 0.05
+    # Other futures are built too, if they are this likely and a probe would end after a wait of so many runs.
+    future_at: float = 0.08
+    futures_after: float = 1.1
     # False: only what landing needs is built.
     own_builds: bool = True
     # A build that nothing can carry is copied until it is expected to hold up fewer changes than this.

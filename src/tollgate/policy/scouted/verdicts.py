@@ -84,11 +84,14 @@ def _worst_flake_rate(round: Round, entry: Entry, sign: str) -> float:
 
 def leads(round: Round, entry: Entry) -> list[Lead]:
     """For each defect that blame lays at this change's door, its first failures."""
-    hunts, builds, column = round.blame.against(entry), round.planner.state.builds, entry.column
+    builds, column = round.planner.state.builds, entry.column
+    # Without regard to each other, or any flake in a culprit's builds would be a lead too.
+    chances = {each: each.finding.by_itself.get(column, 0) for each in round.blame.against(entry)}
+    hunts = sorted(chances, key=lambda each: -min(chances[each], round.tuning.sure))
     return [
         Lead(failure.build, UNNAMED if failure.sign == MANY else failure.sign, round.shard_of(hunt))
         for hunt in hunts
-        if hunt.anchor.sign != ABORTED and hunt.finding.chances[column] > hunts[0].finding.chances[column] / 2
+        if hunt.anchor.sign != ABORTED and chances[hunt] >= chances[hunts[0]] / 2
         for failure in [each for each in hunt.failures if each.build.id in builds and not each.build.excused][
             :SHOWN
         ]

@@ -69,17 +69,28 @@ class Conditions:
     """
 
     def __init__(
-        self, evidence: Evidence, anchor: Failure, columns: Indexes, rows: Indexes, lands: Flags
+        self,
+        evidence: Evidence,
+        anchor: Failure,
+        columns: Indexes,
+        rows: Indexes,
+        lands: Flags,
+        favourite: Floats,
     ) -> None:
+        """`favourite` has the weights of the rows that hold the likeliest culprit, and 0 for the others."""
         self._evidence, self._is_placed = evidence, bool(evidence.placed[anchor.row])
         first = max(int(evidence.heads[rows].min(initial=columns[0])), evidence.first)
         lands = lands[first - evidence.first : columns[-1] + NEAR // 2 - evidence.first]
         held = evidence.held(anchor.row, range(first, first + len(lands)))
         self._landing = (held & lands).nonzero()[0] + first
-        taken, counts = _sample(2 * held.view(np.int8) + lands, columns - first)
+        kinds = 2 * held.view(np.int8) + lands
+        kinds[_best_partners(evidence, rows, favourite, first, held[: columns[-1] - first])] = 5
+        taken, counts = _sample(kinds, columns - first)
         self.others, self.held, lands = taken + first, held[taken], lands[taken]
         is_behind = self.others > columns[:, None]
-        ahead = counts * (np.where(self.held, PAIR, NEED) / max(columns[-1] - first, SAMPLED // 2))
+        related = _related(evidence.relatives(columns), self.others)
+        anyone = (1 - related.sum(axis=1, keepdims=True)) / max(columns[-1] - first, SAMPLED // 2)
+        ahead = (related + counts * anyone) * np.where(self.held, PAIR, NEED)
         behind = counts * (~self.held * MENDED / NEAR)
         placed, shape = self._is_placed, (len(columns), 3 + len(taken))
         # By culprit and condition: the prior, and whether the culprit then fails where it stands.
@@ -156,8 +167,11 @@ class Weighing:
         if len(columns) > SHORTLIST:
             kept = np.sort(np.argsort(np.maximum(alone, placed + math.log(PAIR)), kind="stable")[-SHORTLIST:])
             columns, held = columns[kept], held[kept]
-        conditions = Conditions(evidence, anchor, columns, rows, lands)
-        logs, excess = self._logs(behind, weights, held * weights, conditions.met(rows))
+        scores = held * weights
+        conditions = Conditions(
+            evidence, anchor, columns, rows, lands, scores[self._favourite(columns, scores)]
+        )
+        logs, excess = self._logs(behind, weights, scores, conditions.met(rows))
         general = np.array([math.log(otherwise), outage - excess * self._outage_gains, unsteady - excess])
 
         logs[conditions.priors == 0] = -np.inf
@@ -181,6 +195,12 @@ class Weighing:
             )
         self._claim(finding, fires, gained)
         return finding
+
+    def _favourite(self, columns: Indexes, scores: Floats) -> int:
+        """The place among `columns` of the last weighing's likeliest culprit, or else of the best alone."""
+        before = self._before.culprits
+        is_it = columns == max(before, key=before.__getitem__, default=-1)
+        return int((is_it if is_it.any() else scores.sum(axis=1)).argmax())
 
     def _near(self, columns: Indexes) -> Indexes:
         # The first and the last of these stand for all that are further off.
@@ -281,11 +301,34 @@ class Weighing:
         )
 
 
+def _best_partners(evidence: Evidence, rows: Indexes, weights: Floats, first: int, held: Flags) -> Indexes:
+    """The places of the changes that best tell a culprit's silent builds from its failed ones.
+
+    A sample would miss the one true partner, and each build without that would then clear the culprit.
+    """
+    (told,) = weights.nonzero()
+    if not len(held) or weights[weights < 0].sum() > -1:
+        return told[:0]
+    differs = evidence.held_by(np.arange(first, first + len(held)), rows[told]) != held[:, None]
+    gains = differs @ -weights[told]
+    return np.flatnonzero(gains > max(1, gains.max() - 2))
+
+
+def _related(relatives: list[dict[int, float]], others: Indexes) -> Floats:
+    """By culprit and other change: the chance that it is the partner for being a relative."""
+    places = {column: place for place, column in enumerate(others.tolist())}
+    related = np.zeros((len(relatives), len(others)))
+    for culprit, chances in enumerate(relatives):
+        for column in chances.keys() & places.keys():
+            related[culprit, places[column]] = chances[column]
+    return related
+
+
 def _sample(kinds: NDArray[np.int8], culprits: Indexes) -> tuple[Indexes, Floats]:
     """Some places, and how many of its kind each stands for. A possible culprit stands for itself."""
     kinds[culprits], kinds[culprits[-1] + 1 :] = -1, 4
     counts = (kinds < 0).astype(float)
-    for kind in range(5):
+    for kind in range(6):
         # The nearest are the likeliest to tell builds apart.
         if len(places := (kinds == kind).nonzero()[0][::-1]):
             taken = places[:: math.ceil(len(places) / SAMPLED)]
