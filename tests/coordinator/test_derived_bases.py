@@ -58,7 +58,6 @@ class Queue:
         commit = self.state.changes[change].commit
         if not isinstance(merged := await self.merger.merge(self.merged[parent.id], commit), Merged):
             return parent
-        self.merger.save(merged)
         id = parent.children[change] = len(self.merged) + 1
         self.merged[id] = merged
         self.state.candidates[id] = Candidate(id=id, parent=parent.id, change=change, depth=parent.depth + 1)

@@ -1,15 +1,20 @@
 """Which builds start first, and that none is forgotten."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tests.coordinator.rig import FakePool, until
+from tests.git.rig import LINES
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.merging.rehearsal import Line
 from tollgate.core.policy import Idle
 from tollgate.git.command import GitFailed
-from tollgate.packs.publish.packer import Packer
+from tollgate.git.merge.conflicts import ConflictFinder
+from tollgate.git.merge.merger import Merger
+from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.registry import POLICIES
 
 
@@ -82,7 +87,7 @@ async def test_a_new_priority_is_not_undone_by_the_dispatch_that_it_overtook(cha
 
 
 async def test_builds_whose_pack_failed_start_later(chain, monkeypatch):
-    added, failures = Packer.added, [GitFailed("no room")]
+    added, failures = Publisher._added, [GitFailed("no room")]
 
     async def failing_once(*arguments):
         if failures:
@@ -90,22 +95,113 @@ async def test_builds_whose_pack_failed_start_later(chain, monkeypatch):
         return await added(*arguments)
 
     monkeypatch.setattr(assembler, "RETRY_SECONDS", 0)
-    monkeypatch.setattr(Packer, "added", failing_once)
+    monkeypatch.setattr(Publisher, "_added", failing_once)
     await running(chain.start(0, 3, 7))
     assert not failures
 
 
 async def test_a_build_whose_merge_must_be_made_again_holds_up_no_other(chain, monkeypatch):
     await running(chain.start(7))
-    merge, go_on = Assembler._merge, asyncio.Event()
+    merge, go_on = Merger.make, asyncio.Event()
 
     async def held(*arguments):
         await go_on.wait()
         return await merge(*arguments)
 
-    monkeypatch.setattr(Assembler, "_merge", held)
+    monkeypatch.setattr(Merger, "make", held)
     unsaved, saved = chain.start(3, 7)
     await running([saved])
     assert unsaved.state == "waiting"
     go_on.set()
     await running([unsaved])
+
+
+async def test_the_builds_of_a_chain_share_one_wait_for_their_merges(chain, monkeypatch):
+    make, sizes = Merger.make, []
+    monkeypatch.setattr(
+        Merger, "make", lambda *arguments: sizes.append(len(arguments[1])) or make(*arguments)
+    )
+    await running(chain.start(*range(8)))
+    assert sizes == [8]
+
+
+async def test_a_scout_that_loses_a_change_before_its_merge_is_cancelled(site, chain, monkeypatch):
+    tree_of, go_on, state = Assembler.tree_of, asyncio.Event(), chain.engine.state
+
+    async def late(*arguments):
+        await go_on.wait()
+        # As if it had been archived.
+        with mock.patch.dict(state.changes):
+            del state.changes[1]
+            return await tree_of(*arguments)
+
+    monkeypatch.setattr(Assembler, "tree_of", late)
+    scout = chain.planner.start(chain.places[2], "scout", 1, "")
+    await site.ask(lambda service: service.withdraw(1))
+    go_on.set()
+    await until(lambda: not scout.live)
+    assert (scout.state, scout.note) == ("cancelled", chain.places[2].void)
+
+
+async def test_the_merges_of_a_chain_that_was_cut_are_let_go(site, chain):
+    await running(builds := chain.start(*range(8)))
+    chain.planner.cancel_above(chain.places[2], "a suspect")
+    (merging := site.current.leader._assembler)._let_go()
+    assert [bool(merging.saved_tree(each.candidate)) for each in builds] == [True] * 3 + [False] * 5
+    await running(chain.start(7))
+
+
+async def test_a_new_leader_compares_no_tree_with_main_but_the_first(site, chain, monkeypatch):
+    monkeypatch.setattr(assembler, "SAVED_EVERY", 3)
+    await running(chain.start(*range(8)))
+    await chain.engine.stored()
+    await site.current.kill()
+    chain, added, sizes = Chain((await site.elect()).leader.engine), Publisher._added, []
+
+    async def noted(*arguments):
+        found = await added(*arguments)
+        sizes.extend(len(each.files) for each in found[0])
+        return found
+
+    monkeypatch.setattr(Publisher, "_added", noted)
+    for place in (7, 6, 4):
+        await running(chain.start(place))
+    assert sizes == [3, 3, 2, 1, 2]
+
+
+async def test_a_rebuilt_chain_searches_for_no_rival_again(site, monkeypatch):
+    monkeypatch.setitem(POLICIES, "classic", Idle)
+    leader, site.farm.held, host = (await site.elect()).leader, True, site.host
+    edits = [host.commit(host.first, {"src/lines.txt": text, name: ""}) for text, name in ("ax", "ay", "bz")]
+    ids = [(await site.approve(commit)).id for commit in (host.change("first"), *edits)]
+    find, searches, state = ConflictFinder.find, [], leader.engine.state
+    monkeypatch.setattr(ConflictFinder, "find", lambda *arguments: searches.append(1) or find(*arguments))
+
+    async def rivals(*places):
+        planner, tip = leader.engine.submit(lambda gate, _: gate.planner), state.root
+        for place in places:
+            tip = planner.extend(tip, state.changes[ids[place]])
+        planner.assemble(tip)
+        await until(lambda: tip.broken)
+        return [ids.index(each) for each in tip.rivals], len(searches)
+
+    assert await rivals(0, 1, 3) == await rivals(1, 3) == ([1], 1)
+    # Its twin has the same edit.
+    assert await rivals(2, 3) == ([2], 2)
+
+
+async def test_a_rehearsal_leaves_git_nothing_to_merge_for_the_same_chain(site, monkeypatch):
+    monkeypatch.setitem(POLICIES, "classic", Idle)
+    leader, site.farm.held, host = (await site.elect()).leader, True, site.host
+    for line in (3, 6, 9):
+        commit = host.commit(host.first, {"src/lines.txt": LINES.replace(f"line {line}", "edited")})
+        for each in (commit, host.change(f"child{line}", commit)):
+            await site.approve(each)
+    chain, merging = Chain(leader.engine), leader._assembler
+    await running(chain.start(5))
+    (merger := merging._merger).forget()
+    await Line.of(leader.engine.state).rehearse(leader._mirror, merger)
+    before = merger.by_git
+    merging._merged = {id: each for id, each in merging._merged.items() if id == leader.engine.state.root_id}
+    await running(chain.start(5))
+    assert (merger.by_git, merging.merges) == (before, 12)

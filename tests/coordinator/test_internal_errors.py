@@ -56,8 +56,8 @@ async def test_an_error_in_one_approval_spares_the_rest_of_its_batch(site, monke
 async def test_an_error_in_making_a_build_holds_up_only_that_change(site, monkeypatch, stage):
     commits = [site.host.change(name) for name in "ABC"]
     if stage == "merge":
-        poisoned = raising_if(lambda _, commit, *__: commit == commits[1], Merger.merge)
-        monkeypatch.setattr(Merger, "merge", poisoned)
+        poisoned = raising_if(lambda _, commit, *__: commit == commits[1], Merger.plan)
+        monkeypatch.setattr(Merger, "plan", poisoned)
     else:
         monkeypatch.setattr(
             JobBases, "base_of", raising_if(lambda build, *_: build.change == 2, JobBases.base_of)

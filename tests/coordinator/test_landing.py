@@ -211,8 +211,10 @@ async def test_a_pass_does_not_land_if_the_new_leaders_git_merges_differently(si
     await until(lambda: site.farm.starts and not old.leader.engine.state.live_builds)
     await site.paused()
     await old.kill()
-    merge, other = Merger.merge, site.host.change("B", parent=change.commit)
-    monkeypatch.setattr(Merger, "merge", lambda self, onto, _, main, shared: merge(self, onto, other, main))
+    plan, other = Merger.plan, site.host.change("B", parent=change.commit)
+    monkeypatch.setattr(
+        Merger, "plan", lambda self, onto, _, main, shared: plan(self, onto, other, main, shared=shared)
+    )
     await site.elect()
     await site.ask(lambda service: service.resume())
     landed = await site.verdict(change.id)

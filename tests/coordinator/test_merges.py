@@ -18,7 +18,7 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.core.diffs import bases
 from tollgate.core.verdicts import controls
 from tollgate.git.mirror import maintenance
-from tollgate.packs.publish.packer import Packer
+from tollgate.packs.publish.publisher import Publisher
 
 APPROVALS = 24
 
@@ -57,6 +57,7 @@ def has_blind_merge(git_dir, main: str, commit: str) -> bool:
 def compared(monkeypatch):
     """For each merge of a candidate that could land: its tree, and git's."""
     pairs, merge, set_main = [], Assembler._merge, Assembler.set_main
+    foreseen, plan, note = {}, Assembler._plan, Assembler._note
     # By change: the commits that main has held while it was queued.
     landed = defaultdict(set)
 
@@ -66,15 +67,36 @@ def compared(monkeypatch):
             landed[id].update(held)
         set_main(self, main)
 
-    async def comparing(self, onto, candidate):
+    def expect(self, candidate):
         state = self._state
-        if candidate.void or candidate.broken or not self.main:
-            return await merge(self, onto, candidate)
         commits = [state.changes[each.change].commit for each in state.lineage(candidate, state.root.depth)]
         change, git_dir, main = state.changes[candidate.change], self._mirror.git_dir, self.main
         brought = run_git(git_dir, "rev-list", commits[0], "--not", main.history, *commits[1:]).split()
         is_approved = (set(change.covers) - landed[change.id]).issuperset(brought)
-        expected = by_git(git_dir, main.commit, commits[::-1]) if is_approved else None
+        return by_git(git_dir, main.commit, commits[::-1]) if is_approved else None
+
+    async def planning(self, onto, candidate):
+        if candidate.void or candidate.broken or not self.main:
+            return await plan(self, onto, candidate)
+        expected = expect(self, candidate)
+        if planned := await plan(self, onto, candidate):
+            foreseen[planned.future] = expected
+        return planned
+
+    def noting_merge(self, candidate, merged, **options):
+        if merged in foreseen:
+            pairs.append((merged.tree, foreseen.pop(merged)))
+        note(self, candidate, merged, **options)
+
+    async def comparing(self, onto, candidate):
+        if candidate.void or candidate.broken or not self.main:
+            return await merge(self, onto, candidate)
+        commits, git_dir, main = (
+            [self._state.changes[candidate.change].commit],
+            self._mirror.git_dir,
+            self.main,
+        )
+        expected = expect(self, candidate)
         merged = await merge(self, onto, candidate)
         is_blind = "may have undone" in candidate.note and has_blind_merge(git_dir, main.commit, commits[0])
         if is_blind or "have been undone" in candidate.note:
@@ -86,6 +108,8 @@ def compared(monkeypatch):
         return merged
 
     monkeypatch.setattr(Assembler, "_merge", comparing)
+    monkeypatch.setattr(Assembler, "_plan", planning)
+    monkeypatch.setattr(Assembler, "_note", noting_merge)
     monkeypatch.setattr(Assembler, "set_main", noting)
     return pairs
 
@@ -182,8 +206,8 @@ async def test_scouts_on_one_base_share_its_merges_and_a_batch_of_controls_share
     # The base is merged for the first scout, and again once a second one branches from it.
     assert leader._assembler.merges <= len(ids) + 8
 
-    packs, listed = [], Packer.listed
-    monkeypatch.setattr(Packer, "listed", lambda *arguments: packs.append(None) or listed(*arguments))
+    packs, frame = [], Publisher._frame
+    monkeypatch.setattr(Publisher, "_frame", lambda *arguments: packs.append(None) or frame(*arguments))
 
     def control(gate, _, id):
         planned = gate._ledger.planned(state.root, "main", 1, 1, "", bases.of_main(state))

@@ -123,7 +123,6 @@ class Leader:
             onto = self.merger.start_from(onto)
         result = await self.merger.merge(onto, commit, main)
         assert isinstance(result, Merged), result
-        self.merger.save(result)
         return result
 
     async def steps(self, main: Main, *changes: Approval) -> list[LandingStep]:

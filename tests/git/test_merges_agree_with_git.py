@@ -74,7 +74,6 @@ async def test_every_tree_and_every_conflict_is_the_one_that_git_finds(host, lea
                 merges, conflicts = merges + 1, conflicts + (tree is None)
                 if tree:
                     onto, plain = result, host.git("commit-tree", "-mm", "-p", plain, "-p", commit, tree)
-            leader.merger.save(onto)
             await leader.mirror.git("rev-list", "--objects", onto.tree)
         mains.append(main := plain)
     assert 0 < conflicts < leader.merger.by_git < 0.75 * merges

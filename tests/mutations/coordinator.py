@@ -46,7 +46,11 @@ LISTED = {
         ("a trailer needs the record", " if (each.id, each.commit) in merged", ""),
     ],
     "coordinator/merging/assembler.py": [
-        ("a shared commit can be the merge base", "shared=shared", "shared=set()"),
+        (
+            "a shared commit can be the merge base",
+            "return main.history, shared,",
+            "return main.history, set(),",
+        ),
     ],
     "coordinator/landing/lander.py": [
         (

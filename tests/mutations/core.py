@@ -206,6 +206,7 @@ LISTED = {
         ("an emptied directory goes to git", "if not entries:", "if False:"),
         ("a draft is used only for its own id", "draft and draft.id == ours", "draft"),
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
+        ("a merged file is written again after a sweep", "if content is not None:", "if False:"),
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
     ],
     "git/merge/selection.py": [
@@ -215,21 +216,31 @@ LISTED = {
         ("only a test stands in for a test", "_kind(path).test >= kind.test", "True"),
         ("a stub stands in for no test", "kind.test and self.is_stub(*each)", "False"),
     ],
-    "git/merge/attributes.py": [
-        ("changed attributes are read again", "NAME in names or ", ""),
+    "git/merge/routine.py": [
+        ("changed attributes are read again", "ATTRIBUTES in names or ", ""),
+        (
+            "nor do the old ones serve the rest of a run",
+            "None if self._alters_attributes(step.base_tree, step.tree) else ",
+            "",
+        ),
+        ("a sweep forgets which trees are written", "if sweeps != self._sweeps:", "if False:"),
+        ("a conflict is no routine merge", ' if attempt.is_clean else b""', ""),
     ],
     "git/merge/merger.py": [
         ("a future without main may hold any commit", "shared if main else None", "shared"),
         ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
-        ("a sweep forgets which trees are written", "self._written.clear()", "pass"),
-        ("merged files outlast a sweep", "lambda: self._trivial.files", "list"),
+        (
+            "a run that a sweep has overtaken is made again",
+            "if sweeps == self._mirror.maintenance.sweeps:",
+            "if True:",
+        ),
     ],
     "git/command.py": [
         ("a loose object must match its id", " and hashlib.sha1(content).digest() == oid", ""),
     ],
     "git/merge/merge_tree.py": [
-        ("a git process serves one set of attributes", " if each.work_tree is work_tree", ""),
+        ("a git process serves one set of attributes", " if each.work_tree == work_tree.path", ""),
         ("a lost commit is no conflict", " and _UNREADABLE not in said", ""),
     ],
     "git/mirror/maintenance.py": [

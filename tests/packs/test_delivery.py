@@ -13,7 +13,6 @@ from tollgate.git.mirror.mirror import Main
 from tollgate.local.ports import reserve_ports
 from tollgate.packs.faults import FetchFailed, ServerFault
 from tollgate.packs.publish import packer, publisher
-from tollgate.packs.publish.packer import Packer
 from tollgate.worker.cache import cache as cache_module
 from tollgate.worker.cache import folder, lock
 from tollgate.worker.cache import repository as shared
@@ -251,16 +250,16 @@ async def test_a_cache_that_lacks_a_tickets_root_does_not_cover_it(network):
 
 async def test_trees_whose_parents_a_stream_lacks_are_not_each_compared_with_main(network, monkeypatch):
     main, trees = await network.leader.origin.read_main(), []
-    onto, added, compared = main.history, Packer.added, []
+    onto, added, compared = main.history, network.publisher._added, []
     for number in range(8):
         trees.append((onto := await network.leader.merged(onto, network.host.change(f"c{number}"))).tree)
 
     async def noted(*arguments):
         found = await added(*arguments)
-        compared.extend(path for each in found for path in each.files.values())
+        compared.extend(path for each in found[0] for path in each.files.values())
         return found
 
-    monkeypatch.setattr(Packer, "added", noted)
+    monkeypatch.setattr(network.publisher, "_added", noted)
     await network.publisher.publish(main, zip(trees[::2], trees[1::2], strict=True))
     assert len(compared) == 8
     await (cache := network.machine()).ensure(

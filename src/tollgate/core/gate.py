@@ -255,6 +255,15 @@ class Gate:
         # Scouts on top of a void candidate were upset before, and are only now stranded.
         ledger.cancel_void(look_at_all=candidate.branches > 0)
 
+    def not_assembled(self, now: float, candidate_id: int) -> None:
+        """A scout's changes, or the main that it is on, may be gone before its merge. That is no loss."""
+        candidate, ledger = self.state.candidates[candidate_id], self._at(now)
+        for build in self.state.builds_of(candidate):
+            if build.state == "waiting" and candidate.void and not candidate.probe:
+                ledger.cancel(build, candidate.void)
+            elif build.state == "waiting":
+                self.build_lost(now, build.id, "its tree could not be made again", None)
+
     def _disown(self, candidate_id: int) -> None:
         if self.state.landing is None and candidate_id != self.state.root_id:
             self._ledger.write(r.Voided(self._ledger.now, candidate_id))

@@ -8,6 +8,7 @@ import pwd
 import re
 import signal
 import subprocess
+import time
 import zlib
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -177,6 +178,13 @@ def write_loose(git_dir: Path, kind: str, text: str | bytes) -> str:
     except OSError as error:
         raise GitFailed(f"can't write an object: {error}") from None
     return oid
+
+
+def write_stand_in(git_dir: Path, tree: str, parents: Sequence[str]) -> str:
+    """A commit that never leaves this repository. Nothing that it names is looked up."""
+    links = f"tree {tree}\n" + "".join(f"parent {parent}\n" for parent in dict.fromkeys(parents))
+    who = f"Tollgate <tollgate@localhost> {int(time.time())} +0000"
+    return write_loose(git_dir, "commit", f"{links}author {who}\ncommitter {who}\n\nA speculative merge\n")
 
 
 def read_loose(git_dir: Path, kind: str, oid: bytes) -> bytes | None:

@@ -5,7 +5,6 @@ import contextlib
 import functools
 import re
 import time
-from collections import OrderedDict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -14,16 +13,14 @@ import pygit2
 from pygit2.enums import RepositoryOpenFlag
 
 from tollgate.base.config import Repo
-from tollgate.git.command import GitFailed, read_loose, write_loose
-from tollgate.git.reader import ObjectReader
+from tollgate.git.command import GitFailed, read_loose, write_loose, write_stand_in
+from tollgate.git.reader import TreeReader
 from tollgate.git.signing import Signer
 
 MOST_TEXT = 200
 CACHED_OBJECTS = 1000
 # Each rebuild of the chain asks the same of every queued commit.
 CACHED_FACTS = 100_000
-# A change's trees are read when it is approved, and again when it is first merged, which may be hours later.
-CACHED_TREE_BYTES = 64 * 2**20
 # Python has codecs of these names, which git does not know. They take quadratic time.
 _NO_CHARACTER_SETS = ("punycode", "idna")
 _DATE = re.compile(rb"\s*(\d{1,20}) [+-](\d\d)(\d\d)")
@@ -70,20 +67,24 @@ class Commit(NamedTuple):
             return text.decode(errors="replace")
 
 
+class _Facts(NamedTuple):
+    tree: str
+    parents: tuple[str, ...]
+    is_own: bool
+
+
 class Objects:
     def __init__(self, git_dir: Path, repo: Repo) -> None:
         self._git_dir = git_dir
         self._committer = repo.committer_name, repo.committer_email
         self._signer = Signer(repo.signing_key) if repo.signing_key else None
-        self._reader = ObjectReader(git_dir)
+        self._reader = TreeReader(git_dir)
         # It only reads refs. `reader.py` says why it must open no pack.
         self._refs: pygit2.Repository | None = None
         # The last error that damage may explain.
         self.suspect = ""
         self.commit = functools.lru_cache(CACHED_OBJECTS)(self._read_commit)
-        self._parents = functools.lru_cache(CACHED_FACTS)(lambda oid: self.commit(oid).parents)
-        self.is_own = functools.lru_cache(CACHED_FACTS)(self._is_own)
-        self._trees, self._tree_bytes = OrderedDict[bytes, bytes](), 0
+        self._facts = functools.lru_cache(CACHED_FACTS)(self._read_facts)
 
     def close(self) -> None:
         """Lets go of the repository's files, until the next read."""
@@ -105,10 +106,10 @@ class Objects:
             return str(found.target) if found else None
 
     def tree_of(self, commit: str) -> str:
-        return self.commit(commit).tree
+        return self._facts(commit).tree
 
     def parents_of(self, commit: str) -> list[str]:
-        return list(self._parents(commit))
+        return list(self._facts(commit).parents)
 
     def message_of(self, commit: str) -> str:
         found = self.commit(commit)
@@ -126,9 +127,9 @@ class Objects:
         found = self.commit(commit)
         return found.decode(found.author.partition(b"<")[2].partition(b">")[0].strip())
 
-    def _is_own(self, commit: str) -> bool:
+    def is_own(self, commit: str) -> bool:
         """Whether its committer has the gate's address."""
-        return f"<{self._committer[1]}>".encode() in self.commit(commit).committer
+        return self._facts(commit).is_own
 
     def author_date_of(self, commit: str) -> bytes:
         """All that follows the address. Now, if that is past the year 9999, or its zone is a day or more."""
@@ -153,15 +154,11 @@ class Objects:
             return self._reader.read([oid])[0]
 
     def read_tree(self, oid: bytes) -> bytes:
-        """Git is asked last, since the event loop stands still until it answers."""
-        if oid not in self._trees:
-            self._trees[oid] = read_loose(self._git_dir, "tree", oid) or self.read(oid)
-            self._tree_bytes += len(self._trees[oid])
-        self._trees.move_to_end(oid)
-        content = self._trees[oid]
-        while self._tree_bytes > CACHED_TREE_BYTES:
-            self._tree_bytes -= len(self._trees.popitem(last=False)[1])
-        return content
+        try:
+            return self._reader.read_tree(oid)
+        except GitFailed:
+            with self._noting_damage():
+                raise
 
     def write_blob(self, content: bytes) -> bytes:
         return bytes.fromhex(write_loose(self._git_dir, "blob", content))
@@ -177,6 +174,11 @@ class Objects:
         self.size_of(*map(bytes.fromhex, (tree, *parents)))
         signature = self._signature(at)
         return self._write_commit(tree, parents, signature, signature, message.encode(errors="replace"))
+
+    def write_base(self, tree: str, parent: str, selects: str, at: float) -> str:
+        """A commit for a job to compare with. The caller has just read both, so neither is looked up."""
+        signature, message = self._signature(int(at)), f"A base that selects {selects}\n"
+        return self._write_commit(tree, [parent], signature, signature, message.encode())
 
     def write_authored(self, tree: str, parent: str, author: bytes, message: bytes) -> str:
         """`author` is a whole header's value. It and `message` are written as they are."""
@@ -196,9 +198,7 @@ class Objects:
         return write_loose(self._git_dir, "commit", self._signer.sign(content))
 
     def write_speculative(self, tree: str, parents: Sequence[str]) -> str:
-        """A commit that never leaves this mirror. Nothing that it names is looked up."""
-        signature = b"Tollgate <tollgate@localhost> %d +0000" % time.time()
-        return self._write_commit(tree, parents, signature, signature, b"A speculative merge\n")
+        return write_stand_in(self._git_dir, tree, parents)
 
     def write_tag(self, name: str, commit: str, message: str) -> str:
         tagger = self._signature().decode()
@@ -208,7 +208,13 @@ class Objects:
 
     def _read_commit(self, oid: str) -> Commit:
         with self._noting_damage():
-            return Commit.parse(self._reader.read([bytes.fromhex(oid)], b"commit")[0])
+            id = bytes.fromhex(oid)
+            content = read_loose(self._git_dir, "commit", id) or self._reader.read([id], b"commit")[0]
+            return Commit.parse(content)
+
+    def _read_facts(self, oid: str) -> _Facts:
+        commit = self.commit(oid)
+        return _Facts(commit.tree, commit.parents, f"<{self._committer[1]}>".encode() in commit.committer)
 
     def _write_commit(
         self, tree: str, parents: Sequence[str], author: bytes, committer: bytes, message: bytes

@@ -8,18 +8,22 @@ import hashlib
 import io
 import socket
 import subprocess
+import time
 import weakref
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from tollgate.git.command import GitFailed, environment
+from tollgate.git.command import GitFailed, environment, read_loose
 
 # So many fit in the smallest socket buffer, so asking never waits for the answers to be read.
 IDS_AT_ONCE = 64
 MOST_BYTES = 2**30
 # Damage can send git round a loop.
 SILENCE_SECONDS = 60.0
+CACHED_TREE_BYTES = 32 * 2**20
+RENEW_SECONDS = 60.0
 
 
 class WrongContent(GitFailed):
@@ -101,6 +105,43 @@ class ObjectReader:
             if isinstance(error, OSError):
                 raise WrongContent(f"git failed while reading object {ids[0].hex()}: {error}") from None
             raise
+
+
+class TreeReader(ObjectReader):
+    """It remembers the last trees, and asks git only for one that is packed."""
+
+    def __init__(self, git_dir: Path) -> None:
+        super().__init__(git_dir)
+        self._trees, self._tree_bytes = OrderedDict[bytes, bytes](), 0
+        self._renewed_at = time.monotonic()
+
+    def renew(self) -> None:
+        """Closes it now and then, for an owner that is not told when packs are deleted."""
+        if time.monotonic() > self._renewed_at + RENEW_SECONDS:
+            self._renewed_at = time.monotonic()
+            self.close()
+
+    def read_tree(self, id: bytes) -> bytes:
+        if (content := self._trees.get(id)) is not None:
+            self._trees.move_to_end(id)
+            return content
+        content = self._trees[id] = read_loose(self._git_dir, "tree", id) or self.read([id], b"tree")[0]
+        self._tree_bytes += len(content)
+        while self._tree_bytes > CACHED_TREE_BYTES:
+            self._tree_bytes -= len(self._trees.popitem(last=False)[1])
+        return content
+
+    def read_all(self, ids: Sequence[bytes], most_bytes: int) -> dict[bytes, tuple[bytes, bytes]] | None:
+        """The kind and content of each. None if they are larger than that together, or one is missing."""
+        found = {id: (b"tree", self._trees[id]) for id in ids if id in self._trees}
+        others = [id for id in ids if id not in found]
+        headers = list(filter(None, self.headers(others)))
+        size = sum(each.size for each in headers) + sum(len(content) for _, content in found.values())
+        if len(headers) < len(others) or size > most_bytes:
+            return None
+        for id, header, content in zip(others, headers, self.read(others), strict=True):
+            found[id] = header.kind, content
+        return found
 
 
 class _CatFile:

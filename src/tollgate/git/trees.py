@@ -9,8 +9,10 @@ from typing import NamedTuple
 
 SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
-_ENTRY = re.compile(rb"[0-7]+ [^\0]+\0.{20}", re.S)
+_ENTRY = re.compile(rb"[0-7]++ [^\0]++\0.{20}", re.S)
 _SLICE = re.compile(rb"(?:%s){1,5000}+" % _ENTRY.pattern, re.S)
+# A smaller tree is one slice for certain.
+NARROW_BYTES = 2**16
 # Parsing a slice costs about as much as so many searches in it.
 SEARCHES_PER_PARSE = 30
 
@@ -119,21 +121,24 @@ def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> 
     """Every file and directory that differs, a directory before what it holds."""
     pending = [(b"", old, new)]
     while pending:
-        prefix, *ids = pending.pop()
+        prefix, old, new = pending.pop()
         below = []
-        for before, after in _unlike_slices(*(read_tree(id) if id else b"" for id in ids)):
-            removed, added = by_name(before - after), by_name(after - before)
-            for name in sorted(removed.keys() | added.keys()):
-                sides = removed.get(name, ABSENT), added.get(name, ABSENT)
-                yield Difference(prefix + name, name, *sides)
-                old, new = (side.id if stat.S_ISDIR(side.mode) else b"" for side in sides)
+        for before, after in _unlike_slices(old and read_tree(old), new and read_tree(new)):
+            removed, added = by_name(before), by_name(after)
+            for name in sorted(removed | added):
+                was, now = removed.get(name, ABSENT), added.get(name, ABSENT)
+                yield Difference(prefix + name, name, was, now)
+                old, new = was.id * (was.mode == stat.S_IFDIR), now.id * (now.mode == stat.S_IFDIR)
                 if old != new:
                     below.append((prefix + name + b"/", old, new))
         pending += reversed(below)
 
 
 def _unlike_slices(before: bytes, after: bytes) -> Iterator[tuple[set[bytes], set[bytes]]]:
-    """The entries of two trees, a range of names at a time, so that no step is long in a wide directory."""
+    """`unlike_entries`, a range of names at a time, so that no step is long in a wide directory."""
+    if len(before) < NARROW_BYTES > len(after):
+        yield unlike_entries(before, after)
+        return
     contents, starts = (before, after), [0, 0]
     while any(ends := [_slice_end(*each) for each in zip(contents, starts, strict=True)]):
         pieces = [content[start:end] for content, start, end in zip(contents, starts, ends, strict=True)]
@@ -149,7 +154,8 @@ def _unlike_slices(before: bytes, after: bytes) -> Iterator[tuple[set[bytes], se
             longer = slices[1 - shorter]
             del longer[bisect_right(longer, _place(slices[shorter][-1]), key=_place) :]
         starts = [start + sum(map(len, entries)) for start, entries in zip(starts, slices, strict=True)]
-        yield set(slices[0]), set(slices[1])
+        old, new = map(set, slices)
+        yield old - new, new - old
 
 
 def unlike_entries(before: bytes, after: bytes) -> tuple[set[bytes], set[bytes]]:
@@ -157,7 +163,7 @@ def unlike_entries(before: bytes, after: bytes) -> tuple[set[bytes], set[bytes]]
     removed, added, left, right = set[bytes](), set[bytes](), 0, 0
     while (old := _ENTRY.match(before, left)) and (new := _ENTRY.match(after, right)):
         if old[0] == new[0]:
-            alike = _last_boundary(before, left, left + _common_bytes(before, left, after, right)) - left
+            alike = _last_boundary(before, left, left + common_bytes(before, left, after, right)) - left
             left, right = left + alike, right + alike
             continue
         places = (b"", b"") if old[0][:-20] == new[0][:-20] else (_place(old[0]), _place(new[0]))
@@ -172,7 +178,7 @@ def unlike_entries(before: bytes, after: bytes) -> tuple[set[bytes], set[bytes]]
     return removed - added, added - removed
 
 
-def _common_bytes(before: bytes, left: int, after: bytes, right: int) -> int:
+def common_bytes(before: bytes, left: int, after: bytes, right: int) -> int:
     """How many are the same, from these two places on."""
     least, most = 0, len(before) - left
     tried = most

@@ -19,6 +19,7 @@ from tollgate.coordinator.leadership.making_way import (
     Stranded,
 )
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
+from tollgate.coordinator.merging.rehearsal import keep_rehearsing
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.follower import Follower
 from tollgate.runtime.notifier import Notifier
@@ -88,6 +89,9 @@ class Election:
         while True:
             config, folder = self._context.config, self._context.folder
             following = [self._follower.run(), follow_as_standby(config, folder, self._store)]
+            following.append(
+                keep_rehearsing(self._follower.state, self._context.mirror, self._context.merger)
+            )
             if config.repo.dry_run:
                 following.append(RestoreNotes(folder, dry_run=True).follow_as_standby(self._store))
             await self._lead(

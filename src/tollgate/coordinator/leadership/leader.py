@@ -89,7 +89,7 @@ class Leader:
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
-        self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool)
+        self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
         make_outbox, make_pins = (DryRunOutbox, DryRunPins) if config.repo.dry_run else (Outbox, QueuePins)
         self._outbox = make_outbox(engine, archive, mirror, origin, lander_is_due)
         self._pins = pins = make_pins(engine, origin, self._outbox, kept)

@@ -1,9 +1,9 @@
 """Turns candidates into real merges, and gives each build its base."""
 
 import asyncio
+import contextlib
 import functools
 from collections.abc import Callable, Iterator, Mapping
-from weakref import WeakValueDictionary
 
 import structlog
 
@@ -21,8 +21,9 @@ from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
+from tollgate.git.merge.in_memory import FileMerge
 from tollgate.git.merge.merge_tree import Conflicted
-from tollgate.git.merge.merger import Merged, Merger
+from tollgate.git.merge.merger import REMEMBERED_CONFLICTS, Merged, Merger, OnlyPlanned, Planned
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns
@@ -31,12 +32,13 @@ log = structlog.get_logger()
 
 RETRY_SECONDS = 1.0
 # The chain can only be merged in order. Scouts don't depend on each other, and must not hold it up.
-# They have many lanes, so that some merge in memory while the others wait for git.
+# They have many lanes, so that some go on while the others wait for git.
 SCOUT_LANES = 6
 # A merge that nothing builds or branches from is not saved, but for one in so many, from which the others
 # are made again.
 SAVED_EVERY = 64
 FEW_MERGES = 500
+FEW_AT_ONCE, MOST_AT_ONCE = 32, 400
 # After a failover, the workers of an older scout have its tree.
 FETCH_SECONDS = 30.0
 
@@ -60,15 +62,15 @@ class Assembler:
         self.main_known = asyncio.Event()
         self._generation = mirror.generation
         self._merged: dict[int, Merged] = {}
-        # Where each lane has got to. These may not be saved.
-        self._in_hand: WeakValueDictionary[int, Merged] = WeakValueDictionary()
-        self._last_kept, self._turns = FEW_MERGES, Turns()
-        self._locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
+        self._under_way: dict[int, asyncio.Event] = {}
+        self._last_kept, self._at_once, self._turns = FEW_MERGES, MOST_AT_ONCE, Turns()
         self._afterwards: dict[int, list[Callable[[], None]]] = {}
         self._chain_lane = Lanes(1, self._serve)
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self.on_record = functools.partial(on_record, archive)
         self._rivals = ConflictFinder(mirror, merger, self.on_record)
+        # By change, and the versions of the files in which it conflicts.
+        self._rivals_of: dict[tuple[int | None, tuple[FileMerge, ...]], tuple[int, ...]] = {}
         self._bases = JobBases(self._state, mirror, merger, self.saved_tree)
         self.probes = Probes(engine, mirror, merger, self._bases, self.on_record, self.require_main)
         self.coverage = Coverage(self._state, archive, mirror, merger)
@@ -87,28 +89,35 @@ class Assembler:
         """Call together with telling the gate, with no wait in between."""
         if self._generation != self._mirror.generation:
             self._generation, self._merged = self._mirror.generation, {}
-            self._in_hand.clear()
         self._main = main
         if not (root := self._merged.get(self._state.root_id)) or root.heads != (main.history,):
-            self._merged[self._state.root_id] = self._merger.start_from(main.history)
+            self._merged[self._state.root_id] = self._merger.start_from(main.history, root)
         if len(self._merged) > 2 * self._last_kept:
             self._let_go()
         self.main_known.set()
 
     def _let_go(self) -> None:
-        """Of the merges that nothing will be built on, so that the mirror may delete them."""
-        candidates, needed = self._state.candidates, set[int]()
-        for build in self._state.live():
+        """Of the merges that lead to no live build and to no landing, so that the mirror may delete them.
+
+        A chain that was cut is void only once its suspect has failed, which may be dozens of chains later.
+        """
+        state, candidates = self._state, self._state.candidates
+        needed = {state.root_id}
+        for build in state.live():
             id = build.candidate
             while id in candidates and id not in needed:
                 needed.add(id)
-                id = 0 if id in self._merged else candidates[id].parent or 0
+                id = 0 if candidates[id].landed and id in self._merged else candidates[id].parent or 0
         self._merged = {
             id: merged
             for id, merged in self._merged.items()
-            if id in needed or (id in candidates and not candidates[id].void)
+            if id in needed or (id in candidates and self._may_land(candidates[id]))
         }
         self._last_kept = max(len(self._merged), FEW_MERGES)
+
+    def _may_land(self, candidate: Candidate) -> bool:
+        builds = () if candidate.void or candidate.landed else self._state.chain_builds(candidate)
+        return any(build.state == "passed" for build in builds)
 
     def assemble(self, candidate_id: int, then: Callable[[], None] | None = None) -> None:
         """One that no build waits for is as urgent as its place in the queue."""
@@ -120,8 +129,11 @@ class Assembler:
             lane = self._scout_lane if {build.kind for build in builds} == {"scout"} else self._chain_lane
             lane.add(min((build.priority for build in builds), default=place), candidate_id)
 
-    async def tree_of(self, candidate_id: int, *, in_background: bool = False) -> str | None:
-        """Merges what is missing above the candidate, then itself. None if it conflicts or is not wanted."""
+    async def tree_of(self, candidate_id: int, lanes: Lanes | None = None) -> str | None:
+        """Merges what is missing above the candidate, then itself. None if it conflicts or is not wanted.
+
+        Each wait takes long in a busy loop, so the next jobs of `lanes` are merged along with it.
+        """
         self.require_main()
         candidate = self._state.candidates.get(candidate_id)
         if candidate is None:
@@ -129,96 +141,159 @@ class Assembler:
         if candidate.probe:
             builds = self._state.builds_of(candidate)
             return await self.probes.tree_of(builds[0], candidate.probe) if builds else None
-        if self._abandoned(candidate) and not self._known(candidate):
-            return None
-        merged, steps = self._path_to(candidate)
-        while merged and steps:
-            step = steps.pop()
-            lock = self._locks.setdefault(step.id, asyncio.Lock())
-            # While this lane waits, another may get further along the same path.
-            waits = lock.locked()
-            async with lock:
-                # In a storm, a second failure makes the rest of the first one's merges pointless.
-                if self._abandoned(candidate):
-                    return None
-                if waits:
-                    steps.append(step)
-                else:
-                    with self._engine.faults.contained(f"the merge of change {step.change}"):
-                        if not (merged := self._known(step) or await self._merge(merged, step)):
-                            return None
-                    self._in_hand[step.id] = merged
-                    if step.depth % SAVED_EVERY == 0 or step.branches > 1 or self._is_awaited(step):
-                        self._save(step, merged)
-            if await self._turns.take(in_background=in_background) or waits:
-                merged = self._caught_up(merged, steps)
-                # Main may have gone further than that.
-                if steps and steps[-1].landed and not candidate.void:
-                    merged, steps = self._path_to(candidate)
-        if merged and candidate.id not in self._merged:
-            self._save(candidate, merged)
-        if merged and merged.tree != candidate.tree:
+        unusual = None
+        while not (merged := self._merged.get(candidate.id)):
+            start, steps = self._path_to(candidate)
+            # In a storm, a second failure makes the rest of the first one's merges pointless.
+            if not start or self._abandoned(candidate):
+                return None
+            if start in self._under_way:
+                await self._under_way[start].wait()
+            elif steps[0] is not unusual:
+                others = map(self._state.candidates.get, lanes.next_up(self._at_once) if lanes else ())
+                made = await self._merge_routine([candidate, *filter(None, others)])
+                unusual = None if steps[0].id in made else steps[0]
+            else:
+                with self._claims() as claim, self._engine.faults.contained(_work_of(steps[0])):
+                    claim(steps[0])
+                    if not await self._merge(self._merged[start], steps[0]):
+                        return None
+        if merged.tree != candidate.tree:
             self._engine.submit(Gate.assembled, candidate_id, merged.tree)
-        return merged.tree if merged else None
+        return merged.tree
 
     def require_main(self) -> Main:
         if main := self.main:
             return main
         raise Unavailable("main has not been read from the origin yet")
 
-    def _path_to(self, candidate: Candidate) -> tuple[Merged | None, list[Candidate]]:
-        """The nearest merge at or above it, and the steps from there, last first."""
-        steps: list[Candidate] = []
-        while not (merged := self._known(candidate)):
-            steps.append(candidate)
-            if not (parent := self._state.candidates.get(candidate.parent or 0)):
-                return None, []
-            candidate = parent
-        return merged, steps
-
-    def _caught_up(self, merged: Merged, steps: list[Candidate]) -> Merged:
-        """Drops the steps that another lane has made meanwhile. It has left a merge every so often."""
-        place = len(steps)
-        while (place := place - 1) >= max(0, len(steps) - SAVED_EVERY):
-            if further := self._known(steps[place]):
-                merged = further
-                del steps[place:]
-        return merged
-
     def saved_tree(self, candidate_id: int) -> str | None:
         merged = self._merged.get(candidate_id)
         return merged.tree if merged else None
 
-    def _known(self, candidate: Candidate) -> Merged | None:
-        return self._merged.get(candidate.id) or self._in_hand.get(candidate.id)
+    def _path_to(self, candidate: Candidate) -> tuple[int | None, list[Candidate]]:
+        """The nearest candidate at or above it that is saved or being merged, and the steps from there."""
+        steps: list[Candidate] = []
+        while candidate.id not in self._merged and candidate.id not in self._under_way:
+            steps.append(candidate)
+            if not (parent := self._state.candidates.get(candidate.parent or 0)):
+                return None, []
+            candidate = parent
+        return candidate.id, steps[::-1]
 
-    def _save(self, candidate: Candidate, merged: Merged) -> None:
-        self._merger.save(merged)
-        self._merged.setdefault(candidate.id, merged)
+    @contextlib.contextmanager
+    def _claims(self) -> Iterator[Callable[[Candidate], None]]:
+        """Whoever needs a candidate that is claimed waits until the end."""
+        claimed, ended = list[int](), asyncio.Event()
+
+        def claim(candidate: Candidate) -> None:
+            claimed.append(candidate.id)
+            self._under_way[candidate.id] = ended
+
+        try:
+            yield claim
+        finally:
+            for id in claimed:
+                del self._under_way[id]
+            ended.set()
+
+    async def _merge_routine(self, wanted: list[Candidate]) -> set[int]:
+        """Goes towards these, as far as one call of the merger does. Returns the candidates that it made."""
+        plans, to_save = dict[int, tuple[Candidate, Planned]](), set[Planned]()
+        with self._claims() as claim:
+            for target in wanted:
+                if len(plans) >= self._at_once or target.probe or self._abandoned(target):
+                    continue
+                start, steps = self._path_to(target)
+                onto = plans[start][1].future if start and start in plans else self._merged.get(start or 0)
+                for step in steps[: self._at_once - len(plans)]:
+                    plan = await self._plan(onto, step) if onto else None
+                    if not plan or step.id in self._under_way:
+                        break
+                    claim(step)
+                    plans[step.id], onto = (step, plan), plan.future
+                if not onto and len(steps) > self._at_once:
+                    # The others lie further down the same chain.
+                    break
+            ends = {each.id for each in wanted} | (plans.keys() - {step.parent for step, _ in plans.values()})
+            for step, plan in plans.values():
+                if step.id in ends or _is_landmark(step) or self._is_awaited(step):
+                    to_save.add(plan)
+            await self._merger.make([plan for _, plan in plans.values()], to_save)
+            made = {id for id, (_, plan) in plans.items() if plan.future.tree}
+            # What is planned behind a step that fails is planned in vain.
+            is_wasteful = 2 * len(made) + FEW_AT_ONCE < len(plans)
+            self._at_once = (
+                2 * len(made) + FEW_AT_ONCE if is_wasteful else min(2 * self._at_once, MOST_AT_ONCE)
+            )
+            for step, plan in plans.values():
+                if step.id in made:
+                    self._note(step, plan.future, is_saved=plan.is_saved)
+            for step, plan in plans.values():
+                if plan.conflict and (rivals := self._known_rivals(step, plan.conflict)) is not None:
+                    self._engine.submit(Gate.conflicted, step.id, plan.conflict.paths, rivals)
+            return made
 
     def _is_awaited(self, candidate: Candidate) -> bool:
-        return any(build.state == "waiting" for build in self._state.builds_of(candidate))
+        return bool(candidate.builds) and any(b.state == "waiting" for b in self._state.builds_of(candidate))
+
+    async def _plan(self, onto: Merged, candidate: Candidate) -> Planned | None:
+        """None if anything is amiss, which `_merge` then finds too."""
+        change = self._state.changes.get(candidate.change or 0)
+        with (
+            contextlib.suppress(Unavailable),
+            self._engine.faults.contained(None),
+            contextlib.suppress(OnlyPlanned),
+        ):
+            if change and not candidate.broken and self._merger.has(change.commit):
+                history, shared, objection = await self._examine(onto, candidate, change)
+                if not objection:
+                    return await self._merger.plan(onto, change.commit, history, shared=shared)
+        return None
 
     async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
-        main, change = self.require_main(), self._state.changes.get(candidate.change or 0)
+        """One step of any kind, by itself."""
+        change = self._state.changes.get(candidate.change or 0)
         if candidate.broken or change is None:
             return None
         if not self._merger.has(change.commit) and await self._kept.gone([change]):
             self._engine.submit(Gate.conflicted, candidate.id, (), (), GONE_COMMIT)
             return None
-        # A void candidate may lack what has landed since, so main is no ancestor of it.
-        history, shared = (None, None) if candidate.void else (main.history, self._shared(candidate, change))
-        if shared is not None and (why := await self.coverage.objection(change, onto, main, shared)):
-            self._engine.submit(Gate.conflicted, candidate.id, (), (), why)
+        history, shared, objection = await self._examine(onto, candidate, change)
+        if objection:
+            self._engine.submit(Gate.conflicted, candidate.id, (), (), objection)
             return None
         result = await self._merger.merge(onto, change.commit, history, shared=shared)
-        self.merges += 1
-        if isinstance(result, Conflicted):
+        if isinstance(result, Merged):
+            self._note(candidate, result, is_saved=True)
+            return result
+        if (rivals := self._known_rivals(candidate, result)) is None:
             rivals = await self._find_rivals(onto, candidate, change, result)
-            self._engine.submit(Gate.conflicted, candidate.id, result.paths, rivals)
-            return None
-        self._engine.submit(Gate.assembled, candidate.id, result.tree)
-        return result
+        self._engine.submit(Gate.conflicted, candidate.id, result.paths, rivals)
+        return None
+
+    async def _examine(
+        self, onto: Merged, candidate: Candidate, change: Change
+    ) -> tuple[str | None, set[str] | None, str | None]:
+        """The merger's `main` and `shared`, and why the change must not be merged."""
+        main = self.require_main()
+        if candidate.void:
+            # It may lack what has landed since, so main is no ancestor of it.
+            return None, None, None
+        shared = self._shared(candidate, change)
+        return main.history, shared, await self.coverage.objection(change, onto, main, shared)
+
+    def _note(self, candidate: Candidate, merged: Merged, *, is_saved: bool) -> None:
+        self.merges += 1
+        if is_saved:
+            self._merged.setdefault(candidate.id, merged)
+        self._engine.submit(Gate.assembled, candidate.id, merged.tree)
+
+    def _known_rivals(self, candidate: Candidate, conflict: Conflicted) -> tuple[int, ...] | None:
+        """The search may take seconds, and each rebuild of the chain meets the same conflicts again."""
+        changes, rivals = self._state.changes, self._rivals_of.get((candidate.change, conflict.files))
+        unlanded = {id for id in rivals or () if id in changes and changes[id].state != "merged"}
+        return rivals if self._ahead(candidate, unlanded) == unlanded else None
 
     async def _find_rivals(
         self, onto: Merged, candidate: Candidate, change: Change, conflict: Conflicted
@@ -228,20 +303,27 @@ class Assembler:
             return ()
         _, *above = state.lineage(candidate, state.root.depth)
         ahead = [state.changes[each.change or 0] for each in reversed(above)]
-        return await self._rivals.find(change, conflict.paths, onto, main, ahead)
+        rivals = await self._rivals.find(change, conflict.paths, onto, main, ahead)
+        if len(self._rivals_of) > REMEMBERED_CONFLICTS:
+            self._rivals_of.clear()
+        if conflict.files:
+            self._rivals_of[change.id, conflict.files] = rivals
+        return rivals
 
     def _shared(self, candidate: Candidate, change: Change) -> set[str]:
         """The change's commits that the changes ahead of it in this candidate have brought already."""
-        state = self._state
-        holders = {id for commit in change.covers for id in state.holders.get(commit, ())}
-        ahead, shared = {id for id in holders if state.changes[id].place < change.place}, set[str]()
-        for above in state.lineage(candidate, state.root.depth):
-            if not ahead:
-                break
-            if above.change in ahead:
-                ahead.remove(above.change)
-                shared.update(state.changes[above.change].covers)
-        return shared
+        changes = self._state.changes
+        holders = {id for commit in change.covers for id in self._state.holders.get(commit, ())}
+        earlier = {id for id in holders if changes[id].place < change.place}
+        return {commit for id in self._ahead(candidate, earlier) for commit in changes[id].covers}
+
+    def _ahead(self, candidate: Candidate, changes: set[int]) -> set[int]:
+        """Those that the candidate adds to main."""
+        found, lineage = set[int](), self._state.lineage(candidate, self._state.root.depth)
+        while len(found) < len(changes) and (above := next(lineage, None)):
+            if above.change in changes:
+                found.add(above.change)
+        return found
 
     async def keep_merging(self) -> None:
         await self.main_known.wait()
@@ -252,7 +334,9 @@ class Assembler:
         await self._turns.take(in_background=in_background)
         try:
             with self._engine.faults.contained("the making of a tree"):
-                if not await self.tree_of(candidate_id, in_background=in_background):
+                if not await self.tree_of(
+                    candidate_id, self._scout_lane if in_background else self._chain_lane
+                ):
                     self.give_up(candidate_id)
             for call in self._afterwards.pop(candidate_id, ()):
                 call()
@@ -279,37 +363,32 @@ class Assembler:
             return self.probes.base_of(build)
         return await self._bases.base_of(build, tree, self.require_main())
 
-    def steps_to(self, trees: Mapping[int, str]) -> list[tuple[str, str]]:
-        """Pairs of a parent's tree and a tree, parents first, that lead to these candidates' trees."""
-        candidates, seen = self._state.candidates, set[int]()
-        steps = (
-            step for id, tree in trees.items() for step in self._differences_to(candidates[id], tree, seen)
-        )
-        return [step[1:] for step in sorted(steps)]
+    def steps_to(self, trees: Mapping[int, str], is_sent: Callable[[str], bool]) -> list[tuple[str, str]]:
+        """Pairs of an earlier tree and a tree, in order, from those that are sent to these candidates'."""
+        candidates, seen = self._state.candidates, set(trees)
+        ways = (self._way_to(candidates[id], tree, is_sent, seen) for id, tree in trees.items())
+        return [step[1:] for step in sorted(step for way in ways for step in way)]
 
-    def _differences_to(
-        self, candidate: Candidate, tree: str, seen: set[int]
+    def _way_to(
+        self, candidate: Candidate, tree: str, is_sent: Callable[[str], bool], seen: set[int]
     ) -> Iterator[tuple[int, str, str]]:
-        """Each saved tree on the way from the nearest one that is built, with its depth and the one above it.
-
-        Workers have most of that one already. Scouts that branch from one place share the way to it.
-        """
+        """Its steps, each with its depth. They stop so often that any later build has a sent tree near it."""
         depth = candidate.depth
         while parent := self._state.candidates.get(candidate.parent or 0):
             if merged := self._merged.get(parent.id):
-                yield depth, merged.tree, tree
-                if parent.builds or parent.id in seen or parent is self._state.root:
-                    return
-                seen.add(parent.id)
-                depth, tree = parent.depth, merged.tree
+                is_end = parent.id in seen or parent.landed or not parent.parent or is_sent(merged.tree)
+                if is_end or _is_landmark(parent):
+                    yield depth, merged.tree, tree
+                    if is_end:
+                        return
+                    seen.add(parent.id)
+                    depth, tree = parent.depth, merged.tree
             candidate = parent
         yield depth, tree, tree
 
     def give_up(self, candidate_id: int) -> None:
-        candidate = self._state.candidates.get(candidate_id)
-        for build in self._state.builds_of(candidate) if candidate else ():
-            if build.state == "waiting":
-                self._engine.submit(Gate.build_lost, build.id, "its tree could not be made again", None)
+        if (candidate := self._state.candidates.get(candidate_id)) and self._is_awaited(candidate):
+            self._engine.submit(Gate.not_assembled, candidate_id)
 
     async def back_off(self, error: Unavailable) -> None:
         self.trouble = f"can't prepare builds: {error}"
@@ -317,7 +396,14 @@ class Assembler:
         if isinstance(error, GitFailed):
             # If an object has gone missing, merging again writes it again.
             self._merged = {id: each for id, each in self._merged.items() if id == self._state.root_id}
-            self._in_hand.clear()
             self._merger.forget()
             self._bases.forget()
         await asyncio.sleep(RETRY_SECONDS)
+
+
+def _is_landmark(candidate: Candidate) -> bool:
+    return candidate.depth % SAVED_EVERY == 0 or candidate.branches > 1
+
+
+def _work_of(candidate: Candidate) -> str:
+    return f"the merge of change {candidate.change}"

@@ -7,6 +7,7 @@ became ready while the last one was packed, and no build waits for the base of a
 import asyncio
 import heapq
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -22,13 +23,21 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import Turns
 
 MOST_AT_ONCE = 200
-# From one batch to the next. Each costs two runs of git and a request from each cell, however few it holds.
+# From one batch to the next. Each costs a request from each cell, and a whole copy of the widest folders.
 LEAST_GAP_SECONDS = 0.08
 
 
 class Dispatcher:
-    def __init__(self, engine: Engine, merger: Merger, assembler: Assembler, executor: Executor) -> None:
-        self._engine, self._state = engine, engine.state
+    def __init__(
+        self,
+        engine: Engine,
+        merger: Merger,
+        assembler: Assembler,
+        executor: Executor,
+        is_sent: Callable[[str], bool],
+    ) -> None:
+        """`is_sent`: whether the next batch need not repeat this tree."""
+        self._engine, self._state, self._is_sent = engine, engine.state, is_sent
         self._merger, self._assembler, self._executor = merger, assembler, executor
         # Both are by build. A build's later dispatch, as for a new priority, replaces its earlier one.
         self._due: dict[int, Dispatch] = {}
@@ -105,7 +114,7 @@ class Dispatcher:
     async def _start(self, batch: list[ReadyBuild]) -> None:
         if live := [each for each in batch if each.build.live]:
             trees = {each.build.candidate: each.dispatch.tree for each in live}
-            await self._executor.start(live, self._assembler.steps_to(trees))
+            await self._executor.start(live, self._assembler.steps_to(trees, self._is_sent))
 
     def _retry(self, dispatch: Dispatch) -> None:
         if build := self._state.builds.get(dispatch.build):

@@ -119,8 +119,8 @@ class JobBases:
         objects, true_base = self._mirror.objects, self._true_base(build)
         if base == true_base:
             return (base,)
-        tree, message, at = objects.tree_of(base), "A base that selects tests\n", int(build.planned_at)
-        made = self._made[build.id] = objects.write_commit(tree, [true_base], message, at=at)
+        made = objects.write_base(objects.tree_of(base), true_base, "tests", build.planned_at)
+        self._made[build.id] = made
         return made, true_base
 
     def _true_base(self, build: Build) -> str:

@@ -21,6 +21,9 @@ class Lanes:
         heapq.heappush(self._waiting, (priority, job))
         self._added.notify()
 
+    def next_up(self, count: int) -> list[int]:
+        return [job for _, job in heapq.nsmallest(count, self._waiting)]
+
     async def run(self) -> None:
         ordinary = (self._lane(lambda _: True) for _ in range(self._count))
         await race(*ordinary, self._lane(lambda priority: priority < min(self._under_way, default=priority)))

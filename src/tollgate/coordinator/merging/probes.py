@@ -101,7 +101,7 @@ class Probes:
             if isinstance(result := await merger.merge(merged, commit), Conflicted):
                 self._engine.submit(Gate.conflicted, build.candidate, result.paths)
                 return None
-            merger.save(merged := result)
+            merged = result
         base = await self._bases.base_of_probe(build, probe, merged.tree, self._main())
         made = self._made[build.id] = _Made(merged, base)
         self._engine.submit(Gate.assembled, build.candidate, merged.tree)

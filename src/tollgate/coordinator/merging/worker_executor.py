@@ -30,7 +30,7 @@ class WorkerExecutor(Pool):
         self._publisher, self._require_main = publisher, require_main
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
-        """All are packed at once, since each pack costs two runs of git."""
+        """All are packed at once, so that like trees are stored as deltas."""
         wanted = [(dispatch.tree, *bases) for dispatch, _, bases in builds]
         await self._publisher.publish(self._require_main(), steps, wanted)
         for dispatch, build, bases in builds:

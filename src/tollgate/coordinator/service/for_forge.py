@@ -114,5 +114,4 @@ class CommitsForForge:
         merged = await self._merger.merge(self._merger.start_from(main.history), commit, main.history)
         if isinstance(merged, Conflicted):
             return None
-        self._merger.save(merged)
         return merged.tree

@@ -40,6 +40,9 @@ class Follower:
         """A standby of a gate with an empty queue reads a store that other gates share less often."""
         return IDLE_REST_FACTOR if self._is_shared and self._copy and not self._copy[0].queue else 1
 
+    def state(self) -> State | None:
+        return self._copy[0] if self._copy else None
+
     async def run(self) -> NoReturn:
         while True:
             await asyncio.sleep(FOLLOW_SECONDS * self.rest_factor)

@@ -7,19 +7,15 @@ behind it. Git reads none in a bare repository, so it runs in a work tree that h
 import asyncio
 import tempfile
 from dataclasses import dataclass
-from itertools import islice
 from pathlib import Path
 from weakref import WeakValueDictionary, finalize
 
 from tollgate.git.command import GitFailed, environment, git
+from tollgate.git.merge.in_memory import ATTRIBUTES
+from tollgate.git.merge.routine import differ_in_attributes
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.trees import differences
 from tollgate.runtime.folders import remove_folder
 
-NAME = b".gitattributes"
-# A larger change is assumed to touch them, and git looks.
-MOST_COMPARED = 1000
-REMEMBERED = 100_000
 _EMPTY_TREE = "4b825dc642cb6eb9a060e54bf8d69288fbee4904"
 
 
@@ -47,17 +43,10 @@ class AttributeFiles:
         # The last tree that was looked at, and `MODE ID` for each of its files. The next is compared with it.
         self.tree, self._files = _EMPTY_TREE, dict[bytes, bytes]()
         self._work_trees: WeakValueDictionary[bytes, WorkTree] = WeakValueDictionary()
-        self._touched: dict[tuple[bytes, bytes], bool] = {}
 
-    def after(self, attributes: Attributes, old: bytes, new: bytes) -> Attributes:
-        """What a future with `attributes` has, once the difference between these trees is applied to it."""
-        if (old, new) not in self._touched:
-            if len(self._touched) > REMEMBERED:
-                self._touched.clear()
-            changed = differences(self._mirror.objects.read_tree, old, new)
-            names = [each.name for each in islice(changed, MOST_COMPARED)]
-            self._touched[old, new] = NAME in names or len(names) == MOST_COMPARED
-        return Attributes() if self._touched[old, new] else attributes
+    def after(self, attributes: Attributes, old: str, new: str) -> Attributes:
+        """Those of the tree `new`, given those of `old`."""
+        return Attributes() if differ_in_attributes(self._mirror.objects.read_tree, old, new) else attributes
 
     async def work_tree(self, attributes: Attributes, tree: str) -> WorkTree:
         """`tree` has these `attributes`, and is on disk."""
@@ -70,7 +59,7 @@ class AttributeFiles:
         return await self._check_out(b"")
 
     async def _list(self, tree: str) -> bytes:
-        options = ("-r", "-z", "--no-renames", self.tree, tree, "--", f":(glob)**/{NAME.decode()}")
+        options = ("-r", "-z", "--no-renames", self.tree, tree, "--", f":(glob)**/{ATTRIBUTES.decode()}")
         fields = (await self._mirror.git("diff-tree", *options)).split(b"\0")[:-1]
         for summary, path in zip(fields[::2], fields[1::2], strict=True):
             _, mode, _, id, status = summary.split()

@@ -8,22 +8,22 @@ at the same path and under the same attribute files.
 
 import bisect
 import contextlib
-import hashlib
 import re
 from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from tollgate.git.merge import attributes
+from tollgate.git.reader import object_id
 from tollgate.git.trees import unlike_entries
 
-# A larger change would hold up the event loop.
+ATTRIBUTES = b".gitattributes"
+# A larger change would hold up the merges behind it.
 MOST_DIRECTORIES = 200
 MOST_ENTRIES = 50_000
 MOST_TREE_BYTES = 2**20
 CACHED_ENTRIES = 500_000
 REMEMBERED = 100_000
-# Of the files that git has merged. They stay on disk for as long as they are remembered.
+# Of the files that git has merged.
 REMEMBERED_FILE_BYTES = 2**26
 
 # `MODE NAME<NUL>ID`, as it stands in a tree. Git rewrites any other mode when it merges.
@@ -44,10 +44,7 @@ class Draft(NamedTuple):
 
     id: bytes
     entries: Entries
-
-    @property
-    def content(self) -> bytes:
-        return b"".join(self.entries.values())
+    content: bytes
 
 
 Drafts = dict[Path, Draft]
@@ -60,13 +57,16 @@ class NeedsGit(Exception):
 
 
 class TrivialMerges:
-    def __init__(self, read_tree: Callable[[bytes], bytes], bytes_on_disk: Callable[[bytes], int]) -> None:
-        self._read_tree, self._bytes_on_disk = read_tree, bytes_on_disk
+    def __init__(
+        self, read_tree: Callable[[bytes], bytes], write_file: Callable[[bytes, bytes], None]
+    ) -> None:
+        """`write_file` takes an id and its content."""
+        self._read_tree, self._write_file = read_tree, write_file
         self._trees: dict[bytes, Entries] = {}
         self._cached_entries = 0
         self._differences: dict[tuple[bytes, bytes], list[tuple[bytes, bytes, bytes]]] = {}
-        # Each result's entry and size, the last used last.
-        self._files, self._file_bytes = OrderedDict[FileMerge, tuple[bytes, int]](), 0
+        # Each result's entry and content, the last used last.
+        self._files, self._file_bytes = OrderedDict[FileMerge, tuple[bytes, bytes | None]](), 0
 
     def merge(self, base: bytes, ours: bytes, theirs: bytes, drafts: Drafts) -> tuple[bytes, Drafts]:
         """Takes tree ids, and the parts of `ours` that are not on disk. Returns the same of the result."""
@@ -80,7 +80,7 @@ class TrivialMerges:
             nonlocal directories, size
             draft = drafts.get(path)
             entries = (draft.entries if draft and draft.id == ours else self._entries(ours)).copy()
-            rules, misplaced = (*rules, entries.get(attributes.NAME, b"")), []
+            rules, misplaced = (*rules, entries.get(ATTRIBUTES, b"")), []
             changed = self._difference(base, theirs)
             directories, size = directories + 1, size + len(entries) + len(changed)
             if directories > MOST_DIRECTORIES or size > MOST_ENTRIES:
@@ -95,8 +95,7 @@ class TrivialMerges:
                 elif not all(each.startswith(_FILE) for each in versions):
                     raise NeedsGit
                 elif (file := ((*path, name), versions, rules)) in self._files:
-                    entries[name] = self._files[file][0]
-                    self._files.move_to_end(file)
+                    entries[name] = self._recall(file)
                 else:
                     unknown.append(file)
                 if not new:
@@ -108,7 +107,7 @@ class TrivialMerges:
             if misplaced:
                 entries = _put_in_place(entries, misplaced)
             content = b"".join(entries.values())
-            made[path] = Draft(hashlib.sha1(b"tree %d\0%s" % (len(content), content)).digest(), entries)
+            made[path] = Draft(object_id(b"tree", content), entries, content)
             return made[path].id
 
         tree = merge_directory((), (), base, ours, theirs)
@@ -116,30 +115,35 @@ class TrivialMerges:
             raise NeedsGit(unknown)
         return tree, drafts | made
 
-    def learn(self, files: list[FileMerge], tree: bytes) -> None:
-        """`tree` is what git made of the merge that raised with these `files`."""
+    def _recall(self, file: FileMerge) -> bytes:
+        self._files.move_to_end(file)
+        entry, content = self._files[file]
+        if content is not None:
+            # A sweep may have taken it.
+            self._write_file(entry[-20:], content)
+        return entry
+
+    def learn(self, files: list[FileMerge], tree: bytes, read_made: Callable[[bytes], bytes | None]) -> None:
+        """`tree` is what git made of the merge that raised with these `files`.
+
+        `read_made` gives a file's content, or None if it came from the origin.
+        """
         for file in files:
             entry = tree
             with contextlib.suppress(NeedsGit, KeyError):
                 for name in file[0]:
                     entry = self._entries(entry[-20:])[name]
-                if file not in self._files:
-                    self._files[file] = entry, (size := self._bytes_on_disk(entry[-20:]))
-                    self._file_bytes += size
+                self._files[file] = entry, (content := read_made(entry[-20:]))
+                self._file_bytes += len(content or b"")
         while len(self._files) > REMEMBERED or self._file_bytes > REMEMBERED_FILE_BYTES:
-            self._file_bytes -= self._files.popitem(last=False)[1][1]
-
-    @property
-    def files(self) -> list[str]:
-        """The ids of those that later merges may use."""
-        return [entry[-20:].hex() for entry, _ in self._files.values()]
+            self._file_bytes -= len(self._files.popitem(last=False)[1][1] or b"")
 
     def keep(self, id: bytes, entries: Entries) -> None:
         """Saves reading this tree from disk."""
         if self._cached_entries > CACHED_ENTRIES:
             self._trees, self._cached_entries = {}, 0
+        self._cached_entries += len(entries) * (id not in self._trees)
         self._trees[id] = entries
-        self._cached_entries += len(entries)
 
     def _entries(self, id: bytes) -> Entries:
         if id not in self._trees:

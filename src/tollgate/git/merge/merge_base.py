@@ -28,15 +28,14 @@ class MergeBases:
         # Main's recent commits, with the serial of the first main to hold each. None is here without
         # all its descendants in main.
         self._landed: dict[str, int] = {}
-        self._parents: dict[str, list[str]] = {}
         self._latest: dict[frozenset[str], list[str]] = {}
 
     async def follow(self, main: str) -> None:
-        """Call with the present `Main.history`."""
-        if main == self._tip:
+        """Call with the present `Main.history`. A merge that a landing has overtaken has an older one."""
+        if main in self._mains:
             return
         async with self._turn:
-            if main == self._tip:
+            if main in self._mains:
                 return
             between, tip = self._mirror.ancestry.between, self._tip
             moved = await between([main], [tip], limit=RECENT_COMMITS) if tip else {}
@@ -76,7 +75,7 @@ class MergeBases:
             return None
         own, pending, forks = {commit}, [commit], set()
         while pending:
-            if not (parents := self._parents_of(pending.pop())):
+            if not (parents := self._mirror.objects.parents_of(pending.pop())):
                 return None
             for parent in parents:
                 if parent in held or self.is_recent(parent, main):
@@ -92,17 +91,11 @@ class MergeBases:
     async def _latest_of(self, forks: frozenset[str]) -> list[str]:
         """Those that no other contains. A change that merged main into itself has several forks."""
         if forks not in self._latest:
+            if len(self._latest) > REMEMBERED:
+                self._latest.clear()
             self._latest[forks] = await self._mirror.ancestry.independent(forks)
         return self._latest[forks]
 
     @property
     def _tip(self) -> str | None:
         return next(reversed(self._mains), None)
-
-    def _parents_of(self, commit: str) -> list[str]:
-        if commit not in self._parents:
-            if len(self._parents) > REMEMBERED:
-                self._parents.clear()
-                self._latest.clear()
-            self._parents[commit] = self._mirror.objects.parents_of(commit)
-        return self._parents[commit]

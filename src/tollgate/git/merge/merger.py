@@ -1,100 +1,169 @@
-"""Speculative merges. Most are trivial and made in memory, and only those that get built reach the disk."""
+"""Speculative merges. Most are routine and made many at a time, and few reach the disk."""
 
-from collections.abc import Collection, Sequence, Set
+import contextlib
+from collections.abc import Collection, Container, Sequence, Set
 from dataclasses import dataclass, field
 from weakref import WeakSet
 
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.attributes import AttributeFiles, Attributes
-from tollgate.git.merge.in_memory import Drafts, FileMerge, NeedsGit, TrivialMerges
+from tollgate.git.merge.in_memory import FileMerge
 from tollgate.git.merge.merge_base import MergeBases
-from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Attempt, Conflicted, MergeProcesses
+from tollgate.git.merge.merge_process import Attempt
+from tollgate.git.merge.merge_tree import MOST_CONFLICTS, Conflicted, MergeProcesses
+from tollgate.git.merge.routine import Outcome, RoutineMerges, Step
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.runtime.sidecar import SidecarLost
 
 MOST_HEADS = 32
-REMEMBERED_COMMITS = 200_000
+REMEMBERED_CONFLICTS = 10_000
 
 
 @dataclass(eq=False)
 class Merged:
     """A future of main. Once saved, its objects stay on disk for as long as someone holds this."""
 
+    # Empty while it is only planned.
     tree: str
     # Its history is that of these commits together.
     heads: tuple[str, ...]
     # The latest `Main.history` in it.
     main: str
     generation: int
-    drafts: Drafts = field(default_factory=dict)
     attributes: Attributes = field(default_factory=Attributes)
+
+
+@dataclass(eq=False)
+class Planned:
+    """A merge with one known base. `Merger.make` fills in its `future`, or its `conflict`, or neither."""
+
+    onto: Merged
+    base: str
+    commit: str
+    future: Merged
+    is_saved: bool = False
+    conflict: Conflicted | None = None
+    # As in an `Outcome`.
+    files: tuple[FileMerge, ...] = ()
+
+
+class OnlyPlanned(Exception):
+    """The question needs the future's tree."""
 
 
 class Merger:
     def __init__(self, mirror: Mirror) -> None:
         self._mirror, self._objects = mirror, mirror.objects
-        self._git = MergeProcesses(mirror)
+        self._git, self._routine = MergeProcesses(mirror), mirror.maintenance.sidecar(RoutineMerges)
         self.close = self._git.close
         self._saved: WeakSet[Merged] = WeakSet()
         mirror.maintenance.in_use["merges"] = lambda: [id for m in self._saved for id in (m.tree, *m.heads)]
         mirror.maintenance.in_use["attributes"] = lambda: [self._attributes.tree]
-        mirror.maintenance.in_use["merged files"] = lambda: self._trivial.files
         # How many merges git had to make.
         self.by_git = 0
         self.forget()
 
     def forget(self) -> None:
         """Drops all that assumes an object to be on disk."""
-        self._generation, self._sweeps = self._mirror.generation, self._mirror.maintenance.sweeps
-        self._forks = MergeBases(self._mirror)
-        self._trivial = TrivialMerges(self._objects.read_tree, self._bytes_on_disk)
-        self._attributes = AttributeFiles(self._mirror)
-        self._trees: dict[str, bytes] = {}
-        self._fetched: set[str] = set()
-        # Two futures differ in few directories, so most of what a merge gives is on disk already.
-        self._written: set[bytes] = set()
+        self._generation = self._mirror.generation
+        self._forks, self._attributes = MergeBases(self._mirror), AttributeFiles(self._mirror)
+        # A change that conflicts is tried again in each rebuild of the chain.
+        self._conflicts: dict[tuple[FileMerge, ...], Conflicted] = {}
+        self._routine.drop()
 
     def has(self, commit: str) -> bool:
-        """Whether the mirror has it. No sweep takes what came from the origin."""
         self._forget_if_dropped()
-        if commit not in self._fetched and self._mirror.maintenance.from_origin.kind(commit) == "commit":
-            self._fetched.add(commit)
-        return commit in self._fetched or self._mirror.has(commit)
+        return self._mirror.has_fetched(commit) or self._mirror.has(commit)
 
     async def require(self, commit: str) -> None:
         if not self.has(commit):
             await self._mirror.require([commit])
 
-    def start_from(self, main: str) -> Merged:
-        """Takes a `Main.history`."""
+    def start_from(self, main: str, landed: Merged | None = None) -> Merged:
+        """Takes a `Main.history`, and the future that it may have been."""
         merged = Merged(self._objects.tree_of(main), (main,), main, self._mirror.generation)
-        self.save(merged)
-        return merged
+        if landed and (landed.tree, landed.generation) == (merged.tree, merged.generation):
+            merged.attributes = landed.attributes
+        return self._hold(merged)
+
+    async def plan(
+        self, onto: Merged, commit: str, main: str | None = None, *, shared: Set[str] | None = None
+    ) -> Planned | None:
+        """Of a `merge`, onto a future that may itself be only planned. None if git must find the base."""
+        self._check(onto)
+        await self.require(commit)
+        if main:
+            await self._forks.follow(main)
+        history = main or onto.main
+        base = await self._forks.base(commit, history, shared if main else None)
+        future = Merged("", (*_heads(onto, history), commit), history, onto.generation)
+        return Planned(onto, base, commit, future) if base else None
+
+    async def make(self, plans: Sequence[Planned], to_save: Container[Planned]) -> None:
+        """Makes those that are routine. Each goes onto a saved future, or onto that of an earlier one."""
+        numbers, tree_of = {each.future: number for number, each in enumerate(plans)}, self._objects.tree_of
+        steps = []
+        for each in plans:
+            work_tree = each.onto.attributes.work_tree
+            onto = numbers.get(each.onto, each.onto.tree), work_tree.path if work_tree else None
+            sides = each.base, tree_of(each.base), each.commit, tree_of(each.commit)
+            steps.append(Step(*onto, *sides, each in to_save))
+        for each, outcome in zip(plans, await self._run(steps), strict=False):
+            self._check(future := each.future)
+            future.tree, each.is_saved, each.files = outcome.tree, outcome.is_saved, outcome.files
+            if not outcome.tree:
+                each.conflict = self._conflicts.get(outcome.files)
+                continue
+            self.by_git += bool(outcome.files)
+            # Those of `onto` may have become fewer.
+            future.heads = (*_heads(each.onto, future.main), each.commit)
+            if not outcome.alters_attributes:
+                future.attributes = each.onto.attributes
+            if outcome.is_saved:
+                self._hold(future)
+
+    async def _run(self, steps: Sequence[Step]) -> list[Outcome]:
+        with contextlib.suppress(SidecarLost):
+            while steps:
+                sweeps = self._mirror.maintenance.sweeps
+                outcomes = await self._routine.call(RoutineMerges.run, steps, sweeps)
+                # Or else it may have relied on objects that nobody held.
+                if sweeps == self._mirror.maintenance.sweeps:
+                    return outcomes
+        return []
 
     async def merge(
         self, onto: Merged, commit: str, main: str | None = None, *, shared: Set[str] | None = None
     ) -> Merged | Conflicted:
-        """Merges the approved `commit` into a future that lacks it.
+        """Merges the approved `commit` into a saved future that lacks it, and saves the result.
 
         `main` is the present `Main.history`. All of it must be in `onto`'s tree already. Making it an
         ancestor gives the right merge base to a change that was written on top of a landing.
         `shared`: the commits of `commit` that `onto` holds and `main` does not. None if that is unknown.
         """
-        self._check(onto)
-        await self.require(commit)
-        if main:
-            await self._forks.follow(main)
         history, squashes = main or onto.main, self._mirror.squashes
-        base = await self._forks.base(commit, history, shared if main else None)
-        self._check(onto)
-        heads, bases = (*onto.heads, history) if history != onto.main else onto.heads, [base] if base else []
-        if not base and squashes.is_history(history):
+        heads, bases = _heads(onto, history), list[str]()
+        if plan := await self.plan(onto, commit, main, shared=shared):
+            had_attributes = onto.attributes.work_tree
+            await self.make([plan], [plan])
+            if plan.files and not (had_attributes or plan.conflict):
+                await self._attributes.work_tree(onto.attributes, onto.tree)
+                await self.make([plan], [plan])
+            if plan.is_saved or plan.conflict:
+                return plan.conflict or plan.future
+            bases = [plan.base]
+        elif squashes.is_history(history):
             bases = await squashes.stand_ins(await squashes.merge_bases(commit, heads, history), history)
-            self._check(onto)
-        result = await self._merge_trees(onto, commit, bases, heads)
+        result = await self._merge_by_git(onto, commit, bases, heads)
         if isinstance(result, Conflicted):
-            return result
-        tree, drafts, attributes = result
-        return Merged(tree, (*heads, commit), history, onto.generation, drafts, attributes)
+            return self._remembered(result, plan.files) if plan and plan.files and result.paths else result
+        attributes = self._attributes.after(onto.attributes, onto.tree, result)
+        return self._hold(Merged(result, (*heads, commit), history, onto.generation, attributes))
+
+    def _remembered(self, conflict: Conflicted, files: tuple[FileMerge, ...]) -> Conflicted:
+        if len(self._conflicts) > REMEMBERED_CONFLICTS:
+            self._conflicts.clear()
+        return self._conflicts.setdefault(files, Conflicted(conflict.paths, files))
 
     async def lacks(self, onto: Merged, commits: Collection[str], main: str) -> str | None:
         """One of `commits` that is neither in `onto` nor in `main`, the present `Main.history`."""
@@ -132,7 +201,7 @@ class Merger:
 
     async def from_base(self, base: str, onto: Merged, theirs: str) -> Attempt:
         """Git's merge of any commit into a future, as if `base` were their only merge base."""
-        self.save(onto)
+        self.require_made(onto)
         write, tree_of = self._objects.write_speculative, self._objects.tree_of
         if tree_of(theirs) == onto.tree:
             return Attempt(True, onto.tree, ())
@@ -145,22 +214,21 @@ class Merger:
         return await self._git.merge(ours, theirs, await self._attributes.none())
 
     async def _attempt(self, future: Merged, ours: str, theirs: str) -> Attempt:
-        self.save(future)
+        self.require_made(future)
         work_tree = await self._attributes.work_tree(future.attributes, future.tree)
         return await self._git.merge(ours, theirs, work_tree)
 
-    def save(self, merged: Merged) -> None:
-        """Call before git or a worker needs its tree."""
+    def require_made(self, future: Merged) -> None:
+        self._check(future)
+        if not future.tree:
+            raise OnlyPlanned
+
+    def _hold(self, merged: Merged) -> Merged:
         self._check(merged)
-        for draft in merged.drafts.values():
-            if draft.id not in self._written:
-                self._objects.write_tree(draft.content)
-                self._written.add(draft.id)
-                self._trivial.keep(draft.id, draft.entries)
-        merged.drafts = {}
         if len(merged.heads) > MOST_HEADS:
             merged.heads = (self._objects.write_speculative(merged.tree, merged.heads),)
         self._saved.add(merged)
+        return merged
 
     def _forget_if_dropped(self) -> None:
         if self._generation != self._mirror.generation:
@@ -169,59 +237,30 @@ class Merger:
 
     def _check(self, merged: Merged) -> None:
         self._forget_if_dropped()
-        if self._sweeps != self._mirror.maintenance.sweeps:
-            self._sweeps = self._mirror.maintenance.sweeps
-            self._written.clear()
-        if len(self._trees) + len(self._fetched) > REMEMBERED_COMMITS:
-            self._trees, self._fetched = {}, set()
         if merged.generation != self._generation:
             raise GitFailed("the mirror has dropped its merges")
-
-    def _bytes_on_disk(self, blob: bytes) -> int:
-        """Nothing, if it came from the origin."""
-        path = self._mirror.git_dir / "objects" / blob[:1].hex() / blob[1:].hex()
-        return 512 * path.stat().st_blocks if path.exists() else 0
-
-    def _tree_of(self, commit: str) -> bytes:
-        if commit not in self._trees:
-            self._trees[commit] = bytes.fromhex(self._objects.tree_of(commit))
-        return self._trees[commit]
 
     async def _require_tree(self, side: str) -> None:
         """Git 2.39 takes a missing root tree for an empty one, and the merge would delete every file."""
         await self._mirror.require_tree(side)
 
-    async def _merge_trees(
+    async def _merge_by_git(
         self, onto: Merged, commit: str, bases: Sequence[str], heads: tuple[str, ...]
-    ) -> tuple[str, Drafts, Attributes] | Conflicted:
+    ) -> str | Conflicted:
         """With no `bases`, git looks for them. Several are stand-ins, from which neither side descends."""
-        base = bases[0] if len(bases) == 1 else None
-        ours, theirs, files = bytes.fromhex(onto.tree), self._tree_of(commit), list[FileMerge]()
-        if base:
-            try:
-                tree, drafts = self._trivial.merge(self._tree_of(base), ours, theirs, onto.drafts)
-                return (
-                    tree.hex(),
-                    drafts,
-                    self._attributes.after(onto.attributes, self._tree_of(base), theirs),
-                )
-            except NeedsGit as obstacle:
-                files = obstacle.files
-        self.save(onto)
+        self.require_made(onto)
         self.by_git += 1
+        theirs = self._objects.tree_of(commit)
         # Git 2.39 can't be told a merge base, so our side is a commit with the base as its only parent.
         stand_in = self._objects.write_speculative(onto.tree, bases or heads)
-        other = self._objects.write_speculative(theirs.hex(), bases) if len(bases) > 1 else commit
+        other = self._objects.write_speculative(theirs, bases) if len(bases) > 1 else commit
         await self._require_tree(onto.tree)
         result = await self.by_attributes_of(onto, stand_in, other)
-        await self._require_tree(onto.tree)
-        # The check is slow, and a clean merge of a file that both sides edited shows that git read theirs.
-        if isinstance(result, Conflicted) or not files:
-            await self._require_tree(theirs.hex())
+        for side in (onto.tree, theirs):
+            await self._require_tree(side)
         self._check(onto)
-        if isinstance(result, Conflicted):
-            return result
-        self._trivial.learn(files, bytes.fromhex(result))
-        # If only files stood in the way, nothing was renamed, and the change's own difference is known.
-        old, new = (self._tree_of(base), theirs) if base and files else (ours, bytes.fromhex(result))
-        return result, {}, self._attributes.after(onto.attributes, old, new)
+        return result
+
+
+def _heads(onto: Merged, main: str) -> tuple[str, ...]:
+    return onto.heads if main == onto.main else (*onto.heads, main)

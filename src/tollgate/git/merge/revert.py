@@ -59,7 +59,7 @@ async def hidden_conflict(mirror: Mirror, merger: Merger, commit: str, onto: Mer
     objects = mirror.objects
     if not (objects.is_own(commit) and _OWN_MESSAGE.search(objects.commit(commit).message)):
         return None
-    merger.save(onto)
+    merger.require_made(onto)
     ours = objects.write_speculative(onto.tree, objects.parents_of(commit))
     plain = await merger.without_attributes(ours, commit)
     if plain.is_clean or isinstance(await merger.by_attributes_of(onto, ours, commit), Conflicted):
@@ -101,7 +101,7 @@ async def _merge_all(merger: Merger, change: Change, merged: Merged, commits: Se
         result = await merger.merge(merged, commit)
         if isinstance(result, Conflicted):
             raise Conflict(f"git can't tell change {change.id} from what it merged: revert it by hand")
-        merger.save(merged := result)
+        merged = result
     return merged
 
 

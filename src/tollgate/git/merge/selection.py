@@ -131,7 +131,7 @@ async def write_showing(
     written, key = written or Written(), (base, frozenset(edits.items()))
     if key not in written.commits:
         edited = await start.write_edited(edits, written.folders)
-        written.commits[key] = objects.write_commit(edited, [base], "A base that selects tests\n", at=int(at))
+        written.commits[key] = objects.write_base(edited, base, "tests", at)
         written.edits += len(edits)
     return written.commits[key]
 
@@ -178,7 +178,7 @@ async def write_widest(
         else await narrow.write_edited(dict.fromkeys(folders, ABSENT))
     )
     edited = await Folders(objects, bytes.fromhex(cleared)).write_edited(kept)
-    return objects.write_commit(edited, [base], "A base that selects whole folders\n", at=int(at))
+    return objects.write_base(edited, base, "whole folders", at)
 
 
 async def write_base(
@@ -279,4 +279,4 @@ async def _write_child(
     objects: Objects, base: str, edits: Mapping[bytes, Entry], whose: str, at: float
 ) -> str:
     edited = await Folders(objects, bytes.fromhex(objects.tree_of(base))).write_edited(edits)
-    return objects.write_commit(edited, [base], f"A base that selects the tests of {whose}\n", at=int(at))
+    return objects.write_base(edited, base, f"the tests of {whose}", at)

@@ -53,7 +53,7 @@ class UndoneWork:
             return None
         if (bases := await self._bases(commit, main, ahead)).real == bases.gates:
             return None
-        self._merger.save(onto := onto or self._merger.start_from(main.history))
+        self._merger.require_made(onto := onto or self._merger.start_from(main.history))
         advice = Advice(self._mirror, commit, forks)
         if has_merged and (paths := await self._blind.edits(commit, forks, main.history, onto.tree, bases)):
             return await advice.after_blind_merge(paths)

@@ -14,6 +14,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.git.command import GitFailed, git, init_bare
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import OriginDown, Remote
+from tollgate.git.objects import CACHED_FACTS
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
 
@@ -58,6 +59,8 @@ class Fetcher:
         # They came in large packs, and no ref of the mirror may lead to them yet.
         self._large: deque[str] = deque(maxlen=KEPT_LARGE)
         self._unfetched: list[str] = []
+        # By commit: the generation of the mirror that was seen to have it.
+        self._seen_in: dict[str, int] = {}
         self._failed = Notifier()
 
     async def fetch(self, commits: Iterable[str]) -> Problems:
@@ -67,7 +70,7 @@ class Fetcher:
         for count, commit in enumerate(dict.fromkeys(commits), 1):
             if not _is_full_id(commit):
                 problems[commit] = TollgateError("commit must be a full id: 40 lower-case hex digits")
-            elif not (kind := self._from_origin.kind(commit)):
+            elif not (kind := self._kind(commit)):
                 arrivals[commit] = self._arrivals.get(commit) or self._ask_for(commit)
             elif kind != "commit":
                 problems[commit] = _not_a_commit(commit, kind)
@@ -170,7 +173,7 @@ class Fetcher:
     async def _non_commits(self, fetched: list[str]) -> Problems:
         problems = {}
         for commit in fetched:
-            if not (kind := self._from_origin.kind(commit)):
+            if not (kind := self._kind(commit)):
                 await self._maintenance.repair()
                 raise GitFailed(f"the mirror can't read {commit}, which it has just fetched")
             if kind != "commit":
@@ -178,7 +181,16 @@ class Fetcher:
         return problems
 
     def has(self, commit: str) -> bool:
-        return _is_full_id(commit) and self._from_origin.kind(commit) == "commit"
+        """No sweep takes what came from the origin, so git is not asked twice."""
+        is_known = self._seen_in.get(commit) == self._maintenance.generation
+        return is_known or (_is_full_id(commit) and self._kind(commit) == "commit")
+
+    def _kind(self, id: str) -> str | None:
+        if len(self._seen_in) > CACHED_FACTS:
+            self._seen_in.clear()
+        if (kind := self._from_origin.kind(id)) == "commit":
+            self._seen_in[id] = self._maintenance.generation
+        return kind
 
     @contextlib.contextmanager
     def _quarantine(self, held: Iterable[str]) -> Iterator[Path]:

@@ -5,12 +5,14 @@
 
 import asyncio
 import contextlib
+import os
 import secrets
 import sys
 import time
 from collections.abc import Callable, Coroutine, Iterable
+from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import structlog
 
@@ -18,9 +20,11 @@ from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, git, init_bare, lock_files, matches_its_checksum
 from tollgate.git.objects import Objects
 from tollgate.runtime.folders import remove_folder
+from tollgate.runtime.sidecar import Sidecar
 from tollgate.runtime.tasks import Background
 
 log = structlog.get_logger()
+T = TypeVar("T")
 
 TIDY_SECONDS = 20.0
 MOST_PACKS = 30
@@ -28,6 +32,8 @@ MOST_PACKS = 30
 MOST_LOOSE = 20
 # Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted.
 MOST_WORK_BYTES = 2**28
+# The times of files lag behind the clock by less than this.
+TICK_SECONDS = 0.02
 
 
 class Maintenance:
@@ -50,6 +56,7 @@ class Maintenance:
         self._graph_chain = self.fetched / "objects/info/commit-graphs/commit-graph-chain"
         self._background = Background()
         self._sound_at = 0.0
+        self._sidecars: dict[object, Sidecar[Any]] = {}
 
     async def open(self) -> None:
         """Needs no origin. Drops the speculative merges of the last run."""
@@ -67,7 +74,13 @@ class Maintenance:
 
     async def close(self) -> None:
         await self._background.close()
+        for sidecar in self._sidecars.values():
+            await sidecar.close()
         self._let_go()
+
+    def sidecar(self, kind: Callable[[Path], T]) -> Sidecar[T]:
+        """The one of its kind, which works in `git_dir`. It starts anew whenever that is emptied."""
+        return self._sidecars.setdefault(kind, Sidecar(partial(kind, self.git_dir)))
 
     def start(self, work: Coroutine[Any, Any, None]) -> None:
         """`work` ends when the mirror closes."""
@@ -75,8 +88,8 @@ class Maintenance:
 
     def remove_partial_packs(self) -> None:
         """Git leaves one at each failed fetch, which would keep a full disk full."""
-        for partial in self.fetched.glob("objects/pack/tmp_*"):
-            partial.unlink(missing_ok=True)
+        for pack in self.fetched.glob("objects/pack/tmp_*"):
+            pack.unlink(missing_ok=True)
 
     async def require_graph(self) -> None:
         """For `Ancestry`. A graph that lacks the newest commits will do."""
@@ -158,6 +171,8 @@ class Maintenance:
     async def _start_over(self, *git_dirs: Path) -> None:
         """Empties them in one step, so that nothing reads a repository that is half deleted."""
         self.generation += 1
+        for sidecar in self._sidecars.values():
+            sidecar.drop()
         try:
             for git_dir in filter(Path.exists, git_dirs):
                 git_dir.rename(git_dir.with_name(f"discarded-{secrets.token_hex(4)}"))
@@ -185,6 +200,7 @@ class Maintenance:
             elif self._work_bytes() > max(MOST_WORK_BYTES, 2 * self._kept_bytes):
                 # It comes in the next round, by when whatever was under way has ended or is in use.
                 self._sweep_before = time.time()
+                await asyncio.sleep(TICK_SECONDS)
                 self.sweeps += 1
 
     async def _repack_fetched(self) -> None:
@@ -206,13 +222,15 @@ class Maintenance:
         """Deletes the older objects of `work` that nothing uses. `git prune` would walk all of history."""
         main = self.from_origin.ref(self.branch)
         tips = {tip for holder in self.in_use.values() for tip in holder()}
-        asked = "".join(f"{tip}\n" for tip in (*tips, *([f"^{main}"] if main else []))).encode()
+        asked = "".join(
+            f"{tip}\n" for tip in (*tips, *([f"^{main}", f"^{main}^{{tree}}"] if main else []))
+        ).encode()
         options = ("--objects", "--no-object-names", "--ignore-missing", "--stdin")
         used = set((await git(self.git_dir, "rev-list", *options, stdin=asked)).decode().split())
         for folder in self.git_dir.glob("objects/[0-9a-f][0-9a-f]"):
-            for path in folder.iterdir():
+            for path in list(os.scandir(folder)):
                 with contextlib.suppress(FileNotFoundError):
                     if folder.name + path.name not in used and path.stat().st_mtime < before:
-                        path.unlink()
+                        os.unlink(path)  # noqa: PTH108
             await asyncio.sleep(0)
         self._let_go()

@@ -63,7 +63,7 @@ class Mirror:
         self._remote = Remote(repo, maintenance, credentials)
         self.pace, self.rehearse_push = self._remote.pace, self._remote.rehearse_push
         self._fetcher = Fetcher(self._remote, maintenance, self._check_after)
-        self.next_unfetched = self._fetcher.next_unfetched
+        self.next_unfetched, self.has_fetched = self._fetcher.next_unfetched, self._fetcher.has
         self._refs_lock = asyncio.Lock()
         # By ref: what the origin has taken from us, and only `work` has.
         self._pushed: dict[str, str] = {}
@@ -133,7 +133,7 @@ class Mirror:
                     raise
                 await self._fetch_refs(refspecs, padded=padded)
             self._pins_are_stale &= not pins
-            return await self._current_main()
+            return await self.last_main()
 
     async def probe(self) -> None:
         """The least `refresh` that shows the mirror to work. It has the pins if their last fetch failed."""
@@ -314,7 +314,8 @@ class Mirror:
             updates = "".join(f"update {name} {oid}\n" for name, oid in refs.items()).encode()
             await git(self._fetched, "update-ref", "--stdin", stdin=updates, env=environment(DURABLE_REFS))
 
-    async def _current_main(self) -> Main:
+    async def last_main(self) -> Main:
+        """As of the last `refresh`."""
         if not (commit := self.ref(self.branch)):
             raise GitFailed("the mirror is being rebuilt")
         return await self.main_at(commit, self.ref(self.fence_ref))

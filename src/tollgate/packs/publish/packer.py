@@ -4,22 +4,14 @@ import io
 import tempfile
 from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from tollgate.git.command import GitFailed, Run
-from tollgate.packs.format import FRAME, VERSION
+from tollgate.packs.format import FRAME, VERSION, Added, Objects
 from tollgate.packs.transfer import chunks_of
 from tollgate.runtime.turns import Turns
 
-# Object ids with their paths, by which git finds good deltas.
-Objects = dict[bytes, bytes]
 # The repository's deltas are reused. A search for more would take far longer than it saves.
 _WALK = ("--revs", "--window=0")
-
-
-class Added(NamedTuple):
-    trees: Objects
-    files: Objects
 
 
 class Packer:

@@ -7,7 +7,7 @@ may hold its files name it. So no other build waits for it, and a new stream doe
 import hashlib
 from collections.abc import Callable, Iterable
 
-from tollgate.packs.publish.packer import Objects
+from tollgate.packs.format import Objects
 
 # A tree that adds more than this to its parent has a parcel.
 MOST_STREAMED_BYTES = 4 * 2**20

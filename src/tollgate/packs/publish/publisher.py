@@ -1,22 +1,25 @@
 """Packs the trees that the leader has merged, for cells to fetch."""
 
 import asyncio
+import contextlib
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from tollgate.base.config import Checkout
-from tollgate.base.errors import NotFound
+from tollgate.base.errors import NotFound, Unavailable
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import Credentials
+from tollgate.packs.format import Added, Objects
 from tollgate.packs.publish.added_content import AddedContent
-from tollgate.packs.publish.packer import Objects, Packer
+from tollgate.packs.publish.packer import Packer
 from tollgate.packs.publish.parcels import Parcel, divide
+from tollgate.packs.publish.small_packs import SmallPacks
 from tollgate.packs.publish.supplier import Supplier
 from tollgate.packs.ticket import Ticket
 from tollgate.packs.transfer import (
@@ -29,6 +32,7 @@ from tollgate.packs.transfer import (
     wants_fresh,
 )
 from tollgate.runtime.tokens import Tokens
+from tollgate.runtime.turns import Turns
 
 # A new machine downloads all of the present stream, so a longer one is closed.
 STREAM_BYTES = 32 * 2**20
@@ -70,7 +74,7 @@ class Publisher:
         credentials: Credentials | None = None,
     ) -> None:
         self._mirror = mirror
-        self._packer = Packer(mirror.git, mirror.scratch)
+        self._packer, self._small = Packer(mirror.git, mirror.scratch), mirror.maintenance.sidecar(SmallPacks)
         self._checkout = checkout or Checkout()
         self.supplier = Supplier(mirror, folder, tokens, self._checkout, credentials)
         self._sources = ResponseCache(self.supplier.answer)
@@ -101,6 +105,10 @@ class Publisher:
             wanted = {key: parent for key, parent in wanted.items() if not self._stream_with(*key)}
             if wanted:
                 await self._append(main, wanted)
+
+    def has(self, tree: str) -> bool:
+        """Whether the next pack can build on it."""
+        return (stream := self._growing_stream()) is not None and tree in stream.complete_at
 
     async def ticket(self, main: Main, tree: str, *bases: str, planned_at: float | None = None) -> Ticket:
         """Immediate for a tree that was published. `bases` are as in a ticket, and by default main."""
@@ -136,7 +144,7 @@ class Publisher:
 
     async def _append(self, main: Main, parents: dict[tuple[str, ...], str]) -> None:
         try:
-            stream = self._open_stream(main)
+            stream = self._growing_stream() or self._open_stream(main)
             complete = stream.complete_at
             tree_of = self._mirror.objects.tree_of
             # A base that the gate made is much like its true one, which comes after it.
@@ -159,12 +167,13 @@ class Publisher:
                     others[tree] = parent
                 else:
                     others[tree], nearest = nearest, main.tree if has_parcels else tree
-            objects, before = await self._divide(stream, others), stream.log.length
+            added, is_small = await self._added([(other, tree) for tree, other in others.items()])
+            objects, before = await self._divide(stream, others, added, is_small), stream.log.length
             for commit, tree in commits.items():
                 objects[commit.encode()] = b""
                 stream.parcels_of[commit] = stream.parcels_of.get(tree, set())
             if objects:
-                await stream.log.append(self._packer.listed(objects))
+                await stream.log.append(self._frame(objects, is_small))
         except OSError as error:
             raise GitFailed(f"can't store a pack: {error}") from None
         stream.sent.update(objects)
@@ -172,33 +181,55 @@ class Publisher:
         stream.last_main = main.tree
         stream.largest_pack = max(stream.largest_pack, stream.log.length - before)
 
-    async def _divide(self, stream: _Stream, others: dict[str, str]) -> Objects:
+    async def _added(self, pairs: list[tuple[str, str]]) -> tuple[list[Added], bool]:
+        """The second says whether it is little. After any trouble git is asked, which mends the mirror."""
+        with contextlib.suppress(Unavailable):
+            if (added := await self._small.call(SmallPacks.added, pairs)) is not None:
+                return added, True
+        return await self._packer.added(pairs), False
+
+    async def _frame(self, objects: Objects, is_small: bool) -> AsyncIterator[bytes]:
+        frame = None
+        with contextlib.suppress(Unavailable):
+            frame = await self._small.call(SmallPacks.frame, objects) if is_small else None
+        if frame:
+            yield frame
+        else:
+            async for chunk in self._packer.listed(objects):
+                yield chunk
+
+    async def _divide(
+        self, stream: _Stream, others: dict[str, str], all_added: list[Added], is_small: bool
+    ) -> Objects:
         """Returns what the stream lacks of these trees, and notes the parcels that have the rest."""
         objects: Objects = {}
-        known = self._parcels()
-        all_added = await self._packer.added([(other, tree) for tree, other in others.items()])
+        known, turns = self._parcels(), Turns()
         for (tree, other), added in zip(others.items(), all_added, strict=True):
             unsent = {
                 oid: path
                 for oid, path in added.files.items()
                 if oid not in stream.sent and oid not in objects
             }
-            files, parcels = divide(unsent, known.values(), self._mirror.objects.size_of)
+            files, parcels = (
+                (unsent, set()) if is_small else divide(unsent, known.values(), self._mirror.objects.size_of)
+            )
             objects |= files | {oid: path for oid, path in added.trees.items() if oid not in stream.sent}
             for parcel in parcels:
                 stream.new_parcels += parcel.name not in known
                 known[parcel.name] = stream.parcels[parcel.name] = parcel
             if parcels := parcels.union(stream.parcels_of.get(other, ())):
                 stream.parcels_of[tree] = parcels
+            await turns.take()
         return objects
 
     def _parcels(self) -> dict[str, Parcel]:
         return {name: parcel for stream in self._streams for name, parcel in stream.parcels.items()}
 
+    def _growing_stream(self) -> _Stream | None:
+        last = self._streams[-1] if self._streams else None
+        return last if last and not last.is_full and last.generation == self._mirror.generation else None
+
     def _open_stream(self, main: Main) -> _Stream:
-        for last in self._streams[-1:]:
-            if not last.is_full and last.generation == self._mirror.generation:
-                return last
         fresh = _Stream(PackStream(self._folder), self._epoch, main.tree, self._mirror.generation)
         self._streams = [*self._streams, fresh][-KEPT_STREAMS:]
         return fresh
