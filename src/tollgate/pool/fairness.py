@@ -1,7 +1,7 @@
 """One gate's part of a pool that several share. It does no I/O. See journal/several-gates.md.
 
-Every leader sees every worker, says what it wants in a `Claim`, and keeps two rules. While another gate
-waits, it starts nothing beyond its share. And it leaves room for a build of each gate that has waited longer.
+Every leader sees every worker, says what it wants in a `Claim`, and keeps two rules. It starts nothing
+once it holds its part. And it leaves room for one build of each gate whose turn comes before its own.
 Only fairness rests on them: a worker takes one order at a time, whoever sends it.
 """
 
@@ -16,7 +16,7 @@ from tollgate.core.model import LabelLimit
 from tollgate.pool.labels import as_abilities, labels_in, wanted_by_label
 from tollgate.pool.placement import Request
 from tollgate.pool.roster import Roster
-from tollgate.pool.stock import Worker
+from tollgate.pool.stock import Stock
 from tollgate.protocol.messages import ANY_WORKER, Claim, Need
 
 
@@ -38,6 +38,8 @@ class Fairness:
         self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share)
         # In workers.
         self._part = 0.0
+        # Those that it holds on machines that are drained or out of service, and so in nobody's part.
+        self._outside = 0
         # By gate and then by cell, and the latest for each gate.
         self._heard: dict[str, dict[str, Claim]] = {}
         self._others: dict[str, Claim] = {}
@@ -53,7 +55,7 @@ class Fairness:
 
     @property
     def notice(self) -> str | None:
-        most, live = self._builds * self._shards, self._roster.live
+        most, live = math.ceil(self._part), self._roster.live
         if self.claim.wanted.get(ANY_WORKER, 0) < most or most + self._shards > live:
             return None
         return f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
@@ -101,19 +103,23 @@ class Fairness:
 
     # For the scheduler.
 
-    def must_wait(self, held: int) -> bool:
-        return held > 0 and held >= self._part and any(claim.need for claim in self._others.values())
+    def has_its_part(self, held: int) -> bool:
+        return held - self._outside >= self._part and any(claim.wanted for claim in self._others.values())
 
-    def withheld(self) -> frozenset[Worker]:
-        own_turn = (self._need.since if self._need else math.inf, self.claim.gate)
-        stock = self._roster.stock()
+    def _is_owed(self, request: Request, held: int) -> bool:
+        return not held or held - self._outside + len(request.shards) <= self._part
+
+    def left_by_others(self, stock: Stock, request: Request, held: int) -> Stock:
+        """A build that its gate is not owed comes last, or it would start only to be cancelled."""
+        since = self._need.since if self._need else math.inf
+        own_turn = (not self._is_owed(request, held), since, self.claim.gate)
         for gate, claim in self._others.items():
-            if (need := claim.need) and (need.since, gate) < own_turn:
+            if (need := claim.need) and (not need.is_owed, need.since, gate) < own_turn:
                 for labels, count in need.groups:
                     able = stock.able_to(as_abilities(labels))
                     bays = (bay for bay in able.best_fits(1) if bay.machine.name not in need.avoid)
-                    stock = stock.after(list(islice(able.free_in(bays), count)))
-        return stock.withheld
+                    stock = self._roster.stock(stock.withheld.union(islice(able.free_in(bays), count)))
+        return stock
 
     def waits(self, request: Request, barred: Set[str], held: int) -> None:
         """Its most urgent build is within its part, and finds no workers."""
@@ -127,23 +133,24 @@ class Fairness:
             since=self._need.since if self._need else self._now,
             groups=tuple((labels_in(needs), len(shards)) for needs, shards in groups),
             avoid=frozenset(unfit.union(barred) if fits_outside(barred) else unfit),
-            is_owed=not held or held + len(request.shards) <= self._part,
+            is_owed=self._is_owed(request, held),
         )
         self._need = need if fits_outside(frozenset()) else None
 
-    def ends_wait(self) -> bool:
-        """Returns whether it had been waiting. Its next wait is behind every other gate's."""
-        had_need, self._need = self._need is not None, None
-        return had_need
+    def ends_wait(self) -> None:
+        """Its next wait is behind every other gate's."""
+        self._need = None
 
     # For the pool.
 
-    def revise(self, now: float, workers: int, drained: Set[str]) -> bool:
+    def revise(self, now: float, held: int, workers: int, drained: Set[str]) -> bool:
         """`workers` are those that its builds hold or wait for. Returns whether `claim` has changed."""
         self._divide()
         # A wrong clock must not put this gate ahead of those that already wait.
         self._now = max([now, *(each.need.since + 1e-3 for each in self._others.values() if each.need)])
-        wanted = self._by_label(min(workers, self._builds * self._shards))
+        self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
+        usable = max(math.ceil(self._part), held - self._outside)
+        wanted = self._by_label(max(0, min(workers - self._outside, usable)))
         claim = replace(self.claim, wanted=wanted, need=self._need, drained=frozenset(drained))
         if has_changed := claim != self.claim:
             self.claim = replace(claim, version=(claim.version[0], claim.version[1] + 1))
@@ -154,7 +161,8 @@ class Fairness:
         needs = ((gate, claim.need) for gate, claim in self._others.items())
         waits = ((gate, need.since) for gate, need in needs if need and need.is_owed)
         self._owed_seconds = {wait: self._owed_seconds.get(wait, 0) + seconds for wait in waits}
-        if held <= self._part or max(self._owed_seconds.values(), default=0) < self._patience:
+        excess = math.ceil(held - self._outside - self._part)
+        if excess <= 0 or max(self._owed_seconds.values(), default=0) < self._patience:
             return 0
         self._owed_seconds.clear()
-        return math.ceil(held - self._part)
+        return excess

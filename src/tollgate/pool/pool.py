@@ -168,8 +168,8 @@ class Pool:
             if self._fairness:
                 self._fairness.cut(cell)
 
-    def _share(self, fairness: Fairness) -> None:
-        if fairness.revise(time.time(), self._scheduler.wanted, self._drained):
+    def _share(self, fairness: Fairness, time_of_day: float) -> None:
+        if fairness.revise(time_of_day, self._scheduler.held, self._scheduler.wanted, self._drained):
             for cell in self._cell_names:
                 self._cells.claim(cell, fairness.claim)
         # Until it has heard of them all, its part seems smaller than it is.
@@ -180,14 +180,17 @@ class Pool:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            self._age_seconds += TICK_SECONDS
-            if self._age_seconds >= ROLL_CALL_SECONDS and not self._inbox:
-                self._unheard_cells.clear()
-            self._reconciler.tick(TICK_SECONDS, blind=not self._cells.connected)
-            if self._fairness:
-                self._share(self._fairness)
-            self._announce()
-            self._woken.set()
+            self._tick(time.time())
+
+    def _tick(self, time_of_day: float) -> None:
+        self._age_seconds += TICK_SECONDS
+        if self._age_seconds >= ROLL_CALL_SECONDS and not self._inbox:
+            self._unheard_cells.clear()
+        self._reconciler.tick(TICK_SECONDS, blind=not self._cells.connected)
+        if self._fairness:
+            self._share(self._fairness, time_of_day)
+        self._announce()
+        self._woken.set()
 
     def _announce(self) -> None:
         limit = self._roster.label_limit()
@@ -203,16 +206,20 @@ class Pool:
         while True:
             await self._woken.wait()
             self._woken.clear()
-            for _ in range(min(len(self._inbox), NEWS_PER_BATCH)):
-                self._take_in(*self._inbox.popleft())
-            if self._announced is None:
-                self._announce()
-            more_to_place = self._announced is not None and self._scheduler.place()
-            if self._reconciler.has_results:
-                self._results_due.set()
-            if more_to_place or self._inbox:
+            if self._work_once():
                 self._woken.set()
                 await asyncio.sleep(0)
+
+    def _work_once(self) -> bool:
+        """Returns whether there is more to do."""
+        for _ in range(min(len(self._inbox), NEWS_PER_BATCH)):
+            self._take_in(*self._inbox.popleft())
+        if self._announced is None:
+            self._announce()
+        more_to_place = self._announced is not None and self._scheduler.place()
+        if self._reconciler.has_results:
+            self._results_due.set()
+        return more_to_place or bool(self._inbox)
 
     async def _acknowledge(self) -> None:
         while True:

@@ -72,7 +72,7 @@ class Scheduler:
                 self._queued[build] = request
         lines, served = dict(self._lines), 0
         passed_over: list[Request] = []
-        withheld = fairness.withheld() if fairness else frozenset[Worker]()
+        withheld = frozenset[Worker]()
         while served < BUILDS_PER_CALL and (waiting := [needs for needs, line in lines.items() if line]):
             line = lines[needs := min(waiting, key=lambda each: lines[each][0])]
             priority, build = line[0]
@@ -81,9 +81,11 @@ class Scheduler:
                 heapq.heappop(line)
                 served += 1
                 continue
-            if fairness and fairness.must_wait(self.held):
-                break
             stock = self.roster.stock(withheld)
+            if fairness and fairness.has_its_part(self.held):
+                break
+            if fairness:
+                stock = fairness.left_by_others(stock, queued, self.held)
             copies = reconciler.placements.of_tree(queued.dispatch.tree)
             if waits_for_another_machine(queued, stock, copies):
                 heapq.heappop(line)
@@ -92,8 +94,8 @@ class Scheduler:
                 heapq.heappop(line)
                 reconciler.offer(self._queued.pop(build), choice.workers)
                 served += 1
-                if fairness and not waits and fairness.ends_wait():
-                    withheld = fairness.withheld()
+                if fairness and not waits:
+                    fairness.ends_wait()
             else:
                 withheld = withheld.union(choice.kept)
                 del lines[needs]

@@ -1,0 +1,191 @@
+"""Several gates' real pools and the cells' real desks, with workers and links in memory."""
+
+import itertools
+import random
+from collections import Counter, deque
+
+import msgspec
+from msgspec.structs import replace
+
+from tests.pool.listener import Recorder
+from tollgate.base.config import Cluster, Config, Job, OtherGate, Repo
+from tollgate.cell.desk import Attachment, Presence
+from tollgate.cell.desks import Desks
+from tollgate.core.effects import Dispatch
+from tollgate.packs.ticket import Ticket
+from tollgate.pool.pool import TICK_SECONDS, Pool
+from tollgate.protocol import abilities
+from tollgate.protocol.messages import Claim, Forward, Gone, Order, Report, Start, Synced
+
+CELLS = ("c1", "c2")
+LEASE = 10
+
+
+class Link:
+    """Keeps its messages, in order, until the world passes one to `receive`."""
+
+    def __init__(self, world, receive):
+        self.receive, self.sent, self.waiting = receive, 0, deque()
+        self.drop = self.waiting.clear
+        world.links.append(self)
+
+    def send(self, message):
+        self.sent += 1
+        self.waiting.append(
+            msgspec.msgpack.decode(
+                msgspec.msgpack.encode(message), type=Report | Gone | Synced | Claim | Forward
+            )
+        )
+
+
+class Leader(Recorder):
+    def __init__(self, world, config):
+        super().__init__()
+        self.world, self.config, self.epoch = world, config, 0
+        self.live, self.given_up, self._ids = [], [], itertools.count(1)
+        self.lead()
+
+    def lead(self):
+        self.epoch += 1
+        self.pool, self.inboxes = Pool(self.config, None, None, self.epoch, "", self), []
+        self.pool.adopt(map(self.record, self.running))
+        for cell, desks in self.world.cells.items():
+            desk = desks.open(self.config.gate)
+            self.inboxes.append(Link(self.world, lambda news, cell=cell: self.pool._heard(cell, news)))
+            self.pool._cells._links[cell] = Link(
+                self.world, lambda m, at=(desks, desk): self.world.order(*at, m)
+            )
+            desks.seat(desk, Attachment(self.inboxes[-1], ""), self.epoch, "")
+
+    def die(self):
+        for link in self.pool._cells._links.values():
+            link.drop()
+        for desks in self.world.cells.values():
+            desks.vacate(desks.open(self.config.gate))
+        self.pool = None
+
+    @property
+    def running(self):
+        return [build for build in self.live if build in self.started]
+
+    def want(self, count):
+        for build in itertools.islice(self._ids, count):
+            self.live.append(build)
+            order = Dispatch(build, f"tree {build}", self.config.shards, attempt=1, priority=build)
+            self.pool.dispatch(order, Ticket("", "", "", 0, ""))
+
+    def finish(self, *builds):
+        for build in builds:
+            self.live.remove(build)
+            self.pool.release(build)
+
+    def pool_changed(self, live_workers, machines, limit=None):
+        self.capacity = limit.builds if limit else live_workers // self.config.shards
+
+    def give_way(self, workers):
+        builds = self.running[1:][-workers // self.config.shards :]
+        self.given_up += builds
+        self.finish(*builds)
+
+
+class SharedWorld:
+    """`machines` has the labels of each, and each gate is its share, its shards and its labels."""
+
+    def __init__(self, *gates, machines=((),) * 4, each=3, seed=1):
+        self.links, self._chance, self._ticks = [], random.Random(seed), 0
+        self._began = {}
+        self.workers = {cell: {} for cell in CELLS}
+        self.cells = {cell: Desks(self.workers[cell], LEASE, ()) for cell in CELLS}
+        self.reports, self._to_worker, self._to_cell = {}, {}, {}
+        for number, labels in enumerate(machines):
+            cell, attachment = CELLS[number % len(CELLS)], Attachment(None, "")
+            down, up = Link(self, self._obey), Link(self, lambda r, at=(cell, attachment): self._hear(*at, r))
+            for name in (f"m{number}-{worker}" for worker in range(each)):
+                self._to_worker[name], self._to_cell[name] = down, up
+                self.reports[name] = Report(
+                    worker=name,
+                    machine=f"m{number}",
+                    boot="1",
+                    serial=0,
+                    abilities=abilities.OWN,
+                    labels=labels,
+                )
+                up.send(self.reports[name])
+        tables = (
+            OtherGate(
+                name=f"g{n}",
+                branch=f"b{n}",
+                share=share,
+                jobs=(Job(command="x", shards=shards, labels=tuple(labels)),),
+            )
+            for n, (share, shards, *labels) in enumerate(gates)
+        )
+        cluster = Cluster(cells={cell: f"http://{cell}" for cell in CELLS})
+        config = Config(repo=Repo(url="x"), jobs=(Job(command="x"),), cluster=cluster, gates=tuple(tables))
+        self.leaders = [Leader(self, each) for each in config.every_gate[1:]]
+        self.wait(LEASE + 1)
+
+    @property
+    def held(self):
+        """By the workers' own account, for each gate in turn."""
+        counts = Counter(each.held.gate for each in self.reports.values() if each.held)
+        return [counts[leader.config.gate] for leader in self.leaders]
+
+    def order(self, desks, desk, message):
+        if isinstance(message, Claim):
+            desks.claimed(desk, message)
+        else:
+            desk.note_order(message.worker)
+            self._to_worker[message.worker].send(message)
+
+    def _obey(self, forward):
+        order, report = msgspec.msgpack.decode(forward.order, type=Order), self.reports[forward.worker]
+        if isinstance(order, Start):
+            held = report.held or order.held
+        elif report.held and (report.held.gate, report.held.build) == (order.gate, order.build):
+            held = None
+        else:
+            return
+        self.reports[report.worker] = replace(report, held=held, serial=report.serial + 1)
+        self._to_cell[report.worker].send(self.reports[report.worker])
+
+    def _hear(self, cell, attachment, report):
+        self.workers[cell][report.worker] = Presence(attachment, report.boot, report, report)
+        self.cells[cell].show(self.workers[cell][report.worker])
+
+    def settle(self):
+        """Links take random turns, so leaders act on old news."""
+        for _ in range(100_000):
+            for pool in (each.pool for each in self.leaders if each.pool and each.pool._woken.is_set()):
+                pool._woken.clear()
+                pool._work_once()
+            if not (busy := [link for link in self.links if link.waiting]):
+                return
+            link = self._chance.choice(busy)
+            link.receive(link.waiting.popleft())
+        raise AssertionError("the gates keep taking workers from each other")
+
+    def wait(self, seconds):
+        for _ in range(round(seconds / TICK_SECONDS)):
+            self.settle()
+            self._ticks += 1
+            for pool in (each.pool for each in self.leaders if each.pool):
+                pool._tick(self._ticks * TICK_SECONDS)
+            for desks in () if self._ticks % 10 else self.cells.values():
+                for forward in desks.beat():
+                    self._to_worker[forward.worker].send(forward)
+        self.settle()
+
+    def churn(self, rounds):
+        """In each round the oldest build ends, and its gate wants another."""
+        for _ in range(rounds):
+            self.wait(0.5)
+            self._began = began = {
+                (n, id): self._began.get((n, id), self._ticks)
+                for n, each in enumerate(self.leaders)
+                for id in each.running
+            }
+            number, build = min(began, key=began.get)
+            self.leaders[number].finish(build)
+            self.leaders[number].want(1)
+        self.wait(1)
