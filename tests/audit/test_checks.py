@@ -636,6 +636,20 @@ def records_a_pass_that_the_worker_never_ran(story):
 
 
 @caught_by("one-build")
+def gives_a_worker_a_build_while_it_runs_another_gates(story):
+    story.build(story.approve(), kind="scout")
+    story.ran.insert(-1, replace(story.ran[-2], gate="release"))
+
+
+@caught_by("ran")
+def records_a_pass_that_the_worker_ran_for_another_gate(story):
+    story.merge(story.approve())
+    story.merge(story.approve())
+    story.ran[-2:] = [replace(line, gate="release") for line in story.ran[-2:]]
+    story.merge(story.approve())
+
+
+@caught_by("one-build")
 def gives_a_worker_two_builds(story):
     story.build(story.approve(), kind="scout")
     del story.ran[-1]

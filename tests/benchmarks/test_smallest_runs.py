@@ -183,6 +183,23 @@ def test_paced_pushes():
     assert (sum(figures["changes"].values()), figures["breaches"]) == (10, 0)
 
 
+def test_gates():
+    figures = json.loads(
+        run(
+            "gates",
+            "day",
+            "--gates=3",
+            "--workers=40",
+            "--rate=60",
+            "--hours=0.2",
+            "--speed=600",
+            "--no-faults",
+        )
+    )
+    assert len(figures["changes"]) == 3 and figures["shards_checked"] > 0
+    assert "each" in run("gates", "idle", "--gates=3", "--workers=4", "--seconds=0.1", SETTLE_SECONDS=0)
+
+
 def test_fleet():
     sizes = ("--machines=2", "--count=5", "--cells=1", "--seconds=0.1")
     assert json.loads(run("fleet", "idle", *sizes, SETTLE_SECONDS=0))["nodes"] == 10

@@ -56,6 +56,14 @@ def start(build, tree="the tree", limit=None, **job):
     return Start(held=held, attempt=1, job=job, job_shard=0, ticket=None, prepare_seconds=9, log_bytes=999)
 
 
+async def test_a_node_heeds_no_order_about_another_gates_build_of_the_same_id(node):
+    node.obey(start(1))
+    node.obey(Stop(build=1, gate="release"))
+    node.may_end.set()
+    await until(lambda: not node._work, 10)
+    assert node.report().held.ending.outcome == "passed"
+
+
 async def test_a_node_heeds_no_order_about_another_build(node):
     for order in (start(1), start(2), Stop(build=2)):
         node.obey(order)

@@ -19,6 +19,15 @@ def without_gate(url: str) -> str:
     return url.partition("/gates/")[0].rstrip("/")
 
 
+def gate_at(url: str) -> str:
+    return url.partition("/gates/")[2].strip("/") or DEFAULT_GATE
+
+
+def gate_flag(gate: str | None) -> str:
+    """For a command in a hint. Each gate counts its own ids, so without this it would hit another change."""
+    return "" if gate in (None, DEFAULT_GATE) else f" --gate {gate}"
+
+
 def repository_of(url: str) -> str:
     """The same for the usual ways to write one origin, and without its login."""
     address = re.sub(r"^\w+://(?:[^/]*@)?|^[^/:]*@", "", url)

@@ -14,7 +14,7 @@ import click
 
 from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.errors import TollgateError
-from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path, without_gate
+from tollgate.base.gates import GATE_NAME, gate_at, gate_flag, gate_path, without_gate
 from tollgate.cli.options import gate_option, json_option
 from tollgate.cli.sessions import saved_session
 from tollgate.runtime.tokens import Tokens
@@ -48,7 +48,7 @@ class Gate(NamedTuple):
 
     @property
     def name(self) -> str:
-        return self.urls[0].partition("/gates/")[2].strip("/") or DEFAULT_GATE
+        return gate_at(self.urls[0])
 
     def named(self, name: str | None) -> "Gate":
         """Another gate of the same installation."""
@@ -60,7 +60,7 @@ class Gate(NamedTuple):
 
     def command(self, words: str) -> str:
         """One that reaches this gate, for a hint."""
-        words += f" --gate {self.name}" * (self.name != DEFAULT_GATE)
+        words += gate_flag(self.name)
         return f"`tollgate {words}{f' --dir {shlex.quote(str(self.folder))}' if self.folder else ''}`"
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:

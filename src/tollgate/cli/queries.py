@@ -8,6 +8,7 @@ from typing import Any
 import click
 
 from tollgate.base.errors import Unavailable
+from tollgate.base.gates import gate_flag
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
 from tollgate.cli.wording import (
@@ -137,10 +138,11 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
             ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
+    flag = gate_flag(summary.get("gate"))
     if failure := summary["main_failure"]:
-        rows.append(("red since", f"{failure['summary']}: tollgate logs --build {failure['build']}"))
+        rows.append(("red since", f"{failure['summary']}: tollgate logs --build {failure['build']}{flag}"))
     if fix := summary["likely_fix"]:
-        rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}"))
+        rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}{flag}"))
     print_table([], rows + [("notice", notice) for notice in summary["notices"]])
 
 

@@ -5,10 +5,14 @@ import contextlib
 import gc
 import itertools
 from pathlib import Path
+from typing import NoReturn
 
+from aiohttp import web
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
 from tollgate.base.config import Config
+from tollgate.base.errors import NotFound
+from tollgate.base.gates import GATE_ROUTE
 from tollgate.coordinator.http.server import Api
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
@@ -18,7 +22,7 @@ from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.disk_watch import DiskWatch
-from tollgate.runtime.net import client_session, serve, serve_locally
+from tollgate.runtime.net import client_session, gate_in, serve, serve_locally
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
@@ -49,6 +53,7 @@ async def run_coordinator(config: Config, name: str, folder: Path, socket_file: 
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]
         app = Api(context, election).app
+        app.router.add_route("*", GATE_ROUTE + "/{tail:.*}", _no_other_gate)
         await stack.enter_async_context(
             serve_locally(app, socket_file) if socket_file else serve(app, url, config.security)
         )
@@ -61,6 +66,10 @@ async def run_coordinator(config: Config, name: str, folder: Path, socket_file: 
             LeaseHelper(config, election.last_renewal).run(),
             _collect_garbage(election),
         )
+
+
+async def _no_other_gate(request: web.Request) -> NoReturn:
+    raise NotFound(f"there is no gate named {gate_in(request)}: this coordinator has no [[gates]]")
 
 
 async def _collect_garbage(election: Election) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
+from tollgate.base.gates import gate_at, gate_flag
 from tollgate.base.wording import failure_cause, named_changes
 from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event, Pull
@@ -60,7 +61,7 @@ def stage(change: ChangeView) -> str:
 
 class Messages:
     def __init__(self, dashboard_url: str, settings: ForgeSettings) -> None:
-        self._dashboard = dashboard_url.rstrip("/")
+        self._dashboard, self._gate = dashboard_url.rstrip("/"), gate_flag(gate_at(dashboard_url))
         ways = {"approve it": settings.queue_on == "review", "add its label": settings.label}
         self._ways = " or ".join([*(way for way, works in ways.items() if works), "comment `/merge`"])
 
@@ -143,12 +144,13 @@ class Messages:
         return f"<!-- tollgate: cancelled {ids} -->\n\n**Cancelled.** To queue it after all, {self._ways}."
 
     def not_withdrawn(self, command: Event, change: ChangeView) -> str:
-        how = f"An admin queued it as {self.name(change)}, which only `tollgate withdraw {change.id}` ends."
+        remedy = f"tollgate withdraw {change.id}{self._gate}"
+        how = f"An admin queued it as {self.name(change)}, which only `{remedy}` ends."
         return f"{answer_marker(command)}\n\n**Not withdrawn.** {how}"
 
     def not_stopped(self, objection: Event, change: ChangeView) -> str:
         landed = f"It has landed as {change.merged_as}, in {self.name(change)}."
-        how = f"To undo that, an admin can run `tollgate revert {change.id}`."
+        how = f"To undo that, an admin can run `tollgate revert {change.id}{self._gate}`."
         return f"{answer_marker(objection)}\n\n**Not stopped.** {landed} {how}"
 
     def name(self, change: ChangeView) -> str:

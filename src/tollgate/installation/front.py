@@ -13,11 +13,13 @@ from tollgate.api.schemas import SIGN_IN_PATH
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.base.gates import GATE_ROUTE, repository_of
-from tollgate.coordinator.http.server import MOST_WEBHOOK_BYTES
+from tollgate.coordinator.http.forwarding import ANSWER_SECONDS
+from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
 from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
 from tollgate.runtime.net import gate_in, has_hung_up, json_errors, json_response
+from tollgate.runtime.tokens import Tokens
 
 # A gate that is frozen must not hold up the answer about the others. Gitea waits 5 s for a webhook's.
 STATUS_SECONDS, WEBHOOK_SECONDS = 2.0, 4.0
@@ -32,10 +34,11 @@ class _Delivery(msgspec.Struct):
 
 
 class Front:
-    def __init__(self, doors: Doors, gates: Mapping[str, Config]) -> None:
-        self._doors, self.gates = doors, gates
+    def __init__(self, doors: Doors, tokens: Tokens, gates: Mapping[str, Config]) -> None:
+        self._doors, self._tokens, self.gates = doors, tokens, gates
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_WEBHOOK_BYTES)
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
+        self.app.router.add_post("/v1/checks", self._report_check)
         self.app.router.add_get(GATE_ROUTE, self._to_dashboard)
         for gate in (GATE_ROUTE, ""):
             self.app.router.add_get(gate + "/v1/gates", self._list)
@@ -103,6 +106,26 @@ class Front:
         # As for every read, a page that has lost its coordinator may ask another.
         response.headers["Access-Control-Allow-Origin"] = "*"
         return response
+
+    async def _report_check(self, request: web.Request) -> web.StreamResponse:
+        """A CI need not know the gates. Only the one that made the commit takes the report."""
+        if not (gates := [name for name, each in self.gates.items() if each.ci]):
+            return await self._pass_on(request)
+        self._tokens.require(request.headers.get("Authorization"), "ci")
+        body = await request.clone(client_max_size=MOST_REPORT_BYTES).read()
+        asked = [
+            asyncio.create_task(self._ask(gate, request, request.path, ANSWER_SECONDS, body))
+            for gate in gates
+        ]
+        try:
+            for answer in asyncio.as_completed(asked):
+                if (reply := await answer).status == 200:
+                    return reply.to(request)
+        finally:
+            for task in asked:
+                task.cancel()
+        replies = (task.result() for task in asked)
+        return max(replies, key=lambda reply: (reply.status != NotFound.status, reply.status)).to(request)
 
     async def _webhook(self, request: web.Request) -> web.Response:
         """It goes to all its repository's gates. Each checks the signature, and heeds only its branch."""

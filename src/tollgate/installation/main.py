@@ -24,9 +24,10 @@ log = structlog.get_logger()
 
 
 def run_gates(config_file: Path, config: Config, name: str, folder: Path) -> None:
-    Tokens(config.security.tokens_dir).own("cluster")
+    tokens = Tokens(config.security.tokens_dir)
+    tokens.own("cluster")
     run, url = RunFolder(folder), config.cluster.coordinators[name]
-    front = Front(doors := Doors(run.socket), _by_name(config))
+    front = Front(doors := Doors(run.socket), tokens, _by_name(config))
     file_changed = asyncio.Event()
 
     def read_again() -> Mapping[str, Config]:

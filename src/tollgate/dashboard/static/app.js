@@ -7,7 +7,7 @@ import { changePage } from "./change.js";
 import { h, patch } from "./dom.js";
 import { flakesPage } from "./flakes.js";
 import { moment, sentence } from "./format.js";
-import { gatesPage } from "./gates.js";
+import { GATE_FLAG, gatesPage } from "./gates.js";
 import { historyPage } from "./lists.js";
 import { overviewPage } from "./overview.js";
 import { adminsWords, changeUrl, hash, linked } from "./parts.js";
@@ -194,7 +194,7 @@ function describeWarnings(status) {
   const fix = status.likely_fix && [
     h("a", { href: changeUrl(status.likely_fix) }, `Change ${status.likely_fix}`),
     " passes on it and is the likely fix. An admin can run ",
-    h("code", {}, `tollgate promote ${status.likely_fix}`),
+    h("code", {}, `tollgate promote ${status.likely_fix}${GATE_FLAG}`),
   ];
   return [
     describePauses(status, failure),

@@ -5,6 +5,7 @@ import { get, now } from "./api.js";
 import { buildPanel, failedTests, isProbe, isRung, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
+import { GATE_FLAG } from "./gates.js";
 import { adminsWords, authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
@@ -58,7 +59,7 @@ function reasons(change, causes) {
 function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }) {
   // Such a note says what to do.
   if (state !== "failed" || (reason === "conflict" && note)) return null;
-  const retry = h("code", {}, `tollgate retry ${id}`);
+  const retry = h("code", {}, `tollgate retry ${id}${GATE_FLAG}`);
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
   if (reason === "conflict" || others.length) return "Merge main into it or rebase it, mend what clashes, and approve the new commit.";
   if (passesAlone) return ["Merge main into it or rebase it, and run the tests. If they fail, mend what clashes and approve the new commit. If they pass, run ", retry, "."];

@@ -5,7 +5,9 @@ import { h, patch } from "./dom.js";
 import { count, plural } from "./format.js";
 import { card, row, table } from "./parts.js";
 
-const ROOT = location.pathname.replace(/gates\/[^/]+\/$/, "");
+const [, ROOT, OWN] = location.pathname.match(/^(.*?)(?:gates\/([^/]+)\/)?$/);
+// For a command that is shown.
+export const GATE_FLAG = OWN ? ` --gate ${OWN}` : "";
 
 export function gatesPage() {
   const element = h("div.stack");

@@ -1,0 +1,51 @@
+"""What keeps the gates of one installation apart, and their sharing fair."""
+
+from tests.mutations.mutation import Mutation
+
+FAIRNESS = "tests/pool/test_fairness.py"
+QUARTERS = "tests/worker/test_quarters.py"
+
+# For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
+LISTED = {
+    "cell/desk.py": (FAIRNESS, ("a leader sees only its own shards", "held.gate == self.gate", "True")),
+    "cell/desks.py": (
+        FAIRNESS,
+        ("an outage of all gates stops no build", "any_is_led and not desk.leader", "not desk.leader"),
+        ("an absent gate keeps what nobody needs", " if self._is_needed(report)", ""),
+    ),
+    "pool/fairness.py": (
+        FAIRNESS,
+        ("a gate stays within its part", "return held - self._outside >= self._part and", "return False and"),
+        ("a gate leaves room for those ahead", "(need := claim.need) and", "(need := None) and"),
+        ("a build that is not owed comes last", "(not need.is_owed, need.since", "(False, need.since"),
+    ),
+    "store/prefixed.py": (
+        "tests/store/test_shared.py",
+        ("the default gate's restore spares the others", "EVERY_KEY[1] + gate", 'b"g" + gate'),
+    ),
+    "worker/node.py": (
+        "tests/worker/test_node.py",
+        ("a Stop is for the held gate", "(order.gate, ", "(self._held.gate, "),
+    ),
+    "worker/quarters.py": (
+        QUARTERS,
+        ("each gate has its own cache", "if gate == DEFAULT_GATE else", "if True else"),
+    ),
+    "worker/sandbox/sandbox.py": (
+        QUARTERS,
+        ("each repository has its own home caches", "if self._own_caches:", "if False:"),
+        ("and its own secrets", " or is_anothers(name, value, self._tenant)", ""),
+    ),
+    "installation/front.py": (
+        "tests/installation",
+        (
+            "a request whose sender has gone is dropped",
+            'request.method != "GET" and has_hung_up(request)',
+            "False",
+        ),
+    ),
+}
+
+MUTATIONS = {
+    Mutation(file, *check): suites.split() for file, (suites, *checks) in LISTED.items() for check in checks
+}

@@ -1,0 +1,86 @@
+"""One worker that serves the gates of several repositories."""
+
+import os
+import time
+
+import pytest
+
+from tests.worker.jobs import ISOLATED, run_to_the_end, shell_runner
+from tests.worker.test_sandbox import home, write  # noqa: F401
+from tollgate.base.gates import Tenant
+from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.quarters import CACHE, UNUSED_SECONDS, Quarters
+from tollgate.worker.sandbox.sandbox import Sandbox
+from tollgate.worker.shard import Host
+from tollgate.worker.shell.runner import ShellRunner
+
+USUAL = Tenant(withheld=("THEIRS",))
+TENANTS = {
+    "default": USUAL,
+    "release": USUAL,
+    "tools": Tenant("1", ("THEIRS",), ("OURS",)),
+    "site": Tenant("2"),
+}
+
+
+@pytest.fixture
+def quarters(tmp_path):
+    (folder := tmp_path / "machine").mkdir()
+    sandbox = Sandbox(ISOLATED, folder, tmp_path / "tokens")
+    return Quarters("w", Host("m", folder, ObjectCache(folder / CACHE, None, None), None, None, sandbox))
+
+
+async def enter(quarters, gate):
+    host, workspace = quarters.enter(gate, TENANTS[gate])
+    await quarters.make_room()
+    for folder in (workspace.checkout, workspace.cache.git_dir):
+        write(folder / "source", f"of-{gate}\n")
+    return host, workspace
+
+
+async def words_of(quarters, tmp_path, gate, command):
+    host, workspace = await enter(quarters, gate)
+    verdict, output = await run_to_the_end(
+        ShellRunner(shell_runner(tmp_path, command).assignment, workspace, host.sandbox)
+    )
+    assert verdict.passed, output
+    return output.split()
+
+
+async def test_a_job_finds_only_its_own_gates_checkout_and_objects(quarters, tmp_path):
+    for gate in ("default", "tools", "default"):
+        found = await words_of(quarters, tmp_path, gate, "grep -rhs ^of- . $OUTSIDE/machine; true")
+        assert set(found) == {f"of-{gate}"}
+
+
+async def test_the_homes_caches_last_for_each_repository_apart(quarters, tmp_path):
+    write(tmp_path / "home/.m2/repository/jar", "")
+    command = (
+        "for f in ~/.cache/seen ~/.m2/repository/seen; do echo ${TOLLGATE_GATE:-main} >>$f; cat $f; done"
+    )
+    seen = [
+        await words_of(quarters, tmp_path, gate, command)
+        for gate in ("default", "tools", "site", "release", "tools")
+    ]
+    assert seen == [each * 2 for each in (["main"], ["tools"], ["site"], ["main", "release"], ["tools"] * 2)]
+
+
+def test_a_secret_goes_only_to_the_repository_that_lists_it_or_else_to_the_default_gates(
+    quarters, monkeypatch
+):
+    given = {"OURS": "a", "THEIRS": "b", "NPM_TOKEN": "c", "INDEX": "https://u:password@host", "PLAIN": "d"}
+    for name, value in given.items():
+        monkeypatch.setenv(name, value)
+    seen = {
+        gate: given.keys() & quarters.enter(gate, TENANTS[gate])[0].sandbox.environment() for gate in TENANTS
+    }
+    assert seen["default"] == seen["release"] == given.keys() - {"THEIRS"}
+    assert seen["tools"] == {"THEIRS", "PLAIN"}
+
+
+async def test_a_worker_keeps_two_checkouts_and_drops_the_cache_of_a_gate_long_unused(quarters):
+    workspaces = {gate: (await enter(quarters, gate))[1] for gate in TENANTS}
+    assert [gate for gate, each in workspaces.items() if each.checkout.exists()] == ["default", "site"]
+    os.utime(workspaces["tools"].folder.parent, (0, time.time() - UNUSED_SECONDS - 1))
+    await enter(quarters, "default")
+    assert [gate for gate, each in workspaces.items() if not each.cache.git_dir.exists()] == ["tools"]
