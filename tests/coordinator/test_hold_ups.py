@@ -70,3 +70,15 @@ def test_a_pause_that_has_ended_is_no_stall():
     story.wait(5)
     assert seconds_without_progress(story.world.state, story.world.now) == pytest.approx(15)
     assert story.world.gate.stall(story.world.now) is None
+
+
+def test_a_pause_that_was_timed_by_a_wrong_clock_hides_no_stall():
+    story = Story("classic")
+    story.approve("A")
+    story.pause()
+    story.world.time += 86_400
+    story.resume()
+    story.world.time -= 86_400
+    story.fail_over()
+    story.wait(50)
+    assert seconds_without_progress(story.world.state, story.world.now) == pytest.approx(50)

@@ -65,6 +65,8 @@ class Simulation:
         self._origin.selective = seed % 3 == 2
         # The first change of the queue, and since when.
         self._head = (0, 0.0)
+        # For how much of that head's wait merging was paused.
+        self._paused_seconds = 0.0
         self._old_leaders: list[Leader] = []
         # By build: how many shards its jobs had, whichever of them it runs.
         self._shards: dict[int, int] = {}
@@ -430,11 +432,16 @@ class Simulation:
         )
 
     def _check_stall(self) -> None:
-        """A head that has not moved for a few runs is named, whatever holds it up."""
+        """A head that has not moved for a few runs is named, unless a pause that has ended took that time."""
         world, head = self.world, self.world.state.head
         if head is None or head.id != self._head[0]:
-            self._head = (head.id if head else 0, world.time)
-        elif (run := world.state.trend.run_seconds) and world.time - self._head[1] > max(4 * run, 60):
+            self._head, self._paused_seconds = (head.id if head else 0, world.time), 0.0
+        waited = world.time - self._head[1]
+        if world.gate.pauses.reason:
+            self._paused_seconds += CALM_ROUND_SECONDS
+        else:
+            waited -= self._paused_seconds
+        if head and (run := world.state.trend.run_seconds) and waited > max(4 * run, 60):
             if f"change {head.id} " not in (world.gate.stall(world.now) or ""):
                 raise AssertionError(
                     f"change {head.id} has been first for long, and the gate does not say so"

@@ -39,6 +39,8 @@ def apply(state: State, record: r.Record) -> None:
     # A clock that went back must not hide a stall.
     if record.at < state.progress_at:
         state.progress_at = record.at
+    if record.at < state.stall_from:
+        state.stall_from = record.at
     # The commonest come first.
     match record:
         case r.Extended():
@@ -214,7 +216,7 @@ def _approve(state: State, record: r.Approved) -> None:
     change = Change(**msgspec.structs.asdict(record.approval), approved_at=at, place=record.approval.id)
     state.changes[change.id] = change
     if not state.queue:
-        state.progress_at, state.paused_seconds = record.at, 0.0
+        state.progress_at = record.at
     state.queue.insert(state.position(change), change.id)
     state.indexes.queued = state.indexes.queued.plus(IdSet(change.id, 1))
     state.trend.add_approval(at, _queue_length(state))
@@ -280,7 +282,7 @@ def _promote(state: State, record: r.Promoted) -> None:
             state.changes[id].urgent, state.changes[id].promoted_by = record.urgent, record.by
     if tuple(state.queue[:count]) == record.changes:
         return
-    state.progress_at, state.paused_seconds = record.at, 0.0
+    state.progress_at = record.at
     first = min(0, state.changes[state.queue[0]].place) - count
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
@@ -329,7 +331,7 @@ def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
 def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_landed: bool = False) -> Change:
     change = state.changes[id]
     if state.queue[0] == id:
-        state.progress_at, state.paused_seconds = at, 0.0
+        state.progress_at = at
     del state.queue[state.position(change)]
     state.indexes.queued = state.indexes.queued.minus(IdSet(id, 1))
     change.state, change.ended_at, change.next_change = ending, at, state.next_change

@@ -48,7 +48,8 @@ def pause_changed(state: State, record: r.PauseChanged) -> None:
     if not state.announced_pause:
         state.paused_at = record.at
     elif not record.kind:
-        state.paused_seconds += max(0.0, record.at - max(state.paused_at, state.progress_at))
+        waited_before = state.paused_at - max(state.progress_at, state.stall_from)
+        state.stall_from = record.at - max(0.0, waited_before)
     state.announced_pause = record.kind
 
 

@@ -20,7 +20,7 @@ def seconds_without_progress(state: State, now: float) -> float:
     """For how long the first change has been first, without the pauses that have ended."""
     if state.head is None:
         return 0.0
-    return max(0.0, now - (state.progress_at or state.head.approved_at) - state.paused_seconds)
+    return max(0.0, now - max(state.progress_at or state.head.approved_at, state.stall_from))
 
 
 def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) -> str | None:

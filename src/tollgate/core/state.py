@@ -132,8 +132,8 @@ class State(Struct, kw_only=True, dict=True):
     proven_at: dict[str, int] = field(default_factory=dict)
     # When the first change of the queue became first. Format 1 did not keep it.
     progress_at: float = 0.0
-    # For how long merging has been paused since then, not counting a pause that goes on.
-    paused_seconds: float = 0.0
+    # The same, put off by the length of each pause that has ended since. The later of the two counts.
+    stall_from: float = 0.0
 
     # Those that wait for an admin, oldest first. `Pauses` adds the ones that are not stored.
     pauses: list[Pause] = field(default_factory=list, name="standing_pauses")

@@ -1,7 +1,7 @@
 """The gate and its changes as the API shows them, at this moment."""
 
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from tollgate.api.schemas import (
@@ -35,6 +35,9 @@ from tollgate.core.model import Change
 from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.pool.executor import Executor
 from tollgate.store.interface import Term
+
+# A webhook with so many events to go is worth a notice, though it answers.
+FAR_BEHIND = 1000
 
 
 @dataclass
@@ -115,7 +118,7 @@ class Views:
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
             run_seconds=state.trend.run_seconds,
-            notices=[*self._notices(), *_failing(webhooks := self._webhooks())],
+            notices=[*self._notices(), *_webhook_notices(webhooks := self._webhooks())],
             webhooks=webhooks,
             other_gate=other_gate,
             is_backup=self._takeover.branch is BranchState.LOOKING,
@@ -126,10 +129,10 @@ class Views:
         )
 
 
-def _failing(webhooks: list[WebhookView]) -> list[str]:
-    return [
-        f"webhook {number}, to {hook.host}, has failed since {moment(hook.failing_since)}: {hook.error}."
-        f" It is {hook.behind:,} event(s) behind, and gets them once it answers"
-        for number, hook in enumerate(webhooks, 1)
-        if hook.failing_since
-    ]
+def _webhook_notices(webhooks: list[WebhookView]) -> Iterator[str]:
+    for number, hook in enumerate(webhooks, 1):
+        behind = f"webhook {number}, to {hook.host}, is {hook.behind:,} event(s) behind"
+        if hook.failing_since:
+            yield f"{behind}, and has failed since {moment(hook.failing_since)}: {hook.error}"
+        elif hook.behind >= FAR_BEHIND:
+            yield behind

@@ -13,7 +13,7 @@ const UNPROVEN =
 const COLUMNS = [
   ["Failed", "How often it failed on code that turned out to be good, out of all the builds that ran since it first did."],
   ["First, last", "The change whose build it first failed like that, and when it last did."],
-  ["Builds lost", "The builds that it failed, and those that were cancelled because of that."],
+  ["Builds lost", "The builds that it failed, and those that were cancelled because of that. A build that passed all the same is not lost."],
   ["Worker time", "How long those builds kept workers busy, added up over all of them."],
   ["Delay", "How much longer the changes in those builds waited, added up over all of them."],
 ];
