@@ -67,8 +67,7 @@ def _pick(
     if stock.free < count:
         return []
     barred = barred_machines(dispatch, roster, copies)
-    live, free = stock.outside(barred)
-    if free < count <= live:
+    if barred and not stock.has_free_outside(barred, count) and count <= stock.outside(barred)[0]:
         return []
     prefer = dispatch.prefer or _machine_to_try(dispatch, roster, stock)
     sick = {machine.name for machine, _ in roster.sick()}
@@ -78,7 +77,7 @@ def _pick(
         stock = plainest
     used = {seat.machine for copy in copies for seat in copy.seats.values()}
     wishes = (barred | disliked.difference(prefer) for disliked in (sick | used, sick))
-    avoid = next((names for names in wishes if stock.outside(names)[1] >= count), barred)
+    avoid = next((names for names in wishes if not names or stock.has_free_outside(names, count)), barred)
     return _gather(count, stock, prefer, avoid)
 
 

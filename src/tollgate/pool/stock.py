@@ -3,7 +3,7 @@
 from collections import OrderedDict
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field, replace
-from itertools import groupby
+from itertools import groupby, islice
 
 from tollgate.pool.machine_status import MachineStatus
 from tollgate.protocol.abilities import Abilities
@@ -128,12 +128,18 @@ class Stock:
                 for rack in alike:
                     yield from rack.shelves[free]
 
+    def has_free_outside(self, names: Set[str], count: int) -> bool:
+        """Unlike `outside`, it is quick however many they are, unless nearly all free workers are theirs."""
+        bays = (bay for bay in self.best_fits(1) if bay.machine.name not in names)
+        return any(islice(self.free_in(bays), count - 1, count))
+
     def outside(self, names: Set[str]) -> tuple[int, int]:
         """The live workers and the free ones, on all but those machines."""
         live, free = sum(rack.live for rack in self.racks), sum(rack.free for rack in self.racks)
-        for name in names:
-            for bay in self.bays_of(name):
-                live, free = live - bay.counted_live, free - bay.counted_free
+        for machine in filter(None, map(self.machines.get, names)):
+            for rack, bay in machine.bays.items():
+                if rack in self.racks:
+                    live, free = live - bay.counted_live, free - bay.counted_free
         for worker in self.withheld:
             if worker.bay.rack in self.racks and worker.machine.name not in names:
                 live, free = live - (worker in self.taken), free - 1

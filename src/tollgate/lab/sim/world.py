@@ -1,7 +1,7 @@
 """The production gate and scheduler between a model store, origin and workers, with the referee watching."""
 
 from collections.abc import Callable, Sequence
-from itertools import pairwise
+from itertools import count, pairwise
 from typing import Any
 
 import msgspec
@@ -162,7 +162,7 @@ class World:
         self.on_record: Callable[[Record], None] = lambda record: None
         self.log: list[bytes] = []
         self._trimmed = 0
-        self._equal_queues: tuple[list[int], list[int]] = ([], [])
+        self._steps = count()
         self.archive: dict[int, Change] = {}
         self._archived_keys: dict[str, Change] = {}
         self._snapshot = msgspec.json.encode(State())
@@ -241,11 +241,10 @@ class World:
         leader.send_orders()
 
     def _compare_queues(self) -> None:
-        """A list and its own copy compare by identity, which is many times as quick."""
-        queue, recorded = self.state.queue, self.referee.queue
-        if (queue, recorded) != self._equal_queues:
-            promise(2, queue == recorded, "the queue is not what the record says")
-            self._equal_queues = queue.copy(), recorded.copy()
+        promise(2, self.state.queue == self.referee.queue, "the queue is not what the record says")
+        if not next(self._steps) % 256:
+            # It stays equal. Lists of the very same objects compare many times as quickly.
+            self.referee.queue[:] = self.state.queue
 
     def archive_ended(self, limit: int) -> None:
         """Call it just after `step`."""

@@ -4,6 +4,7 @@ Each build has a row in a few arrays. Builds are read from the state, so a new p
 """
 
 import math
+from collections import deque
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -34,7 +35,7 @@ COLUMNS_PER_SHIFT = 256
 MILESTONE, MOST_TREES = 16, 20_000
 FREE = -1
 # In bytes.
-WORD = 8
+WORD, COPIED_AT_ONCE, COPIED_PER_WORK = 8, 2**20, 2**11
 _BITS = (1 << np.arange(8, dtype=np.uint8))[:, None]
 
 
@@ -150,7 +151,8 @@ class Evidence:
         """By column and row. The columns must be in order."""
         places = columns - self.first
         bytes_ = places >> 3
-        self._widen(int(bytes_[-1]) + 1)
+        if bytes_[-1] >= len(self._held_by):
+            deque(self.make_room(0), maxlen=0)
         is_new = np.ones(len(places), np.bool_)
         is_new[1:] = bytes_[1:] != bytes_[:-1]
         packed = self._held_by[bytes_[is_new]].take(rows, axis=1)[is_new.cumsum() - 1]
@@ -211,10 +213,9 @@ class Evidence:
     def _add(self, build: Build, candidate: Candidate, placed: bool) -> bool:
         if (bits := self.tree(candidate)) <= 0:
             return False
-        if not self._free:
-            self._lengthen()
+        deque(self.make_room(1), maxlen=0)
         row = self.rows[build.id] = self._free.pop()
-        self._widen(len(packed := _bytes(bits)))
+        packed = _bytes(bits)
         self._holds[row] = 0
         self._holds[row, : len(packed)] = packed
         self._held_by[:, row] = self._holds[row]
@@ -222,23 +223,28 @@ class Evidence:
         self._builds[row], self.placed[row] = build, placed
         return True
 
-    def _lengthen(self) -> None:
-        size, more = len(self.tops), len(self.tops) // 2 + 64
+    def make_room(self, builds: int) -> Iterator[int]:
+        """For so many more, and for every column. Yields the work done: the arrays may have tens of MB."""
+        size, width = self._holds.shape
+        more = size // 4 + builds + 64 if builds > len(self._free) else 0
+        needed = (self._line.end - self.first) // 8 + 1
+        wider = needed + needed // 4 if needed > width else width
+        # In whole words, for `covers`.
+        wider += -wider % WORD
+        if not more and wider == width:
+            return
+        holds, held_by = np.zeros((size + more, wider), np.uint8), np.zeros((wider, size + more), np.uint8)
+        for new, old in ((holds, self._holds), (held_by, self._held_by)):
+            parts = old.size // COPIED_AT_ONCE + 1
+            to = np.array_split(new[: len(old), : old.shape[1]], parts)
+            for part, source in zip(to, np.array_split(old, parts), strict=True):
+                part[:] = source
+                yield part.size // COPIED_PER_WORK
+        self._holds, self._held_by = holds, held_by
         self._free += reversed(range(size, size + more))
         self.tops = np.pad(self.tops, (0, more), constant_values=FREE)
         self.heads, self.began = np.pad(self.heads, (0, more)), np.pad(self.began, (0, more))
-        self.placed = np.pad(self.placed, (0, more))
-        self.reach = np.pad(self.reach, ((0, more), (0, 0)))
-        self._holds = np.pad(self._holds, ((0, more), (0, 0)))
-        self._held_by = np.pad(self._held_by, ((0, 0), (0, more)))
-
-    def _widen(self, width: int) -> None:
-        """To whole words, for `covers`."""
-        has = self._holds.shape[1]
-        width = width + width // 4 if width > has else has
-        if more := width + -width % WORD - has:
-            self._holds = np.pad(self._holds, ((0, 0), (0, more)))
-            self._held_by = np.pad(self._held_by, ((0, more), (0, 0)))
+        self.placed, self.reach = np.pad(self.placed, (0, more)), np.pad(self.reach, ((0, more), (0, 0)))
 
     def _replace_failures(self, row: int, failures: list[Failure]) -> list[Failure]:
         known = {each.key: each for each in self.failures.pop(row, ())}
@@ -280,8 +286,8 @@ class Evidence:
             self._trees.clear()
         if count:
             self._holds, self._held_by = self._holds[:, count // 8 :], self._held_by[count // 8 :]
-            self._widen(1)
             self.first, self._landed = self.first + count, self._landed >> count
+            deque(self.make_room(0), maxlen=0)
         return range(self.first - count, self.first)
 
 

@@ -213,6 +213,7 @@ class Scouted:
         before = self._round.job if self._round else job
         if (before.names_scatter, before.names_all) != (job.names_scatter, job.names_all):
             unread |= dict.fromkeys(failures[0].build.id for failures in evidence.failures.values())
+        yield from evidence.make_room(len(unread))
         for build in filter(None, map(evidence.build, unread)):
             if build.job != state.job or not _is_read(build):
                 continue
