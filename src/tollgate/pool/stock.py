@@ -131,7 +131,7 @@ class Stock:
     def has_free_outside(self, names: Set[str], count: int) -> bool:
         """Unlike `outside`, it is quick however many they are, unless nearly all free workers are theirs."""
         bays = (bay for bay in self.best_fits(1) if bay.machine.name not in names)
-        return any(islice(self.free_in(bays), count - 1, count))
+        return len([*islice(self.free_in(bays), count)]) == count
 
     def outside(self, names: Set[str]) -> tuple[int, int]:
         """The live workers and the free ones, on all but those machines."""
