@@ -14,4 +14,4 @@ def test_the_back_of_the_queue_gives_way_first_and_the_head_never_does(gate, wor
     gate.settle()
     assert {each.state for each in builds} == {"cancelled"}
     gate.play()
-    gate.expect(merged="A B C")
+    gate.expect(merged="ABC")
