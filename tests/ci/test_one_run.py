@@ -16,6 +16,7 @@ ONE, TWO = "https://ci/1", "https://ci/2"
     [
         ("a", 0, [("running", "b"), ("passed", "b")], "lost"),
         ("a", 0, [("passed", "b")], "lost"),
+        ("a", 0, [("passed", None)], "lost"),
         ("a", 0, [("failed", "b")], "failed"),
         ("a", REPEAT_SECONDS, [("running", "a"), ("passed", "a")], "passed"),
         (None, REPEAT_SECONDS, [("running", None), ("passed", None)], "lost"),

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import json
 import shutil
 
@@ -209,6 +210,51 @@ async def test_a_second_workflow_that_could_write_the_status_unseen_is_refused(
     (result,) = await checks.read(commit)
     assert result.state == state
     assert second or f"{folder}/a.yml and {folder}/b.yml" in result.said
+
+
+def workflow(name="name: CI", on="push", job="test:", more=""):
+    return f"{name}\non: {on}\njobs:\n  {job}\n    runs-on: none\n    steps: [run: x]\n{more}"
+
+
+MATRIX = "\n    strategy: {matrix: {n: [1]}}"
+NAMESAKES = [
+    workflow("name: CI\nx: &common {name: test}", job="b:\n    <<: *common"),
+    workflow("name: CI\t# after a tab"),
+    workflow(more="---\n"),
+    workflow(more="env: {A: &x 1, B: &x 2}"),
+    workflow(job="test:\n    name: ~"),
+    workflow(job="b:\n    name: ${{ 'test' }}"),
+    workflow(on="{push: {branches: '*/**', tags: [v1]}}"),
+    workflow(on="{push: {branches: [main, tollgate-ci/chain/**]}}"),
+    workflow(on="{push: {branches-ignore: [main]}}"),
+]
+OTHERS = [
+    workflow(job="te:"),
+    workflow(job="te:" + MATRIX),
+    workflow(""),
+    workflow("name: ${{ github.ref }}", job="docs:"),
+    workflow("name: Docs\t# after a tab"),
+    workflow(on="{push: {branches: [main, 'release/**']}, pull_request: }"),
+    workflow(on="{push: {tags: ['*']}}"),
+    workflow(on="{push: {branches-ignore: [tollgate-ci/**]}}"),
+    "# name: CI\n",
+]
+
+
+async def test_the_files_that_can_write_a_status_are_those_that_gitea_runs_for_it(gitea_team, follow):
+    texts = {f".gitea/workflows/{id}.yml": text for id, text in enumerate(NAMESAKES + OTHERS, 10)}
+    commit = gitea_team.project.branch(BRANCH, texts)
+    source = (await follow(gitea_team, "any"))._source
+    statuses = {"CI / test (push)", "CI / te (1) (push)", "/ test (push)", "Docs / test (push)"}
+    writers = await source._workflows.writers(commit, statuses)
+    assert [texts[each.split()[0]] for each in writers["CI / test (push)"]] == NAMESAKES
+    assert OTHERS[1] in [texts[each.split()[0]] for each in writers["CI / te (1) (push)"]]
+    assert OTHERS[2] in [texts[each.split()[0]] for each in writers["/ test (push)"]]
+    assert writers["Docs / test (push)"] == [".gitea/workflows/23.yml (which the gate can't parse)"]
+
+    # The last four start no run.
+    runs = functools.partial(gitea_team.call, gitea_team.owner, "GET", "/actions/runs")
+    await until(lambda: runs()["total_count"] == len(texts) - 4)
 
 
 async def test_the_first_of_two_jobs_that_write_one_status_passes_nothing(gitea_team, follow):

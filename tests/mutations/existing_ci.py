@@ -28,7 +28,10 @@ LISTED = {
         ("a doubtful pass is none", "if result.doubt:", "if False:"),
         ("a link is http", "if _LINK.fullmatch(url) else", "if True else"),
     ],
-    "ci/one_run.py": [("`run` tells runs apart", "_differ(known.run, posted.run) or ", "")],
+    "ci/one_run.py": [
+        ("`run` tells runs apart", "_differ(known.run, posted.run) or ", ""),
+        ("a pass must name the run that began", "known.run and not posted.run", "False"),
+    ],
     "ci/inbox.py": [
         ("a second ending pauses", "self._listener.pause(reason)", "pass"),
         ("a report is stored before its answer", "await self._listener.stored()", "pass"),

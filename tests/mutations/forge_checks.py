@@ -25,6 +25,11 @@ LISTED = {
         ("one workflow may write a status", "if len(files) > 1", "if False"),
         ("a rerun spoils its workflow", "rerun.add(each.run)", "pass"),
     ],
+    "forge/gitea/workflows.py": [
+        ("a file that can't be parsed may run", "return _Unparsed(text)", "return _Workflow()"),
+        ("a job's name may be merged in", '(":merge", ":null")', '":null"'),
+        ("a filter may name one kind of build", " or each.startswith(CI_BRANCHES)", ""),
+    ],
     "forge/github/ci_source.py": [
         ("replaced check runs are read", "?filter=all", ""),
         ("only the first attempt passes", "each.run_attempt == 1", "True"),

@@ -12,11 +12,14 @@ from tollgate.forge.ci_reports import TWO_RUNS
 # A `running` report that comes again this soon is taken for a repeat of the same request.
 REPEAT_SECONDS = 30.0
 RERUN = "it began twice, as a rerun would. If that was one run, send `run` with each report"
+UNNAMED = "it began with a `run`, and passed with none. If that was one run, send `run` with each report"
 
 
 def vetted(run: CiRun, posted: Check) -> Check:
     """An ending may link to a report, and not to the page that its start linked to."""
     known = run.check(posted.name)
+    if posted.state == "passed" and known.run and not posted.run:
+        return _as_error(posted, UNNAMED)
     keeps_link = posted.state == "running" or known.state == "passed"
     is_another = _differ(known.run, posted.run) or (keeps_link and _has_new_link(known, posted))
     return _as_error(posted, TWO_RUNS) if is_another else posted

@@ -1,11 +1,13 @@
 """Which of a commit's workflow files could write a status, where Gitea won't list the commit's runs."""
 
+import re
 from collections.abc import AsyncIterator
 
 import msgspec
 import yaml
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
+from tollgate.forge.ci_reports import CI_BRANCHES
 from tollgate.forge.gitea.api import GiteaApi, segment
 
 # Gitea uses only the first that exists.
@@ -19,28 +21,80 @@ class _Entry(Struct):
     type: str
 
 
+class _Loader(yaml.SafeLoader):
+    """It leaves words and numbers as strings, so `on` does not become True."""
+
+
+_Loader.yaml_implicit_resolvers = {
+    first: [each for each in resolvers if each[0].endswith((":merge", ":null"))]
+    for first, resolvers in yaml.SafeLoader.yaml_implicit_resolvers.items()
+}
+_Patterns = str | list[str] | None
+
+
+class _Push(Struct, rename="kebab"):
+    branches: _Patterns = None
+    branches_ignore: _Patterns = None
+    tags: _Patterns = None
+
+    @property
+    def may_take_a_build(self) -> bool:
+        """Of a pattern, only the plain start is compared."""
+        if f"{CI_BRANCHES}**" in _listed(self.branches_ignore):
+            return False
+        if starts := [re.split(r".?[?+]|[^\w/-]", each)[0] for each in _listed(self.branches)]:
+            return any(CI_BRANCHES.startswith(each) or each.startswith(CI_BRANCHES) for each in starts)
+        return not (self.tags and self.branches is None and self.branches_ignore is None)
+
+
+class _Events(Struct):
+    push: _Push | UnsetType | None = UNSET
+
+
 class _Job(Struct):
-    name: str = ""
+    name: str | None = None
+    strategy: object = None
+
+    def pattern(self, id: str) -> str:
+        """An expression may give any text, and a matrix adds its values."""
+        plain = re.split(r"(?s)\s*\$\{\{.*\}\}\s*", self.name or id)
+        return ".*".join(map(re.escape, plain)) + (r"( \(.*\))?" if self.strategy else "")
 
 
 class _Workflow(Struct):
-    name: str = ""
-    on: str | list[str] | dict[str, object] = ""
+    name: str | None = None
+    on: str | list[str] | _Events = ""
     jobs: dict[str, _Job] = {}
 
     def may_write(self, status: str, file: str) -> bool:
-        """A status is `WORKFLOW / JOB (push)`. A matrix or an expression makes the rest of a job's name."""
-        titles = [self.name] if self.name else ["", file]
-        starts = (f"{title} / {job.name or id}" for title in titles for id, job in self.jobs.items())
-        return "push" in self.on and any(
-            status.startswith(each.partition("${{")[0].strip()) for each in starts
+        """A status is `WORKFLOW / JOB (push)`."""
+        starts = [re.escape(f"{title} / ".lstrip()) for title in ([self.name] if self.name else ["", file])]
+        return self._may_take_a_build() and any(
+            re.fullmatch(rf"(?s){start}{job.pattern(id)} \(push\)", status)
+            for start in starts
+            for id, job in self.jobs.items()
         )
+
+    def _may_take_a_build(self) -> bool:
+        if isinstance(self.on, _Events):
+            return self.on.push is not UNSET and (self.on.push or _Push()).may_take_a_build
+        return "push" in self.on
+
+
+class _Unparsed(Struct):
+    """Gitea's parser takes YAML that PyYAML refuses, so such a file may run."""
+
+    text: bytes
+
+    def may_write(self, status: str, file: str) -> bool:
+        title = f" {status}".partition(" / ")[0].strip()
+        return title == file or title.encode() in self.text
 
 
 class Workflows:
     def __init__(self, api: GiteaApi) -> None:
         self._api = api
-        self._by_blob: dict[str, _Workflow] = {}
+        self._by_blob: dict[str, _Workflow | _Unparsed] = {}
 
     async def writers(self, commit: str, statuses: set[str]) -> dict[str, list[str]]:
         """The paths of the files that could write each."""
@@ -48,7 +102,11 @@ class Workflows:
             if files := [(each, await self._read(commit, each)) async for each in self._in(commit, folder)]:
                 break
         return {
-            status: [file.path for file, workflow in files if workflow.may_write(status, file.name)]
+            status: [
+                file.path + " (which the gate can't parse)" * isinstance(workflow, _Unparsed)
+                for file, workflow in files
+                if workflow.may_write(status, file.name)
+            ]
             for status in statuses
         }
 
@@ -61,14 +119,20 @@ class Workflows:
             elif entry.type == "file" and entry.name.endswith((".yml", ".yaml")):
                 yield entry
 
-    async def _read(self, commit: str, file: _Entry) -> _Workflow:
+    async def _read(self, commit: str, file: _Entry) -> _Workflow | _Unparsed:
         if file.sha not in self._by_blob:
             text = await self._api.send("GET", f"{self._api.repo}/raw/{segment(file.path)}?ref={commit}")
-            try:
-                # This loader makes only strings, so `on` does not become True.
-                workflow = msgspec.convert(yaml.load(text, yaml.BaseLoader), _Workflow)
-            except (yaml.YAMLError, msgspec.ValidationError, RecursionError):
-                # Gitea starts no run for it either.
-                workflow = _Workflow()
-            self._by_blob[file.sha] = workflow
+            self._by_blob[file.sha] = _parse(text)
         return self._by_blob[file.sha]
+
+
+def _parse(text: bytes) -> _Workflow | _Unparsed:
+    try:
+        return msgspec.convert(next(yaml.load_all(text, _Loader), None) or {}, _Workflow)
+    except (yaml.YAMLError, ValueError, LookupError, AttributeError, RecursionError):
+        # PyYAML raises the plain ones for a value that does not fit its tag.
+        return _Unparsed(text)
+
+
+def _listed(patterns: _Patterns) -> list[str]:
+    return [patterns] if isinstance(patterns, str) else patterns or []
