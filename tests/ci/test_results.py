@@ -310,6 +310,25 @@ async def test_a_pass_whose_fellow_jobs_the_forge_does_not_show_loses_the_build(
     assert lost.state == "lost" and "no webhook came" in lost.note
 
 
+@pytest.mark.parametrize(("url", "ending"), [("https://ci/1", "passed"), ("https://ci/2", "lost")])
+async def test_a_new_leader_does_not_doubt_the_very_pass_that_the_last_had_verified(site, ci, url, ending):
+    def forge_shows(*results):
+        forge, pool = mock.Mock(ForgeChecks), site.current.leader.pool
+        forge.strays.return_value, forge.read.return_value = [], [*results]
+        pool.read_from(forge)
+        pool._follower._read(pool._follower.builds[pushed.build], [*results])
+
+    pushed = await ci.begin(checks=("lint", "test"))
+    forge_shows(CheckResult(name="lint", state="passed", url="https://ci/1"))
+    await site.current.leader.engine.stored()
+    await site.current.kill()
+    await site.elect()
+    lint = CheckResult(name="lint", state="passed", url=url, doubt="no webhook came")
+    forge_shows(lint, CheckResult(name="test", state="passed"))
+    site.current.leader.engine.now._offset += follower.DOUBT_SECONDS
+    assert (await ci.ended(pushed)).state == ending
+
+
 async def test_an_edit_of_the_checks_voids_the_builds_that_lacked_one(site, ci):
     pushed = await ci.begin()
     await site.current.kill()

@@ -26,6 +26,7 @@ LISTED = {
         ("jobs may not share a name", "one_run.vetted(followed.run, check)", "check"),
         ("a posted pass waits for the forge", "(is_read or not self.forge)", "True"),
         ("a doubtful pass is none", "if result.doubt:", "if False:"),
+        ("a posted pass lifts no doubt", "if each.is_verified}", "}"),
         ("a link is http", "if _LINK.fullmatch(url) else", "if True else"),
     ],
     "ci/one_run.py": [

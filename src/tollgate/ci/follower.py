@@ -121,6 +121,9 @@ class Follower:
 
     def _read(self, followed: Followed, results: list[CheckResult]) -> None:
         now = self._listener.now()
+        # The webhooks of a run that has ended may have gone to the last leader.
+        verified = {(each.name, each.url) for each in followed.run.checks if each.is_verified}
+        results = [replace(each, doubt="") if (each.name, each.url) in verified else each for each in results]
         followed.doubted_at = (
             min(followed.doubted_at, now) if any(each.doubt for each in results) else math.inf
         )
@@ -203,7 +206,8 @@ def _as_check(result: CheckResult, *, is_final: bool) -> Check:
         )
     if result.is_awaited:
         return Check(result.name, "running", said=NOT_STARTED)
-    return Check(result.name, result.state, url, result.said if result.state == "error" else "")
+    said = result.said if result.state == "error" else ""
+    return Check(result.name, result.state, url, said, is_verified=result.state == "passed")
 
 
 def link(url: str) -> str:

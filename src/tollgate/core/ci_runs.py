@@ -20,6 +20,8 @@ class Check(Struct, frozen=True, gc=False):
     said: str = ""
     # What the CI calls this run of it, if it says.
     run: str = ""
+    # A reading of the forge showed this pass, beyond doubt.
+    is_verified: bool = False
 
 
 class CiRun(Struct, frozen=True, gc=False):
