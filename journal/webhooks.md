@@ -24,6 +24,18 @@ Slack takes about one message a second, which is 3,600 an hour and below the tar
 
 No answer but 2xx moves a receiver on, not even a 400. Skipping would break "at least once" silently, and a stuck receiver shows in `status`.
 
+## Measured
+
+`python -m benchmarks.webhooks --changes 2000` withdraws 2,000 changes on three coordinators with etcd. It has a plain receiver, one for Slack and one that never answers, and checks each one's order against the record. The machine was shared, so wall times are rough.
+
+| | The burst took | The leader's CPU | Plain, after the API's answer: median, worst | Repeats |
+| --- | --- | --- | --- | --- |
+| No webhooks, five runs | 7.4 to 13.1 s | 1.8 to 2.6 s | | |
+| Three receivers, five runs | 8.7 to 15.5 s | 3.2 to 4.9 s | 0.3 s, 1.2 s | 0 |
+| The same, with two leaders killed | 13.5 s | | 0.2 s, 3.0 s | 50 |
+
+That is about 0.9 ms an ending, or a thousandth of a core at 4,000 an hour. Slack's last message came 90 s late. The first pair of runs, 15.5 s against 7.4, looked like a doubling, but tests ran beside the first. Three later pairs differed by 2 to 11%, with the receivers in the clients' own process.
+
 ## Which pauses are news
 
 `pause_changed` alone would announce each failover as a pause, and miss a second admin's pause. So an admin's pauses come from their own records. The others come from `pause_changed`, which names only the most pressing: a kind has ended once a less pressing one is named. They are told after 10 s, so that a blip of the origin posts nothing. One that begins under a more pressing pause is told only when that ends.
