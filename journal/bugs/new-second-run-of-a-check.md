@@ -10,4 +10,13 @@
 
 **Tests.** `tests/ci/test_one_run.py`, and three in `tests/forge/test_ci_checks.py` that were strict xfails.
 
+**A second tester** tried the fix on a real Gitea 1.25, and found four more faults.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A namesake workflow was overlooked if it had a merge key, a tab before a comment, a closing `---`, a repeated anchor or a null name. | Gitea runs all five. The gate misread two, and took a file that PyYAML refuses for one that does not run. | Merges and nulls are read. A file that can't be parsed counts if its text holds the workflow's name. Counting every such file would let one odd tab stop a repository. |
+| Every build was lost for jobs `test` and `test-e2e` in two unnamed workflows, for a namesake that runs only on main or tags, or for any workflow whose name begins with an expression. | Names were compared by their start, and filters were ignored. | Whole names are compared, and a filter counts where it plainly leaves the gate's branches out. |
+| A pass with no `run` ended a check that had begun with one. | A missing `run` matched any. | It loses the build. |
+| A failover lost each build that had one workflow passed, and another with over 30 s to go. | The webhooks of the first had gone to the last leader. | The stored check says that a reading verified it. Its state alone would not do, since a posted pass has the same. |
+
 **What is left.** Changes can land before such a late run has ended. That has a strict xfail.
