@@ -6,7 +6,6 @@ import shlex
 import pytest
 
 from tests.cluster.harness import tollgate, until
-from tollgate.core.rules import LADDERS_FROM
 
 # B breaks a test of A's, which runs only while A's file is in the diff. So the ladder must keep its base.
 JOB = """
@@ -15,7 +14,7 @@ if git diff --name-only "$TOLLGATE_BASE" HEAD | grep -qx a && [ -e a ] && [ -e b
 fi
 while [ -e {holds}/$TOLLGATE_KIND ]; do sleep 0.2; done
 """
-LARGE_POOL = (*("--workers", LADDERS_FROM, "--nodes-per-process", 25, "--workers-per-machine", 25),)
+LARGE_POOL = (*("--workers", 100, "--nodes-per-process", 25, "--workers-per-machine", 25),)
 # With `test_output`, short runs would be tried first.
 NAMES_TESTS = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n"
 

@@ -82,9 +82,11 @@ LISTED = {
         ("a first failure held the suspect", " and state.holds(each.build, suspect)", ""),
         ("a first failure is one", "if build.told_of(cause) and ", "if "),
     ],
-    ("core/verdicts/ladder_planner.py", RULES): [
+    ("core/verdicts/watch.py", RULES): [
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
         ("a witness ran every shard", "build.only or build.focus or ", ""),
+    ],
+    ("core/verdicts/ladder_planner.py", RULES): [
         ("a clock that went back puts no rung off", "elif went_back or ", "elif "),
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
@@ -102,7 +104,7 @@ LISTED = {
         ),
     ],
     ("core/planner.py", RULES): [
-        ("a ladder that no control can serve ends", "elif trial.is_outdated:", "elif False:"),
+        ("a ladder that no control can serve ends", "trial.is_outdated or ", ""),
     ],
     ("core/rules.py", RULES): [
         ("a large pool demands a ladder", "found or needs_ladder(state, head, capacity)", "found"),

@@ -16,7 +16,7 @@ LISTED = {
         LOST_SHARDS,
         ("only a job that allows it has a shard moved", " or shard not in self._config.movable_shards", ""),
     ),
-    "core/verdicts/ladder_planner.py": (
+    "core/verdicts/watch.py": (
         "tests/stories/test_ladder_rules.py",
         ("a witness began all at once", " or build.lost_shards", ""),
     ),

@@ -16,7 +16,7 @@ MOST_CONTROLS = 30
 
 class LargePool(Simulation):
     # A job has up to three shards.
-    POOLS = tuple(LADDERS_FROM * shards for shards in (2, 3, 3))
+    POOLS = tuple(100 * shards for shards in (2, 3, 3))
 
     def __init__(self, seed: int, policy: str) -> None:
         super().__init__(seed, policy)

@@ -225,6 +225,13 @@ def test_a_red_spell_in_which_main_fails_otherwise_does_not_restart_a_proof(gate
     assert gate.verdict("B").second_failure == ladder.cited.second
 
 
+def test_a_pool_of_forty_builds_stops_a_hang_within_one_limit_of_its_ladder(begin):
+    queue_a_break(gate := begin(workers=40 * SHARDS), effect="hangs")
+    ladder = gate.until_open("B")
+    fails_by_a_ladder(gate)
+    assert gate.change("B").ended_at - ladder.opened_at < HUNG_AT + RUN / 4
+
+
 def test_a_verdict_comes_though_the_pool_has_shrunk_below_a_ladders_size(gate):
     queue_a_break(gate)
     gate.until_open("B")

@@ -115,3 +115,14 @@ def test_once_the_shard_is_known_young_builds_give_way_to_enough_single_shards(g
     live = [each.only for each in seen(gate).with_it if each.live]
     assert set(live) == {(SHARDS - 1,)}
     assert len(live) >= 14
+
+
+def test_a_ladder_that_has_shown_nothing_follows_a_better_lead_once(gate):
+    gate.approve("C")
+    scouts = [gate.starts("BC", "scout") for _ in range(3)]
+    gate.name_of = lambda build, test: f"test {build.id}"
+    gate.until(lambda: not any(each.live for each in scouts))
+    for scout in scouts:
+        gate.planner.suspect(gate.tree("B"), 0, leads=[Lead(scout, f"test {scout.id}")])
+        gate.settle()
+    assert gate.ladder("B").causes == {f"test {scouts[1].id}"}

@@ -18,7 +18,7 @@ from tollgate.lab.sim.workers import Job
 RUN, SERVICE_AT, FAILS_AT, SILENT_AT, HUNG_AT = 100, 30, 40, 50, 170
 TICK, SHORT_RUN = 2, 6
 SHARDS = 2
-LARGE, SMALL = LADDERS_FROM * SHARDS, LADDERS_FROM * SHARDS - 1
+LARGE, SMALL = 100 * SHARDS, LADDERS_FROM * SHARDS - 1
 
 
 class TimedStory(Story):

@@ -17,6 +17,7 @@ from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
 from tollgate.core.verdicts.ladder_planner import LadderPlanner, Lead
+from tollgate.core.verdicts.leads import is_misled
 from tollgate.core.verdicts.short_trial import trial_of
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
@@ -226,7 +227,7 @@ class Planner:
             trial = trial_of(state, suspect, failed)
             if trial.is_mistaken:
                 ladders.close(suspect.id, "mistaken")
-            elif trial.is_outdated:
+            elif trial.is_outdated or is_misled(state, suspect, leads):
                 ladders.close(suspect.id, "dropped")
         if not ladders.serves(suspect):
             ladders.open_short(suspect, leads, priority, base, thorough=self.affords_ladders)
@@ -240,7 +241,7 @@ class Planner:
         failures = sum(each.failure is not None for each in tries)
         # A second try at a hang would cost a whole limit.
         is_due = leads or failures >= PROMPT_TRIES or any(each.reason == "timeout" for each in tries)
-        is_due = is_due or any(map(ladders.is_worth_opening_at, tries))
+        is_due = is_due or any(map(ladders.watch.is_worth_opening_at, tries))
         if is_due and not ladders.serves(suspect) and ladders.may_open(suspect):
             ladders.open(suspect, leads, priority, base)
         if ladders.serves(suspect):

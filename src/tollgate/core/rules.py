@@ -26,7 +26,7 @@ from tollgate.core.verdicts.proof import Proof
 from tollgate.core.verdicts.short_trial import trial_of
 
 # A pool that can run so many builds at once fails a change only by a ladder.
-LADDERS_FROM = 100
+LADDERS_FROM = 40
 
 
 class RuleViolation(Exception):

@@ -103,8 +103,7 @@ def _unlike_main(state: State) -> set[int]:
         for id, ladder in state.ladders.items()
         if ladder.may_outlast_red_main and not (ladder.setback or any(map(ladder.told_by, tests)))
         for each in state.builds_of(state.candidates[id])
-        if each.kind != "main"
-        and (ladder.told_by(each) or (each.live and each.started_index < state.doubt.since))
+        if each.kind != "main" and (each.live or ladder.told_by(each))
     }
 
 

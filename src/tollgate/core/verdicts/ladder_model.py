@@ -95,6 +95,11 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
         return not (self.cited or self.setback)
 
     @property
+    def is_climbing(self) -> bool:
+        """Whether it is open, and no short one."""
+        return self.is_open and not self.setup.short
+
+    @property
     def causes(self) -> set[str]:
         return {first.cause for first in self.setup.firsts}
 

@@ -1,7 +1,7 @@
 """Opens ladders, starts their builds and ends them. A new leader finds all that it needs in the state."""
 
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 from itertools import filterfalse
 
 from msgspec.structs import replace
@@ -14,10 +14,10 @@ from tollgate.core.pauses import Pauses
 from tollgate.core.verdicts import controls, ladder_trial, rungs
 from tollgate.core.verdicts.control_planner import as_control
 from tollgate.core.verdicts.controls import Width
-from tollgate.core.verdicts.ladder import FAILURES, Evidence, lacks
-from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, Setup, Witness
+from tollgate.core.verdicts.ladder import FAILURES, Evidence
+from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, Setup
 from tollgate.core.verdicts.leads import Lead as Lead
-from tollgate.core.verdicts.leads import failing_shard, first_failures, holding, own_leads
+from tollgate.core.verdicts.leads import failing_shard, first_failures, holding, may_flake, own_leads
 from tollgate.core.verdicts.short_planner import ShortPlanner
 from tollgate.core.verdicts.watch import AS_A_WITNESS, Watch
 
@@ -28,14 +28,16 @@ REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 # One that has come to nothing after so many builds never will.
 MOST_BUILDS = 200
 
+_OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
+
 
 class LadderPlanner:
     def __init__(self, ledger: Ledger, pauses: Pauses, shards: int, focusing: Collection[int]) -> None:
         self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
         self._short = ShortPlanner(ledger, pauses, shards, focusing)
-        self._watch = Watch(ledger, pauses, shards, has_short_runs=bool(focusing))
+        self.watch = Watch(ledger, pauses, shards, has_short_runs=bool(focusing))
         # By candidate: each ladder that may have live builds, and when to look at it again.
-        self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if _is_active(ladder)}
+        self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if not ladder.setback}
         self._wake_at = dict.fromkeys(self._open, -math.inf)
         # A clock that goes back must not put a rung off.
         self._stepped_at = -math.inf
@@ -43,8 +45,6 @@ class LadderPlanner:
         self._spell, self._dropped = (False, -1), -1
         # `_holdings`, and the record as of which they hold.
         self._held: tuple[int, list[tuple[int, int]]] = (-1, [])
-        # The pass that began last. It may be early enough for a ladder that has yet to open.
-        self._latest: Witness | None = None
 
     def cancel_strays(self) -> None:
         """The last leader may have stored a ladder's end, and not that of its builds."""
@@ -64,16 +64,8 @@ class LadderPlanner:
     def serves_short(self, suspect: Candidate) -> bool:
         return self.serves(suspect) and self._state.ladders[suspect.id].setup.short is not None
 
-    def is_worth_opening_at(self, failed: Build) -> bool:
-        """Before a second failure. An idle pool can afford to, and a late failure has no time to lose."""
-        state, test = self._state, failed.failure and failed.failure.test
-        is_late = failed.seconds > rungs.LATE * state.trend.median_run_seconds > 0
-        return is_late and self._watch.pool_is_idle and bool(test) and test not in state.flaky_tests
-
     def may_open(self, suspect: Candidate) -> bool:
         state, before = self._state, self._state.ladders.get(suspect.id)
-        if state.health == "red":
-            return False
         if suspect.parent == state.root_id and suspect.change == state.queue[0]:
             return True
         rest = (
@@ -93,7 +85,8 @@ class LadderPlanner:
             self._held = state.index, []
             for id in filter(self._stands, self._open):
                 # One that has only just opened holds nothing yet.
-                held = max(FAILURES, sum(each.unfinished for each in self._live(self._open[id])))
+                ladder = self._open[id]
+                held = ladder.is_open and max(FAILURES, sum(each.unfinished for each in self._live(ladder)))
                 self._held[1].append((state.candidates[id].depth, held))
         return self._held[1]
 
@@ -120,66 +113,44 @@ class LadderPlanner:
 
     def _begin(self, suspect: Candidate, setup: Setup) -> None:
         state = self._state
-        self._stop(suspect.id, "its ladder has ended")
+        self._stop(suspect.id)
         # If a change ahead hangs, those of each try would run for hours. Main's own must end, to show it red.
         for control in controls.of(state, suspect) if suspect.parent != state.root_id else ():
             if control.live and control.silent_index:
                 self._ledger.cancel(control, "it has gone silent, and a new ladder needs new controls")
         self._ledger.write(r.LadderOpened(self._ledger.now, suspect.id, setup))
         self._open[suspect.id], self._wake_at[suspect.id] = state.ladders[suspect.id], -math.inf
-        if self._latest and state.runs_all_tests:
-            self._offer(self._latest, [suspect.id])
+        self.watch.opened(suspect.id)
 
     def close(self, candidate: int, setback: Setback) -> None:
         self._ledger.write(r.LadderClosed(self._ledger.now, candidate, setback))
-        self._stop(candidate, "its ladder has ended")
+        self._stop(candidate)
 
     def observe(self, records: Sequence[r.Record]) -> None:
         """Gets every record, before the next `step`."""
-        state = self._state
         for record in records:
             if isinstance(record, r.Configured):
-                self._latest = None
-            if not isinstance(record, r.Planned | r.Started | r.SymptomSeen | r.ShardEnded | r.BuildEnded):
-                continue
-            if not (build := state.builds.get(record.build)):
-                continue
-            if build.is_shared_sentry:
-                told = (id for id, ladder in self._open.items() if ladder.told_by(build))
-                self._wake_at |= dict.fromkeys(told, -math.inf)
-            elif (build.is_of_ladder or build.subject) and (id := state.suspect_of(build)) in self._open:
-                self._wake_at[id] = -math.inf
-                continue
-            if (ladder := self._open.get(build.candidate)) and ladder.setup.short:
-                self._wake_at[build.candidate] = -math.inf
-            if isinstance(record, r.Started):
-                self._watch.follow(build)
-            if isinstance(record, r.BuildEnded) and build.kind == "chain":
-                behind = self._open.keys() & state.candidates[build.candidate].children.values()
-                self._wake_at |= dict.fromkeys(behind, -math.inf)
-            if isinstance(record, r.BuildEnded) and self._is_witness(build):
-                self._offer(witness := Witness.of(build), self._open)
-                if not self._latest or self._latest.started_index < witness.started_index:
-                    self._latest = witness
+                self.watch.forget()
+            elif isinstance(record, _OF_A_BUILD) and (build := self._state.builds.get(record.build)):
+                for id in self._open.keys() & self._concerned(record, build):
+                    self._wake_at[id] = -math.inf
 
-    def _is_witness(self, build: Build) -> bool:
-        """A control is none, since it may reach the test system at another time than the queue's builds."""
-        is_whole_pass = build.state == "passed" and not (build.only or build.focus or build.lost_shards)
-        is_whole_pass &= build.purpose == "queue" or build.is_shared_sentry
-        # On a team's own CI, only a control is sure to use no cached results.
-        if build.ci:
-            return False
-        return self._state.runs_all_tests and is_whole_pass and build.job == self._state.job
-
-    def _offer(self, witness: Witness, candidates: Iterable[int]) -> None:
-        for id in filter(self._stands, candidates):
-            if not self._open[id].setup.short and lacks(self._open[id], witness):
-                self._ledger.write(r.Witnessed(self._ledger.now, id, witness))
-                self._wake_at[id] = -math.inf
+    def _concerned(self, record: r.Record, build: Build) -> list[int]:
+        """The candidates to whose ladders this may be news."""
+        state, found = self._state, list[int]()
+        if build.is_shared_sentry:
+            found += (id for id, ladder in self._open.items() if ladder.told_by(build))
+        elif build.is_of_ladder or build.subject or self.serves_short(state.candidates[build.candidate]):
+            found.append(state.suspect_of(build))
+        if isinstance(record, r.Started):
+            self.watch.follow(build)
+        elif isinstance(record, r.BuildEnded):
+            found += self.watch.ended(build, self._open)
+            found += state.candidates[build.candidate].children.values() if build.kind == "chain" else ()
+        return found
 
     def _stands(self, candidate: int) -> bool:
-        ladder = self._open[candidate]
-        return _is_active(ladder) and self._state.ladders.get(candidate) is ladder
+        return self._state.ladders.get(candidate) is self._open[candidate]
 
     def step(self) -> float | None:
         """Returns when to call it again."""
@@ -196,12 +167,12 @@ class LadderPlanner:
                 self.close(id, "dropped")
         all_are_due = went_back or has_turned or self._dropped != state.indexes.ladders_dropped
         self._dropped = state.indexes.ladders_dropped
-        watch_at = self._watch.step()
+        watch_at = self.watch.step()
         if not all_are_due and (first := min(watch_at, math.inf, *self._wake_at.values())) > now:
             return first if first < math.inf else None
         for id in [id for id, at in self._wake_at.items() if all_are_due or at <= now]:
             if not self._stands(id):
-                self._stop(id, "its ladder has ended")
+                self._stop(id)
             elif went_back or has_turned or self._wake_at[id] <= now:
                 self._advance(state.candidates[id])
         return min((at for at in (watch_at, *self._wake_at.values()) if now < at < math.inf), default=None)
@@ -218,10 +189,12 @@ class LadderPlanner:
 
     def _advance_whole(self, suspect: Candidate) -> None:
         state, ledger, evidence = self._state, self._ledger, ladder_trial.evidence(self._state, suspect)
-        outcome = "passed" if state.passed(suspect) else evidence.outcome()
+        outcome = evidence.ladder.cited or ("passed" if state.passed(suspect) else evidence.outcome())
         if isinstance(outcome, Cited):
-            ledger.write(r.Proved(ledger.now, suspect.id, outcome))
-            self._stop(suspect.id, "the proof is complete")
+            if not evidence.ladder.cited:
+                ledger.write(r.Proved(ledger.now, suspect.id, outcome))
+            self._wake_at[suspect.id] = math.inf
+            self._cancel(evidence.ladder, "the proof is complete", sparing=rungs.awaited(evidence))
         elif outcome or len(evidence.ladder.builds) >= MOST_BUILDS:
             self.close(suspect.id, outcome or "mistaken")
         elif not evidence.hopeful_controls and _was_given_up(evidence):
@@ -230,9 +203,7 @@ class LadderPlanner:
         else:
             for build in rungs.done(evidence):
                 ledger.cancel(build, "it has failed the test")
-            if state.health == "red":
-                self._wake_at[suspect.id] = math.inf
-            elif self._pauses.may_build:
+            if self._pauses.may_build:
                 self._climb(suspect, evidence)
 
     def _climb(self, suspect: Candidate, evidence: Evidence) -> None:
@@ -240,10 +211,15 @@ class LadderPlanner:
         kind, only = self._form(suspect, evidence)
         for build in rungs.too_wide(evidence, ledger.now) if only else ():
             ledger.cancel(build, "one shard of it is enough")
-        due = rungs.starts(evidence, ledger.now, has_witnesses=state.runs_all_tests)
+        due = rungs.starts(
+            evidence,
+            ledger.now,
+            has_witnesses=state.runs_all_tests,
+            may_flake=may_flake(state, evidence.ladder),
+        )
         self._wake_at[suspect.id] = due.wake_at
         if due.sentries and self._shares_sentries(evidence):
-            self._watch.start(setup.priority)
+            self.watch.start(setup.priority)
         elif due.sentries:
             why = f"runs the tests of change {suspect.change} without it"
             ahead = state.candidates[suspect.parent or 0]
@@ -262,7 +238,7 @@ class LadderPlanner:
         is_plain = evidence.failures_needed == FAILURES and not (ladder.setbacks or HUNG in ladder.causes)
         if is_on_ci or not (self._state.runs_all_tests and evidence.run and is_plain):
             return False
-        setups = (each.setup for each in self._open.values() if not each.setup.short)
+        setups = (each.setup for each in self._open.values() if each.is_climbing)
         return sum(len(each.only) or self._shards for each in setups) >= self._shards
 
     def _form(self, suspect: Candidate, evidence: Evidence) -> tuple[BuildKind, tuple[int, ...]]:
@@ -275,21 +251,20 @@ class LadderPlanner:
         live = (self._state.builds[id] for id in ladder.builds if id in self._state.live_builds)
         return [each for each in live if each.is_shared_sentry == shared]
 
-    def _stop(self, candidate: int, why: str) -> None:
+    def _stop(self, candidate: int) -> None:
         if ladder := self._open.pop(candidate, None):
             del self._wake_at[candidate]
-            for build in filterfalse(_may_land, self._live(ladder)):
+            self._cancel(ladder, "its ladder has ended")
+
+    def _cancel(self, ladder: Ladder, why: str, sparing: Collection[int] = ()) -> None:
+        for build in filterfalse(_may_land, self._live(ladder)):
+            if build.id not in sparing:
                 self._ledger.cancel(build, why)
-            self._watch.release(self._live(ladder, shared=True), self._open.values())
+        self.watch.release(self._live(ladder, shared=True))
 
 
 def _was_given_up(evidence: Evidence) -> bool:
     return any(each.state == "cancelled" for each in evidence.controls[-1:])
-
-
-def _is_active(ladder: Ladder) -> bool:
-    """A short one that is complete still starts its last control."""
-    return ladder.is_open or bool(ladder.setup.short and not ladder.setback)
 
 
 def _refutes_nothing(ended: Ladder) -> bool:

@@ -8,7 +8,7 @@ from tollgate.core.model import HUNG, Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.ladder import Evidence
-from tollgate.core.verdicts.ladder_model import FirstFailure
+from tollgate.core.verdicts.ladder_model import FirstFailure, Ladder
 
 MOST_CAUSES = 4
 RECENT_FAILURES = 12
@@ -44,6 +44,18 @@ def own_leads(state: State, suspect: Candidate) -> list[Lead]:
     return [Lead(each, cause) for cause in causes for each in failed]
 
 
+def is_misled(state: State, suspect: Candidate, leads: Iterable[Lead]) -> bool:
+    """Whether its first ladder has yet to show a failure that the policy no longer expects."""
+    ladder, named = state.ladders[suspect.id], {each.cause for each in leads} - {""}
+    if ladder.tries or not (ladder.is_climbing and named) or named & ladder.causes:
+        return False
+    return not any(map(ladder.told_by, state.builds_of(suspect)))
+
+
+def may_flake(state: State, ladder: Ladder) -> bool:
+    return any(not each or each in state.flaky_tests for each in ladder.causes)
+
+
 def failing_shard(state: State, suspect: Candidate, evidence: Evidence) -> tuple[int, ...]:
     """Where its ladder's failure shows, once that is clear. Tests that move keep their place in one tree."""
     ladder = evidence.ladder
@@ -53,9 +65,7 @@ def failing_shard(state: State, suspect: Candidate, evidence: Evidence) -> tuple
     # An earlier failure that names nothing may be an outage's, in any shard.
     failed = (each for each in own if ladder.told_by(each) and (each.named_at or each.is_of_ladder))
     shards = Counter(min(map(each.sign_of, ladder.causes))[1] for each in evidence.without_outages(failed))
-    may_be_a_flake = len(ladder.causes) > 1 or any(
-        not each or each in state.flaky_tests for each in ladder.causes
-    )
+    may_be_a_flake = len(ladder.causes) > 1 or may_flake(state, ladder)
     return tuple(shard for shard, count in shards.most_common(1) if count > may_be_a_flake)
 
 

@@ -9,7 +9,14 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.model import HUNG, Build
-from tollgate.core.verdicts.ladder import FAILURES, HUNG_APART, MARGIN, Evidence, early_witness
+from tollgate.core.verdicts.ladder import (
+    FAILURES,
+    HUNG_APART,
+    MARGIN,
+    MORE_PER_FAILED_CONTROL,
+    Evidence,
+    early_witness,
+)
 
 # From one rung to the next, as a share of a run or of the ladder's longest, whichever is longer.
 STEP = 0.1
@@ -37,7 +44,7 @@ class Starts(NamedTuple):
     wake_at: float = math.inf
 
 
-def starts(evidence: Evidence, now: float, *, has_witnesses: bool) -> Starts:
+def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bool) -> Starts:
     ladder, run = evidence.ladder, evidence.run
     if not evidence.hopeful_controls:
         return Starts()
@@ -45,38 +52,46 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool) -> Starts:
     share = SLACK * HUNG_APART if (is_hang := HUNG in ladder.causes) else STEP
     step = max(share * max(run or BLIND_FACTOR * longest, longest, fails_after), LEAST_STEP_SECONDS)
     at_first = _at_first(fails_after, run) if has_witnesses and not is_hang else LEAST_AT_FIRST
+    # A control that flakes alike calls for more failures, and late ones would take another run.
+    is_late = fails_after > LATE * run > 0
+    reserve = MORE_PER_FAILED_CONTROL * (may_flake and is_late)
     if not evidence.with_it:
-        return Starts(at_first, 0, now + step)
+        return Starts(at_first + reserve, 0, now + step)
     sentry_at = _next(evidence.sentries or evidence.with_it[:1], step, now)
     rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)
-    is_shuffled, count = _is_shuffled(evidence), 1
+    is_shuffled = _is_shuffled(evidence)
     hopeful, needed = _count_hopeful(evidence, evidence.with_it), evidence.failures_needed
-    is_enough = len(evidence.failures) >= needed or (hopeful >= needed + SPARES and not is_shuffled)
+    is_enough = len(evidence.failures) >= needed or (hopeful >= needed + SPARES + reserve and not is_shuffled)
     has_second = any(map(ladder.told_by, seconds)) or (
         _count_hopeful(evidence, seconds) > SPARES and not is_shuffled
     )
     if not seconds and second_from <= now and rung_at < math.inf:
         rung_at = now
-        count = SECONDS_IF_SHUFFLED if is_shuffled else 1 + SPARES * (fails_after > LATE * run > 0)
     elif is_enough and (has_second or not seconds) and _may_hang_twice(evidence):
         rung_at = math.inf
-    # An outage may have taken the first ones.
-    wanted = needed + SPARES + 1 if is_shuffled else needed if evidence.passed_controls else at_first
+    racing = SECONDS_IF_SHUFFLED if is_shuffled else 1 + SPARES * is_late
+    count = racing - _count_hopeful(evidence, seconds) if second_from <= now and not has_second else 1
+    # Those that were lost, or that an outage took, are replaced.
+    so_far = min(needed, max(at_first, 1 + hopeful + sum(each.state == "lost" for each in evidence.with_it)))
+    wanted = needed + SPARES + 1 if is_shuffled else needed if evidence.passed_controls else so_far
     lacking = 0 if is_enough else wanted - hopeful
     wake_at = min(at for at in (now + step, rung_at, sentry_at, second_from) if at > now)
-    return Starts(max(count, lacking) * (rung_at <= now), int(sentry_at <= now), wake_at)
+    return Starts(max(1, count, lacking) * (rung_at <= now), int(sentry_at <= now), wake_at)
 
 
 def done(evidence: Evidence) -> list[Build]:
-    """Only a timeout shows that a silence was a hang, and a chain build may yet pass.
-
-    A few single shards go on, to show that the job does not tolerate the failure.
-    """
-    scouts = [
-        each for each in evidence.failures if each.kind == "scout" and HUNG not in evidence.ladder.causes
+    """Only a timeout shows that a silence was a hang, and a chain build may yet pass."""
+    kept, scouts = awaited(evidence), (each for each in evidence.failures if each.kind == "scout")
+    return [
+        each for each in scouts if each.live and each.id not in kept and HUNG not in evidence.ladder.causes
     ]
-    kept = [each.id for each in scouts if each.only and each.state in ("running", "failed")][:SPARES]
-    return [each for each in scouts if each.live and each.id not in kept]
+
+
+def awaited(evidence: Evidence) -> list[int]:
+    """The single shards that go on after the failed test, to show that the job does not tolerate it."""
+    if any(each.state == "failed" for each in evidence.failures):
+        return []
+    return [each.id for each in evidence.failures if each.only and each.live][:SPARES]
 
 
 def too_wide(evidence: Evidence, now: float) -> list[Build]:

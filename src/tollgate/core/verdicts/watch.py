@@ -1,23 +1,25 @@
-"""Builds of bare main that tell all ladders at once whether the test system works.
+"""Tells all ladders at once whether the test system works. That takes a job which runs every test.
 
-That takes a job which runs every test. Each is a sentry with no subject, and belongs to every whole ladder
-that is open when it is planned. If it began before a ladder opened, its pass can be the early witness.
+It offers them the queue's passes as witnesses, and starts builds of bare main. Each of those is a sentry with
+no subject, and belongs to every ladder that is climbing when it is planned. Its pass is a witness too.
 """
 
 import math
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from tollgate.core import records as r
 from tollgate.core.diffs import bases
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build
 from tollgate.core.pauses import Pauses
 from tollgate.core.rules import LADDERS_FROM
-from tollgate.core.verdicts.ladder import MARGIN
-from tollgate.core.verdicts.ladder_model import Ladder
-from tollgate.core.verdicts.rungs import SLACK, STEP
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.ladder import MARGIN, lacks
+from tollgate.core.verdicts.ladder_model import Witness
+from tollgate.core.verdicts.rungs import LATE, SLACK, STEP
 
 # While less than this share of the pool is busy, all builds behind a broken change may hold it, and fail.
 IDLE_BELOW = 0.1
@@ -32,6 +34,8 @@ class Watch:
         self._followed_at = max((each.planned_at for each in live if each.why == AS_A_WITNESS), default=0.0)
         # The builds that no witness follows yet, oldest first.
         self._unfollowed = deque[Build]()
+        # The pass that began last. It may be early enough for a ladder that has yet to open.
+        self._latest: Witness | None = None
         for build in live:
             self.follow(build)
 
@@ -39,6 +43,12 @@ class Watch:
     def pool_is_idle(self) -> bool:
         workers = self._pauses.workers
         return workers // self._shards >= LADDERS_FROM and self._ledger.workers_wanted < IDLE_BELOW * workers
+
+    def is_worth_opening_at(self, failed: Build) -> bool:
+        """Before a second failure. An idle pool can afford to, and a late failure has no time to lose."""
+        state, test = self._state, failed.failure and failed.failure.test
+        is_late = failed.seconds > LATE * state.trend.median_run_seconds > 0
+        return is_late and self.pool_is_idle and bool(test) and test not in state.flaky_tests
 
     def follow(self, build: Build) -> None:
         """In an idle pool, a witness follows each change's first build, in case that fails."""
@@ -70,8 +80,39 @@ class Watch:
         planned = ledger.planned(state.root, "main", self._shards, priority, why, bases.of_main(state))
         ledger.begin(replace(planned, purpose="sentry", fail_fast=False))
 
-    def release(self, builds: Iterable[Build], still_open: Collection[Ladder]) -> None:
-        """`builds` are those that a ladder which has ended had from here."""
-        for build in builds:
-            if build.why == AS_A_SENTRY and not any(build.id in ladder.builds for ladder in still_open):
+    def release(self, sentries: Iterable[Build]) -> None:
+        for build in sentries:
+            if build.why == AS_A_SENTRY and not controls.may_decide(self._state, build):
                 self._ledger.cancel(build, "its ladders have ended")
+
+    def opened(self, candidate: int) -> None:
+        if self._latest and self._state.runs_all_tests:
+            self._offer(self._latest, [candidate])
+
+    def ended(self, build: Build, candidates: Iterable[int]) -> list[int]:
+        """Returns those to whose ladders it has become a witness."""
+        if not self._is_witness(build):
+            return []
+        witness = Witness.of(build)
+        if not self._latest or self._latest.started_index < witness.started_index:
+            self._latest = witness
+        return self._offer(witness, candidates)
+
+    def forget(self) -> None:
+        self._latest = None
+
+    def _is_witness(self, build: Build) -> bool:
+        """A control is none, since it may reach the test system at another time than the queue's builds."""
+        is_whole_pass = build.state == "passed" and not (build.only or build.focus or build.lost_shards)
+        is_whole_pass &= build.purpose == "queue" or build.is_shared_sentry
+        # On a team's own CI, only a control is sure to use no cached results.
+        if build.ci:
+            return False
+        return self._state.runs_all_tests and is_whole_pass and build.job == self._state.job
+
+    def _offer(self, witness: Witness, candidates: Iterable[int]) -> list[int]:
+        ladders = self._state.ladders
+        climbing = (id for id in candidates if id in ladders and ladders[id].is_climbing)
+        for id in (takers := [id for id in climbing if lacks(ladders[id], witness)]):
+            self._ledger.write(r.Witnessed(self._ledger.now, id, witness))
+        return takers

@@ -127,7 +127,7 @@ class LaddersAlone:
         return None
 
     def _start_due(self, evidence: Evidence) -> float:
-        due = starts(evidence, self._now, has_witnesses=self._setting.declared)
+        due = starts(evidence, self._now, has_witnesses=self._setting.declared, may_flake=not self._cause)
         for _ in range(due.sentries):
             self._start("without", "sentry", is_whole=self._setbacks > 0)
         for _ in range(due.with_it):

@@ -72,8 +72,9 @@ class Setting:
         return self.capacity >= LADDERS_FROM
 
 
-RULES = {"in-turn": Setting(99), "default": Setting(300), "declared": Setting(300, declared=True)}
-SHORT_RULES = {"short-small": Setting(99, short=True), "short-large": Setting(300, short=True)}
+_SMALL = LADDERS_FROM - 1
+RULES = {"in-turn": Setting(_SMALL), "default": Setting(300), "declared": Setting(300, declared=True)}
+SHORT_RULES = {"short-small": Setting(_SMALL, short=True), "short-large": Setting(300, short=True)}
 
 _SET_UP: dict[str, Any] = {"exposure": "set-up"}
 _LEVEL: dict[str, Any] = {"exposure": "set-up", "catches_up": True}

@@ -161,7 +161,10 @@ class Chain:
             )
             if ladder and is_late and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
                 copies = CONTROL_COPIES + 1
-            leads = [] if ladder and not ladder.setback else verdicts.leads(round, entry)
+            is_aimed = (
+                ladder and not ladder.setback and now - ladder.opened_at > FAILS_LATE * self._job.run / 2
+            )
+            leads = [] if is_aimed else verdicts.leads(round, entry)
             planner.suspect(candidate, self._priority(entry), copies + late, leads)
             wanted = verdicts.failures_wanted(round, entry, candidate)
             if wanted and not planner.is_proven(candidate):
