@@ -2,7 +2,6 @@
 
 import math
 from collections.abc import Collection, Sequence
-from itertools import filterfalse
 
 from msgspec.structs import replace
 
@@ -189,7 +188,8 @@ class LadderPlanner:
 
     def _advance_whole(self, suspect: Candidate) -> None:
         state, ledger, evidence = self._state, self._ledger, ladder_trial.evidence(self._state, suspect)
-        outcome = evidence.ladder.cited or ("passed" if state.passed(suspect) else evidence.outcome())
+        has_passed = ladder_trial.has_passed(state, suspect, evidence.ladder)
+        outcome = evidence.ladder.cited or ("passed" if has_passed else evidence.outcome())
         if isinstance(outcome, Cited):
             if not evidence.ladder.cited:
                 ledger.write(r.Proved(ledger.now, suspect.id, outcome))
@@ -257,8 +257,12 @@ class LadderPlanner:
             self._cancel(ladder, "its ladder has ended")
 
     def _cancel(self, ladder: Ladder, why: str, sparing: Collection[int] = ()) -> None:
-        for build in filterfalse(_may_land, self._live(ladder)):
-            if build.id not in sparing:
+        state = self._state
+        for build in self._live(ladder):
+            goes_on = _may_land(build) and not ladder_trial.has_passed(
+                state, state.candidates[build.candidate], ladder
+            )
+            if not goes_on and build.id not in sparing:
                 self._ledger.cancel(build, why)
         self.watch.release(self._live(ladder, shared=True))
 

@@ -49,6 +49,12 @@ def outlasts_red_main(state: State, suspect: Candidate) -> bool:
     return is_under_way and bool(evidence(state, suspect).hopeful_controls)
 
 
+def has_passed(state: State, suspect: Candidate, ladder: Ladder) -> bool:
+    """Whether a chain build has passed all its tests, though it may take a wider diff to land the change."""
+    passed = (each for each in state.chain_builds(suspect) if each.state == "passed")
+    return any(_runs_its_tests(state, each, ladder) or state.can_land(each, suspect) for each in passed)
+
+
 def _runs_its_tests(state: State, control: Build, ladder: Ladder) -> bool:
     setup = ladder.setup
     return state.runs_all_tests or (
