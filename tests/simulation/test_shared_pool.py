@@ -15,7 +15,7 @@ from tollgate.lab.workloads.workload import MINUTE
 DAY = Recipe("", ((1, 60),), broken=0.1, header={"workers": 800, "components": 100})
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", [0, 1, 2, 5])
 def test_every_promise_holds_as_its_part_crosses_the_size_that_affords_ladders(seed):
     workload, chance, notes = DAY.draw("shared", seed), random.Random(seed), []
     day = Simulation(workload, sim_config(workload, Queue()))

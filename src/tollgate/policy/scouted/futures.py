@@ -87,7 +87,14 @@ def _step(round: Round, future: Future, entry: Entry, *, may_fork: bool) -> Iter
             yield Future(tip if fails else candidate, outlook)
         elif fails:
             _build(round, tip, COPIES)
-            planner.suspect(candidate, planner.state.position(entry.change), 1, verdicts.leads(round, entry))
+            # Controls that `cut` has cancelled would only be cancelled again.
+            if not any(
+                each.subject == entry.change.id and each.purpose == "control" and each.state == "cancelled"
+                for each in planner.state.builds_of(tip)
+            ):
+                planner.suspect(
+                    candidate, planner.state.position(entry.change), 1, verdicts.leads(round, entry)
+                )
             yield Future(tip, outlook)
         else:
             uncarried = future.uncarried % max(1, planner.max_carry // COPIES) + 1
