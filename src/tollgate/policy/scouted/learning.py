@@ -28,10 +28,8 @@ class Learner:
             case r.BuildEnded() if build := state.builds.get(record.build):
                 if build.kind == "scout" and build.named_at:
                     self._scout_failed(build)
-                if build.state in ("passed", "lost") and not (build.only or build.is_of_ladder):
-                    traits.mishaps.add(build.seconds > straggling or build.state == "lost")
-                    if build.state == "passed" and build.kind != "main":
-                        remember(traits.passes, round(build.seconds, 3))
+                if build.began_at is not None and not (build.only or build.is_of_ladder):
+                    self._timed(build, record.at - build.began_at, straggling)
             case r.Withdrawn() if change := state.changes.get(record.change):
                 remember(traits.withdrawn_after, round(record.at - change.approved_at, 2))
                 remember(traits.departed, change.id, MOST_DEPARTED)
@@ -39,6 +37,16 @@ class Learner:
             case r.Rejected() if change := state.changes.get(record.change):
                 remember(traits.departed, change.id, MOST_DEPARTED)
                 traits.breaks.add(change.reason in ("tests", "timeout"))
+
+    def _timed(self, build: Build, seconds: float, straggling: float) -> None:
+        """Most stragglers are cancelled, so every build counts, for as long as it ran."""
+        traits = self._traits
+        is_mishap = build.state == "lost" or (seconds > straggling and not build.silent_index)
+        traits.mishaps.add(
+            is_mishap, 1 if is_mishap or build.state == "passed" else min(seconds / straggling, 1)
+        )
+        if build.state == "passed" and build.kind != "main":
+            remember(traits.passes, round(build.seconds, 3))
 
     def _scout_failed(self, build: Build) -> None:
         changes = self._state.candidates[build.candidate].depth - build.base_depth

@@ -37,7 +37,7 @@ class Traits(Struct):
     passes: list[float] = field(default_factory=list)
     # Of builds: those that flake, and those that straggle or are lost.
     flakes: Share = field(default_factory=lambda: Share(1, 40, 300))
-    mishaps: Share = field(default_factory=lambda: Share(2, 40, 1000))
+    mishaps: Share = field(default_factory=lambda: Share(2, 40, 10_000))
     # The last change whose builds have taught their flakes.
     taught: int = 0
     # Of failed builds of a few changes: those that name many tests.
