@@ -83,7 +83,7 @@ def test_the_change_common_to_the_failed_pools_is_blamed():
 
 
 def test_a_known_culprit_that_the_evidence_has_forgotten_changes_nothing(monkeypatch):
-    monkeypatch.setattr(blame, "Weighing", lambda *given: Weighing(*given[:-1], [lab.evidence.first - 1]))
+    monkeypatch.setattr(blame, "Weighing", lambda *given: Weighing(*given[:-1], {lab.evidence.first - 1: 1}))
     lab = Lab()
     lab.fail((3, 4, 5), (5, 6, 7), (1, 5, 8))
     assert lab.likely().keys() == {5}

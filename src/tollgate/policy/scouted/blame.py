@@ -76,6 +76,8 @@ class Blame:
 
     def chance(self, entry: Entry) -> float:
         """That it fails where it stands. Hunts for other signs lean on each other, and don't add up."""
+        if entry.confirmed_by:
+            return 1.0
         if (column := entry.column) not in self._against:
             return 0.0
         clear: dict[str, float] = {}
@@ -107,23 +109,27 @@ class Blame:
     def weigh(self, likelihood: Likelihood, now: float) -> Iterator[int]:
         """Yields the work done."""
         job, self.found = likelihood.job, {}
-        known: dict[str, list[int]] = {}
         for column in sorted(self._against):
             likely = [each for each in self._against[column] if each.finding.culprits[column] > 0.5]
             for sign in dict.fromkeys(each.anchor.sign for each in likely):
                 self.found.setdefault(sign, []).append(column)
-                if any(
-                    each.anchor.sign == sign and each.finding.chances.get(column, 0) > 0.9 for each in likely
-                ):
-                    known.setdefault(sign, []).append(column)
+        by_sign: dict[str, dict[Hunt, None]] = {}
+        for hunt in self.hunts.values():
+            by_sign.setdefault(hunt.anchor.sign, {})[hunt] = None
         lands = self._evidence.lands()
         for hunt in chain(self._due(job, now), self._new()):
+            alike = by_sign.setdefault(hunt.anchor.sign, {})
+            alike[hunt], known = None, dict[int, float]()
+            for other in alike:
+                if other is not hunt and other.anchor in self.hunts:
+                    for column, chance in other.finding.chances.items():
+                        known[column] = max(known.get(column, 0), chance)
             weighing = Weighing(
                 likelihood,
                 hunt.anchor,
                 hunt.finding,
                 self._break_rate(job, hunt.anchor),
-                known.get(hunt.anchor.sign, []),
+                known,
             )
             self._update(hunt, weighing.finding(lands, partial(self._boost, anchor=hunt.anchor)), now)
             yield WORK_OF_WEIGHING

@@ -2,9 +2,9 @@
 
 import math
 from collections.abc import Iterator
+from itertools import takewhile
 
-from tollgate.core.model import Build, Candidate, shows
-from tollgate.core.verdicts.proof import LEAST_FAILURES
+from tollgate.core.model import HUNG, Build, Candidate, shows
 from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
@@ -20,24 +20,35 @@ LONG_QUEUE = 0.6
 CONTROL_COPIES, SUSPECT_COPIES = 3, 2
 # Beside reading one build.
 WORK_OF_A_SUSPECT = 150
+CARRIES = "Its pass will also carry the changes just ahead"
 
 
 class Chain:
     def __init__(self, round: Round) -> None:
         self._round, self._planner, self._state = round, round.planner, round.planner.state
         self._line, self._tuning, self._job = round.line, round.tuning, round.job
-        self._most_copies = 1
         self._least_room = 0
+        self._ready = list(
+            takewhile(self._is_ready, self._line.queued(0, min(round.window_end, self._line.cursor)))
+        )
+        # No later pass can carry a change past a suspect, so each needs copies on both sides of it.
+        planner, most = self._planner, self._tuning.most_copies
+        likely = (each for each in self._ready if each.out and each.likely >= self._tuning.build_at[1])
+        uncarried = (
+            len(self._state.queue) if planner.max_carry == 1 else sum(1 + each.suspect for each in likely)
+        )
+        self._most_copies = min(most, math.ceil(COPIES_SHARE * planner.capacity / (uncarried + most)) or 1)
+        # How many of the ready changes have what they need. Of those, the ones that one more build could
+        # carry, each with the number of builds that already may.
+        self._served = 0
+        self._carried: dict[Entry, int] = {}
 
-    def _ready(self, likely: float, *, eager: bool = False) -> list[Entry]:
-        ready, long_ago = [], self._planner.now - self._job.run
-        for entry in self._line.queued(0, min(self._round.window_end, self._line.cursor)):
-            if entry.likely < (
-                self._tuning.build_late_at if eager and entry.change.approved_at < long_ago else likely
-            ):
-                break
-            ready.append(entry)
-        return ready
+    def _is_ready(self, entry: Entry) -> bool:
+        tuning = self._tuning
+        return entry.likely >= tuning.build_at[0] or (
+            entry.likely >= tuning.build_late_at
+            and entry.change.approved_at < self._planner.now - self._job.run
+        )
 
     def _hopeful(self, candidate: Candidate) -> list[Build]:
         """Its builds that have passed, or still may on time."""
@@ -79,70 +90,62 @@ class Chain:
         wanted = math.log(allowed / behind, self._job.spoils) if behind > allowed else 1
         return min(math.ceil(wanted), self._most_copies)
 
-    def build_needed(self, likely: float, least_room: int, *, eager: bool = False) -> Iterator[int]:
-        """A few builds that carry the rest, and the suspects' own, where the prefix is this likely."""
-        planner, state, tuning, ready = (
-            self._planner,
-            self._state,
-            self._tuning,
-            self._ready(likely, eager=eager),
-        )
-        # No later pass can carry a change past a suspect, so each needs copies on both sides of it.
-        uncarried = (
-            len(state.queue) if planner.max_carry == 1 else sum(each.suspect + each.out for each in ready)
-        )
-        affordable = COPIES_SHARE * planner.capacity / (uncarried + tuning.most_copies)
-        self._most_copies, self._least_room = min(tuning.most_copies, math.ceil(affordable) or 1), least_room
-        carried: list[Entry] = []
+    def build_needed(self, likely: float, least_room: int) -> Iterator[int]:
+        """Goes on with builds that carry the rest, and the suspects' own, while the prefix is this likely."""
+        self._least_room, ready = least_room, self._ready[self._served :]
         for entry, behind in zip(ready, [*ready[1:], None], strict=False):
-            if not ((candidate := self._line.laid(entry)) and self._has_room(entry)):
-                if entry.queued:
+            if entry.queued:
+                if entry.likely < likely or not (
+                    (candidate := self._line.laid(entry)) and self._has_room(entry)
+                ):
                     return
-                continue
-            if entry.out:
-                self._try_suspect(entry, candidate)
-                carried = []
-                yield WORK_OF_A_SUSPECT if entry.suspect else 10
-                continue
-            builds = [
-                build
-                for build in self._hopeful(candidate)
-                if all(state.can_land(build, each.candidate) for each in carried if each.candidate)
-            ]
-            carried.append(entry)
-            wanted, why = self._wanted(entry, candidate, behind, carried)
-            if wanted > len(builds) and not any(build.state == "passed" for build in builds):
-                self._start(
-                    entry,
-                    wanted - len(builds),
-                    "A second run, in case the first one flakes" if builds else why,
-                )
-                yield 25 * wanted
-            if wanted or builds:
-                for each in carried:
-                    each.placed_at = min(each.placed_at, planner.now)
-                    each.tested_at = min(each.tested_at, planner.now)
-                carried = []
-            yield 2
+                if entry.out:
+                    self._try_suspect(entry, candidate)
+                    self._carried = {}
+                    yield WORK_OF_A_SUSPECT if entry.suspect else 10
+                else:
+                    goes_on = behind and (behind.likely >= likely or self._planner.room > self.reserve)
+                    yield 2 + 25 * self._carry(entry, candidate, behind if goes_on else None)
+            self._served += 1
 
-    def _wanted(
-        self, entry: Entry, candidate: Candidate, behind: Entry | None, carried: list[Entry]
-    ) -> tuple[int, str]:
-        """How many builds it needs, if those in `carried` have none, and why."""
-        planner, copies = self._planner, self._copies(entry)
+    def _carry(self, entry: Entry, candidate: Candidate, behind: Entry | None) -> int:
+        """Builds it if no later build will do. Returns how many it started."""
+        state, carried, now = self._state, self._carried, self._planner.now
+        builds = [
+            build
+            for build in self._hopeful(candidate)
+            if all(state.can_land(build, each.candidate) for each in carried if each.candidate)
+        ]
+        carried[entry] = 0
+        has_passed = any(build.state == "passed" for build in builds)
+        wanted, why = (0, "") if has_passed else self._wanted(entry, candidate, behind)
+        if lacking := max(0, wanted - len(builds)):
+            self._start(entry, lacking, "A second run, in case the first one flakes" if builds else why)
+        if count := len(builds) + lacking:
+            for each in carried:
+                each.placed_at, each.tested_at = min(each.placed_at, now), min(each.tested_at, now)
+            short = 0 if has_passed else self._copies(entry) - count
+            self._carried = {each: had + count for each, had in carried.items() if had < short}
+        return lacking
+
+    def _wanted(self, entry: Entry, candidate: Candidate, behind: Entry | None) -> tuple[int, str]:
+        """How many builds it needs, and why."""
+        planner, carried = self._planner, self._carried
         if planner.max_carry == 1 or (behind and not _may_carry(behind, candidate)):
-            return copies, "Nothing can carry it"
+            return self._copies(entry), "Nothing can carry it"
         if self._is_first(entry):
             # After several failures, one try at a time may hold everyone up for several runs.
-            return copies if len(planner.failures(candidate)) > 1 else 1, "Its turn has come"
+            return self._copies(entry) if len(planner.failures(candidate)) > 1 else 1, "Its turn has come"
+        if len(carried) >= planner.max_carry:
+            # As many builds, evenly spaced, would leave more runs of neighbours that might all be spoilt.
+            return self._copies(entry) - next(iter(carried.values())), CARRIES
         if entry.chance > self._tuning.cancel_below:
             return 1, "Its turn has come"
-        # Each change has so many builds that could carry it, evenly spaced.
-        is_due = len(carried) >= planner.max_carry // max(copies, 2)
-        if not behind:
-            until = planner.now if entry.column + 1 == self._line.end else entry.change.approved_at
-            is_due |= not 0 <= until - carried[0].change.approved_at < HEAD_START / 2 * self._job.run
-        return int(is_due), "Its pass will also carry the changes just ahead"
+        if behind:
+            return 0, CARRIES
+        since = next(each for each, had in carried.items() if not had).change.approved_at
+        until = planner.now if entry.column + 1 == self._line.end else entry.change.approved_at
+        return int(not 0 <= until - since < HEAD_START / 2 * self._job.run), CARRIES
 
     def _try_suspect(self, entry: Entry, candidate: Candidate) -> None:
         planner, state, round, now = self._planner, self._state, self._round, self._planner.now
@@ -172,21 +175,23 @@ class Chain:
             wanted = wanted and max(wanted, min(self._copies(entry), SUSPECT_COPIES))
             why = "It is expected to fail, and this build decides it"
         live = [build for build in state.chain_builds(candidate) if build.live]
-        if live and candidate.id in state.ladders and self._copies(entry) > CONTROL_COPIES:
-            # A verdict takes two failures, and one of its builds may be lost.
-            failed = len(planner.failures(candidate))
-            wanted = max(wanted, (LEAST_FAILURES + 1 - failed) * (failed < LEAST_FAILURES))
+        if live and candidate.id in state.ladders and not planner.failures(candidate):
+            # One of them must run to its failure.
+            wanted = max(wanted, min(self._copies(entry), CONTROL_COPIES))
+            # A hang takes two, and each runs for an hour.
+            wanted += 2 * (HUNG in state.ladders[candidate.id].causes)
         late = sum(self._job.is_overdue(each, now) for each in live)
         self._start(entry, wanted - len(live) + min(late, wanted), why)
 
     def build_the_rest(self, likely: float) -> Iterator[int]:
         """A build of its own for each change whose prefix is this likely, unless the pool is short."""
         planner, tuning = self._planner, self._tuning
-        self._least_room = self.reserve
+        is_long = len(self._state.queue) > LONG_QUEUE * planner.capacity + SPARE_PLACES
+        self._least_room = int(tuning.reserve[is_long] * planner.capacity)
         if not tuning.own_builds or planner.room <= self._least_room:
             return
         wanting: list[Entry] = []
-        for entry in self._ready(likely):
+        for entry in takewhile(lambda each: each.likely >= likely, self._ready):
             if entry.out or not (candidate := self._line.laid(entry)):
                 continue
             if not (builds := self._hopeful(candidate)):
@@ -206,10 +211,7 @@ class Chain:
     @property
     def reserve(self) -> int:
         """The room that builds which can wait leave free."""
-        capacity = self._planner.capacity
-        return int(
-            self._tuning.reserve[len(self._state.queue) > LONG_QUEUE * capacity + SPARE_PLACES] * capacity
-        )
+        return int(self._tuning.reserve[0] * self._planner.capacity)
 
 
 def _may_carry(behind: Entry, candidate: Candidate) -> bool:

@@ -210,6 +210,10 @@ class Evidence:
         self.reach[row], self.began[row] = reach, math.inf if build.began_at is None else build.began_at
         return self._replace_failures(row, failures) if failures or row in self.failures else []
 
+    def unread(self, build: Build) -> None:
+        if build.id in self.rows:
+            self._drop(self.rows[build.id])
+
     def _add(self, build: Build, candidate: Candidate, placed: bool) -> bool:
         if (bits := self.tree(candidate)) <= 0:
             return False

@@ -28,12 +28,15 @@ class Outlook(NamedTuple):
             before, is_found = hunts.get(against[0], (0.0, False))
             hunts = {**hunts, against[0]: (before + chance, is_found or fails)}
             chance = IN_DOUBT if is_found else min(chance / max(1 - before, chance), 1 - IN_DOUBT)
+        elif chance and all(each.is_over for each in round.blame.against(entry)):
+            # Only the chain itself will settle what little doubt is left, so nothing is gained by waiting.
+            chance = float(chance > 0.5)
         return Outlook(self.likely * (chance if fails else (1 - chance) * entry.stays), hunts)
 
 
 def expect(round: Round) -> Generator[int, None, int]:
     """Yields the work done. Returns the column up to which the line should be laid."""
-    state, now = round.planner.state, round.planner.now
+    now = round.planner.now
     line, tuning, job = round.line, round.tuning, round.job
     outlook, masks, hidden, laid_to = Outlook(1.0, {}), 0.0, 0.0, line.head
     for entry in line.queued(0, round.horizon):
@@ -41,7 +44,7 @@ def expect(round: Round) -> Generator[int, None, int]:
         if hidden <= tuning.base_breaks:
             line.clean = entry
         tried = entry.candidate and entry.candidate.builds and not entry.unmergeable and line.laid(entry)
-        known = verdicts.known_outcome(state, tried) if tried else None
+        known = verdicts.known_outcome(round, tried) if tried else None
         entry.chance = chance = round.blame.chance(entry) if known is None else known
         line.expect(entry, to_fail=chance >= (tuning.back_below if entry.suspect else tuning.out_at))
         if entry.unmergeable:

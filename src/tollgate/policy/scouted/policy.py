@@ -29,6 +29,7 @@ from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY, Looks
 from tollgate.policy.scouted.probes import ALONE, IN_PLACE, Probes
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.traits import Traits
+from tollgate.policy.scouted.trials import Trials
 from tollgate.policy.scouted.tuning import Tuning
 from tollgate.policy.scouted.window import PLACES, SPARE_PLACES, Window
 
@@ -41,7 +42,7 @@ GAP = 0.08
 
 
 def _is_read(build: Build) -> bool:
-    """A ladder's many quick failures would outweigh the passes that have yet to end."""
+    """`trials` says when a ladder's scouts are."""
     return build.purpose != "partner" and (build.kind == "chain" or not build.is_of_ladder)
 
 
@@ -57,6 +58,7 @@ class Scouted:
         self.blame = Blame(self.evidence, self.line, self.traits, tuning)
         self._looks = Looks(self.line, config.queue)
         self._probes = Probes(self._looks)
+        self._trials = Trials()
         self._window = Window(config.queue, self.traits.window)
         self._unread = dict.fromkeys(state.builds)
         self._inherited = set(state.builds)
@@ -115,7 +117,7 @@ class Scouted:
                 if build.state == "failed":
                     self._failed.append(build)
                 elif entry and entry.suspect and (build.kind, build.state) == ("chain", "passed"):
-                    entry.cleared_until = state.next_build
+                    entry.confirmed_by, entry.cleared_until = (), state.next_build
             case r.Landed():
                 merged, self._depth = state.root.depth - self._depth, state.root.depth
                 self._window.grow(merged, len(state.queue))
@@ -173,6 +175,7 @@ class Scouted:
         window_end = self._column_at(self.window)
         horizon = max(window_end, self._column_at(int(PLACES * planner.capacity) + SPARE_PLACES))
         round = Round(planner, tuning, job, line, self.evidence, self.blame, window_end, horizon)
+        yield from self._trials.heed(round)
         self._laid_to = yield from expect(round)
         self._round = round
         while line.lay(planner, self._laid_to):
@@ -215,7 +218,7 @@ class Scouted:
             unread |= dict.fromkeys(failures[0].build.id for failures in evidence.failures.values())
         yield from evidence.make_room(len(unread))
         for build in filter(None, map(evidence.build, unread)):
-            if build.job != state.job or not _is_read(build):
+            if build.job != state.job or not (_is_read(build) or build.id in evidence.rows):
                 continue
             if build.id in self._inherited:
                 self._inherit(build)
@@ -255,6 +258,6 @@ class Scouted:
         yield from self._probes.send(round)
         yield from self._looks.send(round, SURVEY)
         yield from self._looks.send(round, FIRST)
-        yield from chain.build_needed(tuning.build_at[0], chain.reserve, eager=True)
+        yield from chain.build_needed(0, chain.reserve)
         yield from build_futures(round, planner.capacity // 25)
         yield from chain.build_the_rest(tuning.build_at[0])

@@ -25,8 +25,8 @@ class Tuning:
     base_breaks: float = 0.06
 
     # Hunts: the most probes of one, and of one change, if tests keep their order and if they are shuffled.
-    probes: tuple[int, int] = (48, 96)
-    probes_of_one: tuple[int, int] = (2, 12)
+    probes: tuple[int, int] = (48, 56)
+    probes_of_one: tuple[int, int] = (2, 7)
     # The most that test a change alone.
     probes_alone: int = 16
     # A hunt is over at this chance.
@@ -48,6 +48,6 @@ class Tuning:
     own_builds: bool = True
     # A build that nothing can carry is copied until it is expected to hold up fewer changes than this.
     held_up: float = 0.25
-    most_copies: int = 5
+    most_copies: int = 4
     # The share of the pool that builds which can wait leave free, in a short queue and in a long one.
     reserve: tuple[float, float] = (0.12, 0.35)

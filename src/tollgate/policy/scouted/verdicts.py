@@ -5,7 +5,7 @@ from collections import Counter
 
 from tollgate.base.wording import listed, named_changes
 from tollgate.core.model import HUNG, Build, Candidate
-from tollgate.core.state_view import StateView
+from tollgate.core.verdicts.ladder import is_a_defect
 from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.policy.scouted.blame import Blame, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
@@ -20,8 +20,9 @@ WRONGLY_FAILED, MOST_FAILURES = 1e-5, 15
 TRIES_AT_ONCE = 5
 
 
-def known_outcome(state: StateView, candidate: Candidate) -> float | None:
+def known_outcome(round: Round, candidate: Candidate) -> float | None:
     """What the builds of exactly this tree show, whatever blame believes: 0 if it passes, 1 if it fails."""
+    state = round.planner.state
     if state.passed(candidate):
         return 0.0
     failed = [build for build in state.chain_builds(candidate) if build.reason and not build.excused]
@@ -30,7 +31,13 @@ def known_outcome(state: StateView, candidate: Candidate) -> float | None:
     if (ladder and ladder.cited) or any(build.reason != "tests" for build in failed):
         return 1.0
     ahead = state.candidates[candidate.parent or 0]
-    if len(failed) > 1 and (ahead is state.root or state.passed(ahead)):
+    # One outage fails all the copies that begin together, and names no test.
+    failed = [build for build in failed if build.named_at or round.job.is_blind]
+    if (
+        len(failed) > 1
+        and (ahead is state.root or state.passed(ahead))
+        and is_a_defect(failed, round.job.run)
+    ):
         tests = Counter(build.failure.test for build in failed if build.failure)
         if len(failed) >= MOST_FAILURES or max(tests.values(), default=0) >= FEWEST_FAILURES:
             return 1.0
@@ -88,7 +95,7 @@ def leads(round: Round, entry: Entry) -> list[Lead]:
     # Without regard to each other, or any flake in a culprit's builds would be a lead too.
     chances = {each: each.finding.by_itself.get(column, 0) for each in round.blame.against(entry)}
     hunts = sorted(chances, key=lambda each: -min(chances[each], round.tuning.sure))
-    return [
+    found = [
         Lead(failure.build, UNNAMED if failure.sign == MANY else failure.sign, round.shard_of(hunt))
         for hunt in hunts
         if hunt.anchor.sign != ABORTED and chances[hunt] >= chances[hunts[0]] / 2
@@ -96,6 +103,8 @@ def leads(round: Round, entry: Entry) -> list[Lead]:
             :SHOWN
         ]
     ]
+    repeated = [Lead(builds[each.build], each.cause) for each in entry.confirmed_by if each.build in builds]
+    return found if {each.cause for each in found} >= {each.cause for each in repeated} else repeated
 
 
 def clearest(blame: Blame, entry: Entry, failures: list[Build]) -> Build:

@@ -119,18 +119,17 @@ class Conditions:
 class Weighing:
     """One weighing of one anchor.
 
-    `rate` is the chance that a change near it has a defect with that sign. The columns `known` do have one.
+    `rate` is the chance that a change near it has a defect with that sign.
+    `known` has, by column, the chance that other hunts give each change of failing so where it stands.
     """
 
     def __init__(
-        self, likelihood: Likelihood, anchor: Failure, before: Finding, rate: float, known: list[int]
+        self, likelihood: Likelihood, anchor: Failure, before: Finding, rate: float, known: dict[int, float]
     ) -> None:
         self._evidence = evidence = likelihood.evidence
         self._anchor, self._before = anchor, before
         # Another hunt may still name a change that the evidence has since forgotten.
-        self._known = [
-            each for each in known if each >= evidence.first and before.culprits.get(each, 0) < 0.5
-        ]
+        self._known = {column: chance for column, chance in known.items() if column >= evidence.first}
         own = [each for each, chance in before.explains.items() if chance > 0.5]
         self._pattern = pattern = likelihood.pattern(anchor, own or [anchor])
         job, share = likelihood.job, likelihood.same_shard(pattern)
@@ -163,6 +162,9 @@ class Weighing:
         alone, placed, brought = (
             held @ each for each in (weights, weights * evidence.placed[rows], now_and_then[told])
         )
+        if not self._is_placed:
+            # A relative from far ahead is in every build in place, so other defects would all speak for it.
+            brought -= np.maximum(held[:, behind:] @ now_and_then[told[behind:]], 0)
         unsteady, shaken = self._unsteady(float(now_and_then.sum()), columns, brought)
         if len(columns) > SHORTLIST:
             kept = np.sort(np.argsort(np.maximum(alone, placed + math.log(PAIR)), kind="stable")[-SHORTLIST:])
@@ -193,7 +195,7 @@ class Weighing:
             fires[some] += (guesses[likely].T @ holds[:, some] * conditions.met(self._failed[some])).sum(
                 axis=0
             )
-        self._claim(finding, fires, gained)
+        self._claim(finding, fires, general[2] * shaken, gained)
         return finding
 
     def _favourite(self, columns: Indexes, scores: Floats) -> int:
@@ -227,9 +229,10 @@ class Weighing:
         """By build, as logarithms: how much likelier what it showed is if it has the defect."""
         ratios = self._likelihood.silences(self._anchor, self._pattern, rows)
         if self._known and self._anchor.sign and not self._pattern.is_broad:
-            # The test would fail there anyway, so it has not run yet.
-            holds = self._evidence.holds_any(rows, np.array(self._known))
-            ratios[holds & self._evidence.placed[rows] & (ratios >= LATE)] = 1
+            # Where the test would fail anyway, a failure says nothing, and so neither may a silence.
+            holds = self._evidence.held_by(np.array([*self._known]), rows) & self._evidence.placed[rows]
+            anyway = np.minimum(np.array([*self._known.values()]) @ holds, 1) * (ratios >= LATE)
+            ratios /= 1 - anyway * (1 - ratios)
         if len(rows):
             places = np.minimum(rows.searchsorted(self._failed), len(rows) - 1)
             (near,), chance = (rows[places] == self._failed).nonzero(), self._flake + NEIGHBOURS * self._prior
@@ -287,12 +290,14 @@ class Weighing:
         shaken = self._evidence.held_by(columns[brought.argmax(), None], self._failed)[0]
         return float(brought.max()) + prior if sign != UNNAMED else -math.inf, shaken
 
-    def _claim(self, finding: Finding, fires: Floats, gained: dict[int, float]) -> None:
+    def _claim(self, finding: Finding, fires: Floats, unsteady: Floats, gained: dict[int, float]) -> None:
         (own,) = (fires > 10 * NEGLIGIBLE).nonzero()
         failures, chances = [self._alike[index] for index in own.tolist()], np.minimum(fires[own], 1)
         explains = self._fits[own] * chances
         gains = [gained.get(each.row, 1.0) for each in failures]
         foreseen = (1 - NEGLIGIBLE) * explains / (chances + (1 - chances) * gains)
+        # An unsteady test spares most builds, so where all of them fail, another hunt may find a culprit.
+        foreseen *= 1 - (1 - UNSTEADY_RATE) * unsteady[own] / fires[own]
         # It rises slowly, or two hunts would hand the same failures back and forth.
         before = [self._before.foresees.get(each, 1.0) for each in failures]
         finding.fires, finding.explains, finding.foresees = (
