@@ -3,6 +3,7 @@
 python -m benchmarks.wrong_verdicts --group hangs --worlds flapping --queue quiet --suspects 20000
 
 A cell has the rate, its upper bound with 95% confidence, and the wrong verdicts and suspects that were seen.
+If the first rule is `in-turn`, each other cell also says whether the bounds prove the bar.
 """
 
 import re
@@ -13,7 +14,7 @@ from typing import get_args
 
 import click
 
-from tollgate.lab.verdicts.rates import Method, Tally, count
+from tollgate.lab.verdicts.rates import Method, Tally, against_the_bar, count
 from tollgate.lab.verdicts.worlds import GROUPS, RULES, SHORT_RULES, Setting, World
 
 BATCH = 100
@@ -62,7 +63,11 @@ def main(groups, worlds, rules, queue, suspects, seconds, named, first_seed, met
             for name, world in chosen.items()
         }
         for name, row in rows.items():
-            print(f"| {name} | " + " | ".join(cell(each.result()) for each in row) + " |", flush=True)
+            tallies = [each.result() for each in row]
+            cells = list(map(cell, tallies))
+            for n in range(1, len(rules)) if rules[0] == "in-turn" else ():
+                cells[n] += f" {against_the_bar(chosen[name], settings[n], tallies[n], tallies[0])}"
+            print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ from statistics import fmean
 
 import pytest
 
-from tollgate.lab.verdicts.rates import Tally, count, play
+from tollgate.lab.verdicts.rates import Tally, against_the_bar, count, play
 from tollgate.lab.verdicts.runs import Runs
 from tollgate.lab.verdicts.worlds import RULES, SHORT_RULES, WORLDS, World
 
@@ -21,6 +21,19 @@ def test_light_verdicts_bound_a_rate_as_a_larger_sample_would():
     tilted = Tally(1000, wrong=10, weights=10 * 0.01, squares=10 * 0.01**2)
     plain = Tally(100_000, wrong=10, weights=10, squares=10)
     assert (tilted.rate, tilted.upper_bound) == pytest.approx((plain.rate, plain.upper_bound))
+
+
+@pytest.mark.parametrize(("wrong", "said"), [(2, "holds"), (10, "unproved"), (30, "misses")])
+def test_only_bounds_prove_or_refute_the_bar(wrong, said):
+    in_turn, tally = (Tally(10_000, each, each, each) for each in (100, wrong))
+    assert against_the_bar(WORLDS["flapping"], DEFAULT, tally, in_turn) == said
+
+
+def test_short_runs_are_no_less_safe_for_a_change_that_makes_a_test_need_others():
+    """In turn, about 1,200 in a million fail. With three failures in place, 12,000 did."""
+    assert (
+        count(WORLDS["needs others: flaky 25%"], SHORT_RULES["short-small"], range(100), "gate").rate < 1200
+    )
 
 
 def test_weights_undo_the_tilt():

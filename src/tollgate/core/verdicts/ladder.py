@@ -15,7 +15,7 @@ reach the test system at different times, so it takes all of these, each begun b
 - an early witness, begun well after the first failure began, which passed before the second began. It got
   there between the two failures, unless the suspect's tree is the slower.
 - a late witness, begun after the first failure. It got there between them, unless that tree is the quicker.
-- the control, which shows that the prefix is sound.
+- the control, which shows that the prefix is sound. It is the late witness too, if the early one was of main.
 
 Sentries show an outage that began after the controls had got through. journal/ladder.md has the reasons.
 """

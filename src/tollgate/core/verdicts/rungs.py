@@ -1,7 +1,7 @@
 """Says which builds an open ladder should start, and when. No promise rests on this.
 
-Some start beside the controls. Then comes a *rung* every tenth of a run: one build with the suspect, and one
-sentry. Spread out so, the failures are unlikely to fall all within the bad spells of a flapping service.
+Some start beside the controls. Then comes a sentry every tenth of a run, and while failures are lacking, a
+*rung* with the suspect. Spread out so, they are unlikely to fall all within a flapping service's bad spells.
 """
 
 import math

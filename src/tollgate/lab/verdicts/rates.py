@@ -14,6 +14,8 @@ from tollgate.lab.verdicts.short_alone import short_ladder_alone
 from tollgate.lab.verdicts.worlds import Setting, World
 
 MILLION = 1e6
+# In a million.
+TOLERATED = 20
 
 # plain: every suspect goes through the gate as it comes.
 # gate: chance is tilted against the suspect, and one is skipped if its outages end too soon for any proof.
@@ -45,6 +47,25 @@ class Tally:
         """With 95% confidence. Weighted verdicts count as the number of equal ones with the same variance."""
         weight = self.squares / self.weights if self.wrong else 1
         return MILLION * weight * float(gammaincinv(self.weights / weight + 1, 0.95)) / self.suspects
+
+    @property
+    def lower_bound(self) -> float:
+        if not self.wrong:
+            return 0.0
+        weight = self.squares / self.weights
+        return MILLION * weight * float(gammaincinv(self.weights / weight, 0.05)) / self.suspects
+
+
+def against_the_bar(world: World, setting: Setting, tally: Tally, in_turn: Tally) -> str:
+    """No rule may be less safe than runs in turn. Against flapping and chance, ladders must be far safer."""
+    must_fall = setting.has_ladders and world.cause in ("flapping", "flake", "sick")
+
+    def bar(rate: float) -> float:
+        return max(rate / 10, TOLERATED) if must_fall else rate + TOLERATED
+
+    if tally.upper_bound <= bar(in_turn.lower_bound):
+        return "holds"
+    return "misses" if tally.lower_bound > bar(in_turn.upper_bound) else "unproved"
 
 
 def play(world: World, setting: Setting, seed: int, method: Method) -> tuple[Ending, float]:
