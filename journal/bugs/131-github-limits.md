@@ -14,3 +14,6 @@ Only looks wait or give way. Pacing all queries alike would put a landing behind
 
 **Cost.** At 0.4 s a query, a new leader needs about three minutes for 300 approved pull requests. Past 85% of the points, new approvals and reports wait. A reader who comments `/merge` thousands of times can still bring that about, but can't stop what is queued.
 The renewal of git's token, two calls in half an hour, has a client of its own and does not know of a `retry-after`.
+
+**The outside case** for query time waits for more queries than pull requests, which batched reads no longer make, so it can't tell. A copy that then measures all 400 s shows 108 s a minute at f361fab, and 29 s now.
+Only about 200 of its 300 pull requests had a status after five minutes: they come 65 at a time, about 100 s apart.
