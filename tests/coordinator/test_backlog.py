@@ -94,3 +94,11 @@ def test_runs_without_an_ending_do_not_multiply_the_clearing_time():
     before = outlook().clears_at - gate.world.now
     gate.wait(1800)
     assert outlook().clears_at - gate.world.now == pytest.approx(before, rel=0.25)
+
+
+def test_time_that_went_to_failures_is_not_taken_for_the_pace_of_good_changes():
+    gate, outlook = after_rounds(60, 0, rounds=12)
+    before = outlook().clears_at - gate.world.now
+    period = max(gate.world.state.trend.periods, key=lambda each: each.merged)
+    period.merged, period.failed = 0, period.merged
+    assert before / 2 < outlook().clears_at - gate.world.now < 0.75 * before

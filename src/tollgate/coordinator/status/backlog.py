@@ -14,6 +14,10 @@ HOUR = 3600
 WINDOW_RUNS, LEAST_WINDOW_SECONDS = 2, 30
 # A backlog's pace is taken over at most so many run times, and a first guess counts for so many more.
 PACE_RUNS, GUESSED_RUNS = 30, 2
+# A suspect holds the queue up for as long as so many good changes take.
+SUSPECT_CHANGES = 20
+# Their share is taken as if so many more good changes had ended, since a few endings say little.
+ASSUMED_GOOD = 100
 # The gate is behind once a new approval would wait this many run times.
 BEHIND_RUNS = 3
 # Approvals at this share of the endings keep a backlog level, unless the counts are large enough to tell.
@@ -73,12 +77,8 @@ def _outlook(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> tupl
         event = "the pause ends" if gate.pauses.current else "a build passes"
         return None, f"There is no estimate until {event}."
     wait = max(last.likely - now, 1)
-    if flow.was_busy and not build:
-        # A suspect stops all endings for some runs, so the pace is taken over the first change's whole wait.
-        began = min(state.changes[state.queue[0]].approved_at, now - flow.seconds)
-        past = state.trend.since(began := max(began, now - PACE_RUNS * run))
-        guessed = GUESSED_RUNS * FIRST_CHANGES_A_BUILD * forecast.at_once
-        wait = max(run, queued * (now - began + GUESSED_RUNS * run) / (past.ended + guessed))
+    if flow.was_busy and (not build or forecast.hold_ups.first):
+        wait = max(wait if build else run, _seconds_at_its_pace(gate, forecast, flow, now))
     if wait > BEHIND_RUNS * run:
         arrivals = flow.coming / flow.seconds
         gains = flow.coming <= LEVEL_SHARE * flow.ended or _direction(flow.coming, flow.ended) == "shrinking"
@@ -89,3 +89,16 @@ def _outlook(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> tupl
         return now + wait, f"The backlog should clear in about {duration(wait)}."
     latest = duration(max(last.late - now, wait))
     return now + wait, f"What is queued now should clear in about {duration(wait)}, and within {latest}."
+
+
+def _seconds_at_its_pace(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> float:
+    """A suspect stops all endings for some runs, so the pace is taken over the first change's whole wait."""
+    state, run = gate.state, gate.state.trend.long_run_seconds
+    began = min(state.changes[state.queue[0]].approved_at, now - flow.seconds)
+    past = state.trend.since(began := max(began, now - PACE_RUNS * run))
+    # One that is being decided counts as half done.
+    deciding = bool(forecast.hold_ups.first)
+    done = past.ended + SUSPECT_CHANGES * (past.failed + deciding / 2)
+    left = len(state.queue) * (1 + SUSPECT_CHANGES * (past.failed + deciding) / (past.ended + ASSUMED_GOOD))
+    guessed = GUESSED_RUNS * FIRST_CHANGES_A_BUILD * forecast.at_once
+    return left * (now - began + GUESSED_RUNS * run) / (done + guessed)
