@@ -37,7 +37,7 @@ MAINS_PART = 0.8
 MACHINES = 20
 SETTLE_SECONDS = 12.0
 # Sixteen drivers at the usual pace would be most of the load.
-driver.POLL_SECONDS = 0.5
+driver.POLL_SECONDS = 1.0
 
 
 def workloads(gates: int, rate: float, hours: float, workers: int, seed: int) -> dict[str, Workload]:

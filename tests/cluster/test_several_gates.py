@@ -67,6 +67,9 @@ def test_a_busy_gate_gives_way_and_its_other_builds_outlast_what_befalls_the_res
     gate.cli("resume", "--gate", "rel")
     gate.cli("approve", project.branch("fix"), "--gate", "rel", "--wait")
     assert project.origin_git("ls-tree", "--name-only", "release").split() == ["README", "fix"]
+    gate.cli("drain", "machine-1", "--gate", "rel")
+    until(lambda: main.get("/v1/machines")["machines"][0]["drained"])
+    assert "another gate has drained" in gate.refusal("undrain", "machine-1")
     assert main.send("GET", "/v1/gates", token="wrong")[0] == 401
     audit(gate, "default", "rel")
 

@@ -78,6 +78,14 @@ def test_a_secret_goes_only_to_the_repository_that_lists_it_or_else_to_the_defau
     assert seen["tools"] == {"THEIRS", "PLAIN"}
 
 
+async def test_on_a_disk_that_is_nearly_full_the_other_gates_files_go(quarters, monkeypatch):
+    _, workspace = await enter(quarters, "default")
+    pack = write(workspace.cache.git_dir / "objects/pack/one.pack")
+    monkeypatch.setattr("tollgate.worker.quarters.is_nearly_full", lambda _: True)
+    await enter(quarters, "tools")
+    assert not (workspace.checkout.exists() or pack.exists())
+
+
 async def test_a_worker_keeps_two_checkouts_and_drops_the_cache_of_a_gate_long_unused(quarters):
     workspaces = {gate: (await enter(quarters, gate))[1] for gate in TENANTS}
     assert [gate for gate, each in workspaces.items() if each.checkout.exists()] == ["default", "site"]

@@ -12,6 +12,7 @@ from pathlib import Path
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.packs.room import is_nearly_full
 from tollgate.worker.cache.cache import ObjectCache
+from tollgate.worker.checkout.layers import Layers
 from tollgate.worker.checkout.leftovers import clear
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
@@ -59,14 +60,17 @@ class Quarters:
             with contextlib.suppress(OSError):
                 if is_tight or machine not in (own, folder):
                     await self._erase_checkout(folder)
+                if is_tight and is_nearly_full(machine):
+                    await self._workspace_in(folder).cache.give_up_room()
                 if folder != machine and time.time() - folder.stat().st_mtime > UNUSED_SECONDS:
                     await self._erase_checkout(folder)
                     await to_the_end(partial(clear, folder.parent, [folder]))
 
     async def _erase_checkout(self, folder: Path) -> None:
-        workspace = self._workspaces.pop(folder, None)
-        if (folder / self._worker / "checkout").exists():
-            await to_the_end((workspace or self._workspace_in(folder)).erase)
+        self._workspaces.pop(folder, None)
+        if (workspace := self._workspace_in(folder)).checkout.exists():
+            await to_the_end(workspace.erase)
+            await Layers(folder.resolve()).drop_idle(workspace.cache)
 
     def _workspace_in(self, folder: Path) -> Workspace:
         host = self._host
