@@ -192,7 +192,7 @@ def test_flakes_cause_rebuild_storms__changes_keep_landing_and_the_window_recove
     assert gate.runs < 130 * 12
     state = gate.world.state
     cancelled = [build for build in state.builds.values() if build.state == "cancelled" and build.seats]
-    wasted = sum((build.ended_at - build.started_at) * build.shards for build in cancelled)
+    wasted = sum((build.ended_at - build.started_at) * len(build.seats) for build in cancelled)
     assert sum(period.wasted_seconds for period in state.trend.periods) == wasted
 
 
@@ -254,13 +254,13 @@ def test_livelock__only_the_bad_change_and_the_later_of_a_pair_fail(begin, polic
 
 
 def test_worthless_builds_keep_running__a_failure_frees_every_worker_behind_it(begin):
-    gate = begin(workers=160, shards=4, window_start=40)
-    gate.approve(*"ABC", *(f"D{number}" for number in range(37)))
+    gate = begin(workers=156, shards=4, window_start=39)
+    gate.approve(*"ABC", *(f"D{number}" for number in range(36)))
     doomed = {run for run in gate.workers.runs if gate.name(run.build).startswith("ABCD")}
-    assert len(doomed) == 37
+    assert len(doomed) == 36
     gate.fails("ABC")
     assert not doomed & set(gate.workers.runs)
-    assert len(gate.running) == 40 and gate.running[:5] == ["-C", "-C", "A", "AB", "ABC"]
+    assert len(gate.running) == 39 and gate.running[:5] == ["-C", "-C", "A", "AB", "ABC"]
     gate.play()
 
 

@@ -415,7 +415,7 @@ def test_a_clock_that_jumps_does_not_put_off_a_retry(gate, jump):
 
 
 def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_machine(begin):
-    gate = begin(shards=1, machines=2)
+    gate = begin(workers=32, shards=1, machines=2)
     gate.approve("A")
     gate.hangs("A")
     gate.hangs("A")
