@@ -61,7 +61,9 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)
     is_shuffled = _is_shuffled(evidence)
     hopeful, needed = _count_hopeful(evidence, evidence.with_it), evidence.failures_needed
-    is_enough = len(evidence.failures) >= needed or (hopeful >= needed + SPARES + reserve and not is_shuffled)
+    is_enough = len(evidence.failures) >= needed or (
+        hopeful >= needed + SPARES + 2 * reserve and not is_shuffled
+    )
     has_second = any(map(ladder.told_by, seconds)) or (
         _count_hopeful(evidence, seconds) > SPARES and not is_shuffled
     )

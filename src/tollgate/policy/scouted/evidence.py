@@ -122,8 +122,12 @@ class Evidence:
         return int.from_bytes(self._holds[row].tobytes(), "little")
 
     def members(self, row: int) -> Indexes:
-        """The columns of its changes that have not landed."""
-        bits = self.bits(row) & ~self._landed
+        """The columns of the changes that may have failed it.
+
+        In place, those that have landed did not. Elsewhere, one may have lacked a change that it needs.
+        """
+        on_main = (1 << int(self.heads[row]) - self.first) - 1
+        bits = self.bits(row) & ~(self._landed if self.placed[row] else self._landed & on_main)
         return np.flatnonzero(np.unpackbits(_bytes(bits), bitorder="little")) + self.first
 
     def held(self, row: int, columns: range) -> Flags:

@@ -14,8 +14,6 @@ from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
 
 WHY = "A change ahead is in doubt, and this build is for another outcome"
-# In runs. Most doubts are settled this soon, by builds that were already running.
-SETTLES_WITHIN = 0.06
 COPIES = 2
 # Beside reading one build.
 WORK_OF_A_SUSPECT = 150
@@ -55,12 +53,7 @@ def _forks(round: Round) -> set[Entry]:
     """The changes in doubt that can't wait for a probe."""
     tuning, run, now = round.tuning, round.job.run, round.planner.now
     forks = set()
-    for hunt in round.blame.hunts.values():
-        if (
-            hunt.is_over
-            or now - (hunt.anchor.build.began_at or 0) - hunt.anchor.seconds < SETTLES_WITHIN * run
-        ):
-            continue
+    for hunt in round.lasting_hunts:
         answered_at = now + hunt.finding.pattern.seconds * (round.job.shuffled < 0.5)
         for entry in filter(None, map(round.line.columns.get, hunt.finding.chances)):
             is_late = answered_at - entry.change.approved_at > tuning.futures_after * run

@@ -8,8 +8,9 @@ that fail point at it. A look goes on whatever happens to the line, and what it 
 import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from functools import cache
+from functools import cache, reduce
 from hashlib import blake2b
+from operator import or_
 
 from tollgate.base.config import Queue
 from tollgate.core.model import Build, Candidate
@@ -74,9 +75,10 @@ class Looks:
         """Cancels those that can tell nothing more, and notes the shards that a known defect will stop."""
         evidence, stoppers = round.evidence, round.stoppers
         for build, kind, members in list(self._running.values()):
-            if build.id in evidence.rows and stoppers:
+            if build.id in evidence.rows and (stoppers or round.unplaced_stoppers):
                 bits = evidence.bits(evidence.rows[build.id])
                 doomed = {shard for shard, columns in stoppers.items() if bits & columns}
+                doomed |= {shard for shard, columns in round.unplaced_stoppers if bits & columns == columns}
                 if doomed - self._doomed.get(build.id, set()):
                     self._doomed[build.id] = doomed
                     for entry in members:
@@ -187,11 +189,27 @@ class Looks:
     def _base(self, round: Round, kind: int, first: Entry) -> Candidate | None:
         state, clean = round.planner.state, self._line.clean
         if kind == FIRST:
-            # Shuffled tests let a survey find a partner soon enough.
-            if not (clean and self._line.laid(clean)) or round.job.shuffled > 0.5:
+            # Shuffled tests let a survey find a partner soon enough. Without names, a pair in the base
+            # would show too late, and spoil the whole batch.
+            if not (clean and self._line.laid(clean)) or round.job.shuffled > 0.5 or round.job.is_blind:
                 return state.root
             first = min(first, clean, key=lambda each: each.column)
-        return (laid := self._line.laid(first)) and state.candidates[laid.parent or 0]
+        return self.ahead_of(round, first)
+
+    def ahead_of(self, round: Round, entry: Entry) -> Candidate | None:
+        """The line up to it, less the changes of which one is known to stop a shard."""
+        line, evidence = self._line, round.evidence
+        unclear = reduce(
+            or_, (bits for _, bits in round.unplaced_stoppers), 1 << entry.column - evidence.first
+        )
+        first, *rest = line.queued(evidence.first + (unclear & -unclear).bit_length() - 1, entry.column + 1)
+        if not (line.laid(entry) and (laid := line.laid(first))):
+            return None
+        clear = (each for each in rest if not (each.out or unclear >> each.column - evidence.first & 1))
+        tip = round.planner.state.candidates[laid.parent or 0]
+        for each in clear:
+            tip = tip if (extended := round.planner.extend(tip, each.change)).broken else extended
+        return tip
 
     def start(
         self,
@@ -218,7 +236,7 @@ class Looks:
             each
             for _, column, member in likeliest
             if column > after and (each := self._line.columns.get(column)) and each.queued and not each.out
-            if each.chance < round.tuning.cancel_below and not each.change.needs
+            if each.chance < round.tuning.cancel_below and not self._line.lacks_parent(each)
             # A conflict would cost the whole scout.
             if member.conflicts is False or set(member.change.paths).isdisjoint(each.change.paths)
         )

@@ -13,6 +13,8 @@ from tollgate.policy.scouted.tuning import Tuning
 # The share of the pool that scouts leave to the chain.
 LEFT_BY_SCOUTS = 0.04
 KNOWN_FROM = 0.8
+# In runs. Most doubts are settled this soon, by builds that were already running.
+SETTLES_WITHIN = 0.06
 
 
 @dataclass(frozen=True)
@@ -39,6 +41,26 @@ class Round:
                 for shard in range(self.planner.shards) if pattern.stops == 1 else [hunt.anchor.shard]:
                     stoppers[shard] = stoppers.get(shard, 0) | bits
         return stoppers
+
+    @cached_property
+    def lasting_hunts(self) -> list[Hunt]:
+        """Those that the builds which were already running have not settled."""
+        since = self.planner.now - SETTLES_WITHIN * self.job.run
+        hunts = (each for each in self.blame.hunts.values() if not each.is_over)
+        return [each for each in hunts if (each.anchor.build.began_at or 0) + each.anchor.seconds <= since]
+
+    @cached_property
+    def unplaced_stoppers(self) -> list[tuple[int, int]]:
+        """Shards, each with some changes as bits, of which one is known to stop it."""
+        found = []
+        for hunt in self.lasting_hunts if self.job.moving < 0.5 else ():
+            chances = hunt.finding.chances
+            likely = {
+                each: chances[each] for each in chances if chances[each] > 0.01 and each >= self.line.head
+            }
+            if hunt.finding.pattern.stops and sum(likely.values()) > KNOWN_FROM >= max(likely.values()):
+                found.append((hunt.anchor.shard, sum(1 << each - self.evidence.first for each in likely)))
+        return found
 
     def shard_of(self, hunt: Hunt) -> int | None:
         """One in which its defect is sure to show, in any tree."""

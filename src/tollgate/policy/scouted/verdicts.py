@@ -103,6 +103,9 @@ def leads(round: Round, entry: Entry) -> list[Lead]:
             :SHOWN
         ]
     ]
+    # A ladder in the wrong shard would lose a whole run.
+    if len({each.shard for each in found}) > 1 and chances[hunts[0]] < 1 - round.tuning.cancel_below:
+        found = [each._replace(shard=None) for each in found]
     repeated = [Lead(builds[each.build], each.cause) for each in entry.confirmed_by if each.build in builds]
     return found if {each.cause for each in found} >= {each.cause for each in repeated} else repeated
 
