@@ -97,7 +97,7 @@ def test_runs_without_an_ending_do_not_multiply_the_clearing_time():
 
 
 def test_time_that_went_to_failures_is_not_taken_for_the_pace_of_good_changes():
-    gate, outlook = after_rounds(60, 0, rounds=12)
+    gate, outlook = after_rounds(200, 0, rounds=12)
     before = outlook().clears_at - gate.world.now
     period = max(gate.world.state.trend.periods, key=lambda each: each.merged)
     period.merged, period.failed = 0, period.merged

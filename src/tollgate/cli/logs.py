@@ -60,10 +60,16 @@ async def _of_change(client: Client, change: int, shard: int | None, follow: boo
         view, build = story["change"], await _most_telling(client, story)
         if build and build["id"] not in shown:
             shown.add(build["id"])
+            is_silent = True
             async for piece in _of_build(client, build, shard, follow):
+                is_silent = False
                 yield piece
             if follow:
                 continue
+            # A rebuild that has only just started must not hide the failure that led to it.
+            if is_silent and build["state"] == "running" and (failed := _last_failed(story, shard)):
+                async for piece in _of_build(client, failed, shard, follow):
+                    yield piece
         passed = build and build["kind"] == "chain" and view["phase"] in ("passed", "landing")
         if not follow or view["state"] != "queued" or passed:
             break
@@ -72,6 +78,14 @@ async def _of_change(client: Client, change: int, shard: int | None, follow: boo
         say(f"No job ran for this. {standing(view)}", err=True)
     elif follow:
         say(standing(view), err=True)
+
+
+def _last_failed(story: dict[str, Any], shard: int | None) -> Build | None:
+    builds: list[Build] = story["builds"]
+    for build in reversed(builds):
+        if any(has_failed(each) and shard in (None, each["shard"]) for each in build["shards"]):
+            return build
+    return None
 
 
 async def _most_telling(client: Client, story: dict[str, Any]) -> Build | None:
