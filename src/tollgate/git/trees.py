@@ -4,7 +4,7 @@ import functools
 import re
 import stat
 from bisect import bisect_right
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 SUBMODULE = 0o160000
@@ -117,8 +117,10 @@ def _written(mode: int) -> int:
     return mode | (0o644 if stat.S_ISREG(mode) else 0)
 
 
-def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterator[Difference]:
-    """Every file and directory that differs, a directory before what it holds."""
+def differences(
+    read_tree: Callable[[bytes], bytes], old: bytes, new: bytes, closed: Container[bytes] = ()
+) -> Iterator[Difference]:
+    """All that differs, a directory before what it holds. It opens none whose new id is `closed`."""
     pending = [(b"", old, new)]
     while pending:
         prefix, old, new = pending.pop()
@@ -129,7 +131,7 @@ def differences(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> 
                 was, now = removed.get(name, ABSENT), added.get(name, ABSENT)
                 yield Difference(prefix + name, name, was, now)
                 old, new = was.id * (was.mode == stat.S_IFDIR), now.id * (now.mode == stat.S_IFDIR)
-                if old != new:
+                if old != new and new not in closed:
                     below.append((prefix + name + b"/", old, new))
         pending += reversed(below)
 

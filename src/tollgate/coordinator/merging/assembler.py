@@ -200,9 +200,10 @@ class Assembler:
     async def _merge_routine(self, wanted: list[Candidate]) -> set[int]:
         """Goes towards these, as far as one call of the merger does. Returns the candidates that it made."""
         plans, to_save = dict[int, tuple[Candidate, Planned]](), set[Planned]()
+        looked_at = 0
         with self._claims() as claim:
             for target in wanted:
-                if len(plans) >= self._at_once or target.probe or self._abandoned(target):
+                if target.probe or self._abandoned(target):
                     continue
                 start, steps = self._path_to(target)
                 onto = plans[start][1].future if start and start in plans else self._merged.get(start or 0)
@@ -212,8 +213,7 @@ class Assembler:
                         break
                     claim(step)
                     plans[step.id], onto = (step, plan), plan.future
-                if not onto and len(steps) > self._at_once:
-                    # The others lie further down the same chain.
+                if (looked_at := looked_at + len(steps)) > 4 * MOST_AT_ONCE or len(plans) >= self._at_once:
                     break
             ends = {each.id for each in wanted} | (plans.keys() - {step.parent for step, _ in plans.values()})
             for step, plan in plans.values():

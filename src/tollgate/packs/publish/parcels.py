@@ -28,17 +28,17 @@ def divide(
 
     A few small files are streamed even if a parcel has them, as they may only have shared a scout with it.
     """
-    if _is_light(files, size_of):
+    if is_light(files, size_of):
         return files, set()
     parcels = set()
     for parcel in known:
         if not parcel.files.keys().isdisjoint(files):
             parcels.add(parcel)
             files = {oid: path for oid, path in files.items() if oid not in parcel.files}
-    return (files, parcels) if _is_light(files, size_of) else ({}, {*parcels, Parcel(files)})
+    return (files, parcels) if is_light(files, size_of) else ({}, {*parcels, Parcel(files)})
 
 
-def _is_light(files: Objects, size_of: Callable[..., int]) -> bool:
+def is_light(files: Objects, size_of: Callable[..., int]) -> bool:
     if len(files) > MOST_STREAMED_FILES:
         return False
     return size_of(*(bytes.fromhex(oid.decode()) for oid in files)) <= MOST_STREAMED_BYTES

@@ -50,6 +50,8 @@ class _Stream:
         # A mirror that was rebuilt lacks the trees that new ones would be compared with.
         self.generation = generation
         self.sent: set[bytes] = set()
+        # Those of them that need no parcel, and that `SmallPacks` has yet to hear of.
+        self.newly_whole: list[bytes] = []
         # The length at which each tree or commit is complete.
         self.complete_at = {root: 0}
         # For those that need any.
@@ -167,7 +169,7 @@ class Publisher:
                     others[tree] = parent
                 else:
                     others[tree], nearest = nearest, main.tree if has_parcels else tree
-            added, is_small = await self._added([(other, tree) for tree, other in others.items()])
+            added, is_small = await self._added(stream, [(other, tree) for tree, other in others.items()])
             objects, before = await self._divide(stream, others, added, is_small), stream.log.length
             for commit, tree in commits.items():
                 objects[commit.encode()] = b""
@@ -177,14 +179,17 @@ class Publisher:
         except OSError as error:
             raise GitFailed(f"can't store a pack: {error}") from None
         stream.sent.update(objects)
+        for tree, its in zip(others, added, strict=True):
+            stream.newly_whole += () if tree in stream.parcels_of else (*its.trees, *its.files)
         complete |= dict.fromkeys([*others, *commits], stream.log.length)
         stream.last_main = main.tree
         stream.largest_pack = max(stream.largest_pack, stream.log.length - before)
 
-    async def _added(self, pairs: list[tuple[str, str]]) -> tuple[list[Added], bool]:
+    async def _added(self, stream: _Stream, pairs: list[tuple[str, str]]) -> tuple[list[Added], bool]:
         """The second says whether it is little. After any trouble git is asked, which mends the mirror."""
+        whole, stream.newly_whole = stream.newly_whole, []
         with contextlib.suppress(Unavailable):
-            if (added := await self._small.call(SmallPacks.added, pairs)) is not None:
+            if (added := await self._small.call(SmallPacks.added, pairs, stream.name, whole)) is not None:
                 return added, True
         return await self._packer.added(pairs), False
 
