@@ -156,17 +156,12 @@ async def test_a_new_leader_compares_no_tree_with_main_but_the_first(site, chain
     await running(chain.start(*range(8)))
     await chain.engine.stored()
     await site.current.kill()
-    chain, added, sizes = Chain((await site.elect()).leader.engine), Publisher._added, []
-
-    async def noted(*arguments):
-        found = await added(*arguments)
-        sizes.extend(len(each.files) for each in found[0])
-        return found
-
-    monkeypatch.setattr(Publisher, "_added", noted)
+    chain, added, pairs = Chain((await site.elect()).leader.engine), Publisher._added, []
+    monkeypatch.setattr(Publisher, "_added", lambda *given: pairs.extend(given[-1]) or added(*given))
     for place in (7, 6, 4):
         await running(chain.start(place))
-    assert sizes == [3, 3, 2, 1, 2]
+    depths = {each.tree: each.depth for each in chain.engine.state.candidates.values()}
+    assert [(depths[old], depths[new]) for old, new in pairs] == [(0, 3), (3, 6), (6, 8), (6, 7), (3, 5)]
 
 
 async def test_a_rebuilt_chain_searches_for_no_rival_again(site, monkeypatch):

@@ -59,3 +59,12 @@ async def test_short_work_of_several_steps_waits_for_one_turn_of_long_work_at_mo
         await asyncio.sleep(0)
     assert clock.turns - before <= 1
     await working
+
+
+async def test_a_task_that_has_just_given_way_does_not_do_so_again_in_a_helper(monkeypatch):
+    clock = SimpleNamespace(now=0)
+    monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    outer, inner, clock.now = Turns(), Turns(), 1
+    assert [await outer.take(), await inner.take()] == [True, False]
+    clock.now = 2
+    assert await inner.take()

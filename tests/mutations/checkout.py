@@ -105,6 +105,13 @@ LISTED = (
     ),
     ("packs/publish/packer.py", DAMAGE, "a doubted leader checks its pack", "if verify:", "if False:"),
     (
+        "packs/publish/publisher.py",
+        "tests/packs/test_parcels.py",
+        "a folder with a parcel is not whole",
+        "() if tree in stream.parcels_of else ",
+        "",
+    ),
+    (
         "packs/publish/addresses.py",
         SOURCES,
         "a stranger sees no login",

@@ -89,3 +89,11 @@ async def test_a_stream_is_not_closed_for_being_as_long_as_the_queue(network, ho
     queued = [host.commit(host.first, {name: secrets.token_hex(20_000)}) for name in "abc"]
     tips = [(await network.chain(*queued, host.change(name)))[-1] for name in "def"]
     assert len({tip.stream for tip in tips}) == 1
+
+
+async def test_a_folder_that_was_sent_without_its_large_files_needs_their_parcel_in_any_tree(network, host):
+    large = large_change(host)
+    await network.chain(host.change("a"), large)
+    ticket = (await network.chain(host.change("b"), large))[-1]
+    await (cache := network.machine()).ensure(network.cell_url, ticket)
+    assert "large/0" in files_of(cache, ticket.tree)

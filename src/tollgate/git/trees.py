@@ -118,7 +118,7 @@ def _written(mode: int) -> int:
 
 
 def differences(
-    read_tree: Callable[[bytes], bytes], old: bytes, new: bytes, closed: Container[bytes] = ()
+    read_tree: Callable[[bytes], bytes], old: bytes, new: bytes, *, closed: Container[bytes] = ()
 ) -> Iterator[Difference]:
     """All that differs, a directory before what it holds. It opens none whose new id is `closed`."""
     pending = [(b"", old, new)]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import math
 import time
 
 TURN_SECONDS = 0.005
@@ -21,17 +22,25 @@ class Turns:
         """Returns whether it gave way. All work in the background together gets half of one task's turns."""
         if time.monotonic() <= self._ends_at:
             return False
+        # A task may hold several, and one's wait is not another's work.
+        self._ends_at = (line := _line(asyncio.get_running_loop())).turn_ends_at
+        if time.monotonic() <= self._ends_at:
+            return False
         async with self._background if in_background else contextlib.nullcontext():
             for _ in range(1 + in_background):
-                async with _line(asyncio.get_running_loop()):
+                async with line:
                     await _let_short_work_run()
-        self._ends_at = time.monotonic() + TURN_SECONDS
+        self._ends_at = line.turn_ends_at = time.monotonic() + TURN_SECONDS
         return True
 
 
+class _Line(asyncio.Lock):
+    turn_ends_at = -math.inf
+
+
 @functools.lru_cache(maxsize=8)
-def _line(loop: asyncio.AbstractEventLoop) -> asyncio.Lock:
-    return asyncio.Lock()
+def _line(loop: asyncio.AbstractEventLoop) -> _Line:
+    return _Line()
 
 
 async def _let_short_work_run() -> None:

@@ -18,7 +18,7 @@ from tollgate.git.mirror.remote import Credentials
 from tollgate.packs.format import Added, Objects
 from tollgate.packs.publish.added_content import AddedContent
 from tollgate.packs.publish.packer import Packer
-from tollgate.packs.publish.parcels import Parcel, divide
+from tollgate.packs.publish.parcels import Parcel, divide, is_light
 from tollgate.packs.publish.small_packs import SmallPacks
 from tollgate.packs.publish.supplier import Supplier
 from tollgate.packs.ticket import Ticket
@@ -189,8 +189,10 @@ class Publisher:
         """The second says whether it is little. After any trouble git is asked, which mends the mirror."""
         whole, stream.newly_whole = stream.newly_whole, []
         with contextlib.suppress(Unavailable):
-            if (added := await self._small.call(SmallPacks.added, pairs, stream.name, whole)) is not None:
-                return added, True
+            if found := await self._small.call(SmallPacks.added, pairs, stream.name, whole):
+                added, size = found
+                if is_light({id: b"" for each in added for id in each.files}, lambda *_: size):
+                    return added, True
         return await self._packer.added(pairs), False
 
     async def _frame(self, objects: Objects, is_small: bool) -> AsyncIterator[bytes]:

@@ -7,7 +7,6 @@ from pathlib import Path
 from tollgate.git.reader import TreeReader
 from tollgate.git.trees import SUBMODULE, differences
 from tollgate.packs.format import FRAME, VERSION, Added, Objects, Packed, write
-from tollgate.packs.publish.parcels import is_light
 
 # Beyond these, git is quicker.
 MOST_OBJECTS, MOST_BYTES = 10_000, 2**25
@@ -20,8 +19,8 @@ class SmallPacks:
 
     async def added(
         self, pairs: Sequence[tuple[str, str]], stream: str, whole: Sequence[bytes]
-    ) -> list[Added] | None:
-        """As `Packer.added`, less what is whole in the stream. None if that is much, or may need a parcel.
+    ) -> tuple[list[Added], int] | None:
+        """As `Packer.added`, less what is whole in the stream, and its files' size. None if it is much.
 
         `whole` has the objects that have become so since the last call. Most of a scout's folders are.
         """
@@ -34,7 +33,7 @@ class SmallPacks:
         for base, tree in pairs:
             results.append(added := Added({tree.encode(): b""}, {}))
             for path, _, _, new in differences(
-                self._reader.read_tree, unhexlify(base), unhexlify(tree), self._whole
+                self._reader.read_tree, unhexlify(base), unhexlify(tree), closed=self._whole
             ):
                 if new.id in self._whole or new.mode == SUBMODULE:
                     continue
@@ -44,8 +43,8 @@ class SmallPacks:
                 (added.files if new.is_file else added.trees)[hexlify(new.id)] = path[-200:].replace(
                     b"\n", b" "
                 )
-        files = {id: path for added in results for id, path in added.files.items()}
-        return results if is_light(files, lambda *ids: sum(self._reader.sizes(ids))) else None
+        files = {unhexlify(id) for added in results for id in added.files}
+        return results, sum(self._reader.sizes(list(files)))
 
     async def frame(self, objects: Objects) -> bytes | None:
         """Of some that `added` has just named, and commits. None if the trees are large."""
