@@ -14,6 +14,9 @@ It does not learn from other output, where a test's `CSRF_TOKEN=missing` would h
 
 Writing this showed an older hole. If one secret began another, and a chunk of output ended between them, the rest of the longer one showed. The mask now decides what to hold back before it replaces anything.
 
+The mask first knew one URL encoding and one of JSON, but libraries differ in what they escape. A second independent, model-run tester saw a key with `/` and `+` get through Python's `quote`, and a password through a form and a `repr`.
+The mask now has the common variants. For a token of letters and digits they are all one string, so it costs no more.
+
 **Tests.** `test_a_failure_shows_none_of_the_jobs_own_secrets`, on real Gitea, and `tests/worker/test_masking.py`.
 
 **Cost.** On one busy core, ten secrets slow the mask from 113 MB/s to 76. Output that is all traces goes at 5 MB/s. With `DB_PASSWORD=postgres`, that word is masked everywhere in logs.

@@ -81,6 +81,25 @@ def test_a_secret_is_masked_in_the_forms_that_programs_print():
         assert len(shown_by_job(header, {"A_TOKEN": secret})) <= len(b"YWJjOmJl***aXQ=")
 
 
+@pytest.mark.parametrize(
+    "printed",
+    [
+        pytest.param("a/b%20%27c%22%26%2A~%C3%A9", id="Python's quote"),
+        pytest.param("a%2Fb+%27c%22%26%2A~%C3%A9", id="urlencode"),
+        pytest.param("a%2Fb%20'c%22%26*~%C3%A9", id="encodeURIComponent"),
+        pytest.param("a%2Fb+%27c%22%26*%7E%C3%A9", id="URLSearchParams"),
+        pytest.param(r"a/b 'c\"&*~é", id="JSON.stringify"),
+        pytest.param(r"a/b 'c\"\u0026*~é", id="Go's JSON"),
+        pytest.param(r"a\/b 'c\"&*~\u00e9", id="PHP's JSON"),
+        pytest.param(r'a/b \'c"&*~é', id="repr"),
+        pytest.param(r'a/b \'c"&*~\xc3\xa9', id="repr of bytes"),
+        pytest.param("""a/b '"'"'c"&*~é""", id="shlex"),
+    ],
+)
+def test_and_in_each_librarys_own_way(printed):
+    assert shown_by_job(printed.encode(), {"A_TOKEN": """a/b 'c"&*~é"""}) == b"***"
+
+
 def test_each_line_of_a_key_is_masked():
     variables = {"DEPLOY_KEY": "{\nfirst-line\r\nsecond-line\n}\n"}
     assert shown_by_job(b"{ first-line second-line }", variables) == b"{ *** *** }"

@@ -5,7 +5,7 @@ import json
 import os
 import re
 from collections.abc import Collection, Iterator, Mapping
-from urllib.parse import quote
+from urllib.parse import quote, quote_plus
 
 from tollgate.base.gates import Tenant
 from tollgate.runtime.logins import login_secrets
@@ -20,6 +20,10 @@ _SECRET_NAME = re.compile(
 # These say where a secret is, or how it is used.
 _ABOUT_A_SECRET = re.compile(r"_(?:FILE|PATH|DIR|SOCK|NAME|USER|USERNAME|TYPE|METHOD|MODE)$", re.IGNORECASE)
 _ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;&|()]+))""")
+# What encoders leave as it is in a URL: strict ones, Python's default, Java's and JavaScript's.
+_KEPT_IN_URLS = ("", "/", "*", "!'()*")
+# What they escape in JSON, though they need not: most nothing, PHP's, and Go's.
+_ESCAPED_IN_JSON = ({}, {ord("/"): r"\/"}, {code: rf"\u{code:04x}" for code in b"<>&"})
 
 
 def is_secret(name: str, listed: Collection[str]) -> bool:
@@ -49,9 +53,15 @@ def secrets_set_by(command: str, listed: Collection[str]) -> Iterator[str]:
 
 
 def _forms(secret: str) -> Iterator[str]:
-    """As it is, and as the trace of bash, JSON and a URL have it."""
+    """As it is, and as a shell, Python, JSON and a URL quote it."""
     raw = os.fsencode(secret)
-    yield from (secret, secret.replace("'", r"'\''"), json.dumps(secret)[1:-1], quote(raw, safe=""))
+    yield from (secret, secret.replace("'", r"'\''"), secret.replace("'", """'"'"'"""))
+    yield from (repr(secret)[1:-1], repr(raw)[2:-1])
+    for kept in _KEPT_IN_URLS:
+        for in_url in (quote(raw, kept), quote_plus(raw, kept)):
+            yield from (in_url, in_url.replace("~", "%7E"))
+    for in_json in (json.dumps(secret), json.dumps(secret, ensure_ascii=False)):
+        yield from (in_json[1:-1].translate(escapes) for escapes in _ESCAPED_IN_JSON)
     # In base64, as in a login's header, a value has one of three forms, by the length of what precedes it.
     for skipped in range(3):
         whole_groups = raw[skipped : len(raw) - (len(raw) - skipped) % 3]
