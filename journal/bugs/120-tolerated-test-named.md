@@ -14,4 +14,7 @@ a build has only that one, and builds that run in parallel would otherwise disag
 
 **Tests.** `test_the_verdict_names_the_failure_that_ended_the_job`, with real pytest, and three in `tests/worker/test_failures.py`.
 
-**What is left.** A job that runs a tolerated step after a failed one has that step's test named. Names are only hints, and the build's page lists them all. That case is a strict xfail.
+**A tolerated step after the broken one.** No order of names is right for both kinds of job, and the output does not say which failure counted. So the verdict on a pull request now lists every test that the deciding build names,
+as `tollgate show` and the dashboard already did. The strict xfail demanded that the worker pick the right one, and `test_a_verdict_names_every_test_that_failed` replaces it.
+
+**What is left.** The list includes the tolerated tests. The API's single `test`, and the line about a red main, still give the last name.

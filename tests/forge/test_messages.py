@@ -34,3 +34,26 @@ def test_a_status_never_shows_part_of_a_command():
         status = messages.not_queued(why := f"{'x' * length} run {command} and approve that")
         assert command in status.text or "`" not in status.text
         assert why in status.text + status.detail
+
+
+def failure_of(*shards):
+    """Each shard is the tests that it named, with the last one first."""
+    views = [SimpleNamespace(shard=0, outcome="failed", tests=tests, excerpt="") for tests in shards]
+    build = SimpleNamespace(id=7, test=shards[0][0], shards=views)
+    change = SimpleNamespace(
+        id=2, state="failed", reason="tests", commit="c", build=7, because_of=[1], passes_alone=True, note=""
+    )
+    messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
+    return messages.ending(SimpleNamespace(change=change, builds=[build], evidence=[], causes=[]))
+
+
+def test_a_verdict_names_every_test_that_failed():
+    status = failure_of(["tolerated", "broken"], ["elsewhere", "broken"])
+    assert status.text.startswith("Failed: tolerated, broken, elsewhere, as ")
+    assert "The failing tests:\n\n```text\ntolerated\nbroken\nelsewhere\n```" in status.detail
+
+
+def test_many_tests_are_counted_and_leave_room_for_the_cause():
+    status = failure_of([f"{number:050}" for number in range(30)])
+    assert "1, and 28 more, as " in status.text and "change 1" in status.text
+    assert "18\nand 11 more\n" in status.detail

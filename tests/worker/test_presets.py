@@ -136,16 +136,19 @@ async def test_a_file_that_pytest_cannot_import_is_named(tmp_path):
     [
         f"{PYTEST} -k set_up || true; {PYTEST} -k adds",
         f"{PYTEST} -k 'set_up or adds' || {PYTEST} -k adds",
-        pytest.param(
-            f"{PYTEST} -k adds; status=$?; {PYTEST} -k set_up; exit $status",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last name wins"),
-        ),
     ],
-    ids=["tolerated", "retried", "tolerated afterwards"],
+    ids=["tolerated", "retried"],
 )
 async def test_the_verdict_names_the_failure_that_ended_the_job(tmp_path, command):
     job, _, reported, _ = run_pytest(tmp_path, command)
     assert (await job, set(reported)) == (Verdict(False, FAILED[0]), set(FAILED))
+
+
+async def test_a_broken_test_is_reported_though_a_tolerated_one_follows(tmp_path):
+    job, _, reported, _ = run_pytest(
+        tmp_path, f"{PYTEST} -k adds; status=$?; {PYTEST} -k set_up; exit $status"
+    )
+    assert ((await job).passed, reported) == (False, FAILED)
 
 
 async def test_pip_does_not_list_the_plugin(tmp_path):

@@ -3,6 +3,7 @@
 import re
 import time
 from collections.abc import Sequence
+from itertools import accumulate
 
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
@@ -13,6 +14,7 @@ from tollgate.forge.interface import CommitStatus, Event, Pull
 
 MOST_STATUS_CHARACTERS = 240
 MOST_LOG_LINES = 40
+MOST_TESTS = 19
 MOST_BLOCK_CHARACTERS = 6000
 PLEASE_ASK = "**Please ask again.**"
 NOT_QUEUED = "Not queued: "
@@ -99,7 +101,7 @@ class Messages:
             )
         if change.state == "withdrawn":
             return CommitStatus("pending", _line(f"Withdrawn: {change.note}"), link, detail)
-        test = next((build.test for build in story.builds if build.id == change.build), None)
+        test = _in_brief(_failed_tests(story))
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         cause = change.note if change.note and change.reason == "conflict" else cause
         why = _line(f"Failed: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
@@ -198,12 +200,31 @@ class Messages:
                 _block("\n".join(build.conflicts) or story.change.note),
                 f"See [build {build.id}]({page}).",
             ]
-        test = [f"The failing test:\n\n{_block(build.test)}"] if build.test else []
+        tests = _failed_tests(story)
+        listed = _block("\n".join(_first(tests, MOST_TESTS)))
+        test = [f"The failing test{'s' * (len(tests) > 1)}:\n\n{listed}"] if tests else []
         log = _block("\n".join(shard.excerpt.splitlines()[-MOST_LOG_LINES:]))
         return [*test, f"From [the log of build {build.id}]({page}?shard={shard.shard}):", log]
 
     def _link(self, change: ChangeView) -> str:
         return f"{self._dashboard}/#/changes/{change.id}"
+
+
+def _failed_tests(story: Story) -> list[str]:
+    """All that the deciding build names, since nothing tells which of them the job tolerates."""
+    deciding = (build for build in story.builds if build.id == story.change.build and build.test)
+    named = (test for build in deciding for shard in build.shards for test in (build.test, *shard.tests))
+    return list(dict.fromkeys(filter(None, named)))
+
+
+def _first(tests: list[str], count: int) -> list[str]:
+    return [*tests[:count], f"and {len(tests) - count} more"] if len(tests) > count else tests
+
+
+def _in_brief(tests: list[str]) -> str:
+    """It leaves half of a status for the cause."""
+    fitting = sum(end <= MOST_STATUS_CHARACTERS // 2 for end in accumulate(len(test) + 2 for test in tests))
+    return ", ".join(_first(tests, fitting or 1))
 
 
 def _expected(change: ChangeView) -> str:
