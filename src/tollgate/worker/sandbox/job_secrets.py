@@ -23,7 +23,11 @@ _ASSIGNMENT = re.compile(r"""(?<![\w-])(\w+)=(?:'([^']*)'|"([^"$`]*)"|([^\s"'$`;
 # What encoders leave as it is in a URL: strict ones, Python's default, Java's and JavaScript's.
 _KEPT_IN_URLS = ("", "/", "*", "!'()*")
 # What they escape in JSON, though they need not: most nothing, PHP's, and Go's.
-_ESCAPED_IN_JSON = ({}, {ord("/"): r"\/"}, {code: rf"\u{code:04x}" for code in b"<>&"})
+_ESCAPED_IN_JSON: tuple[dict[int, str], ...] = (
+    {},
+    {ord("/"): r"\/"},
+    {code: rf"\u{code:04x}" for code in b"<>&"},
+)
 
 
 def is_secret(name: str, listed: Collection[str]) -> bool:
