@@ -118,9 +118,10 @@ class ShortPlanner:
 
     def _fail_in_place(self, suspect: Candidate, trial: ShortTrial) -> None:
         evidence, base = trial.evidence, trial.evidence.ladder.setup.base
-        is_done = trial.lacking_in_place() <= 0
+        now, shown = self._ledger.now, short_rounds.fails_within(evidence)
         for build in (each for each in evidence.in_place if each.live and each.kind != "chain"):
-            if build.told_of(evidence.test) or (is_done and trial.proof()):
+            is_through = build.subject and now - (build.began_at or now) > shown
+            if build.told_of(evidence.test) or is_through:
                 self._ledger.cancel(build, "it can tell nothing more")
         free = self._pauses.workers - self._ledger.workers_wanted
         due = short_rounds.in_place(evidence, trial.lacking_in_place(hoping=True), free)

@@ -7,6 +7,7 @@ at uneven times in between, since a flapping service could keep step with even o
 import math
 import statistics
 
+from tollgate.core.verdicts.ladder import MARGIN
 from tollgate.core.verdicts.rungs import LEAST_STEP_SECONDS, Starts
 from tollgate.core.verdicts.short_ladder import THOROUGH_IN_PLACE, TURNS, ShortEvidence
 
@@ -46,14 +47,26 @@ def starts(evidence: ShortEvidence, now: float) -> Starts:
 
 
 def in_place(evidence: ShortEvidence, lacking: int, free_workers: int) -> Starts:
-    """Where workers are short or a flake is likely, they wait for a short failure."""
-    is_steady = evidence.terms.in_place <= THOROUGH_IN_PLACE
-    is_at_once = is_steady and free_workers >= 2 * (lacking + 1)
-    if lacking <= 0 or not (is_at_once or len(evidence.failures) > (not is_steady)):
+    """One bad spell must not strike them all unseen. In a small pool they begin apart, to need one sentry."""
+    fewest, failures = evidence.terms.in_place, len(evidence.failures)
+    if lacking <= 0:
         return Starts()
-    # With a spare, the slowest need not be waited for.
-    spares = int(is_at_once and evidence.terms.in_place == THOROUGH_IN_PLACE)
-    return Starts(lacking + spares, SENTRIES_IN_PLACE * (lacking > 1 and is_steady))
+    if fewest > THOROUGH_IN_PLACE:
+        # The first short runs of a test that flakes will mostly clear it.
+        return Starts(lacking * (failures > 1))
+    if fewest == THOROUGH_IN_PLACE:
+        # With a spare, the slowest need not be waited for.
+        return Starts(lacking + 1, SENTRIES_IN_PLACE)
+    has_room = free_workers >= 2 * (lacking + 1)
+    is_due = sum(not each.subject for each in evidence.in_place) < len(evidence.with_it) - 1 + has_room
+    count = lacking if evidence.ladder.cited else int(is_due)
+    return Starts(count, int(count > bool(evidence.in_place)))
+
+
+def fails_within(evidence: ShortEvidence) -> float:
+    """A sentry in place that has run so long is past the test."""
+    shown = [each.sign_of(evidence.test)[0] for each in evidence.in_place if each.told_of(evidence.test)]
+    return (1 + MARGIN) * max(shown, default=math.inf)
 
 
 def too_slow_at(evidence: ShortEvidence, run: float) -> float:
