@@ -57,6 +57,12 @@ def test_an_idle_pool_has_a_witness_under_way_before_the_first_failure(gate):
     assert ladder.cited.witnesses == (planned(gate, "sentry")[0].build, reject(gate).control)
 
 
+def test_that_witness_stops_once_the_change_has_passed(gate):
+    behind_a(gate)
+    gate.lands("A")
+    assert [gate.world.state.builds[each.build].state for each in planned(gate, "sentry")] == ["cancelled"]
+
+
 def test_bare_main_is_no_late_witness_to_an_early_one_of_the_queue(gate):
     assert witnesses(gate, EARLY) == ()
     assert any(each.state == "passed" for each in seen(gate).sentries)

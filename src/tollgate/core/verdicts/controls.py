@@ -65,7 +65,8 @@ def with_stand_ins(state: State, suspect: Candidate, since: int) -> list[Build]:
     later = (
         each for each in builds if (each.state == "waiting" or each.started_index > since) and not each.ci
     )
-    return sorted([*own, *(each for each in later if each.purpose == "queue")], key=lambda each: each.id)
+    fit = (each for each in later if each.purpose == "queue" and not each.lost_shards)
+    return sorted([*own, *fit], key=lambda each: each.id)
 
 
 def has_stand_ins(state: State, change: Change) -> bool:

@@ -76,7 +76,11 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     # Those that were lost, or that an outage took, are replaced.
     so_far = min(needed, max(at_first, 1 + hopeful + sum(each.state == "lost" for each in evidence.with_it)))
     wanted = needed + SPARES + 1 if is_shuffled else needed if evidence.passed_controls else so_far
-    lacking = 0 if is_enough else wanted - hopeful
+    # A second defect may stop as many of the new ones.
+    stopped = sum(
+        bool(each.named_at) and not (each.live or ladder.told_by(each)) for each in evidence.with_it
+    )
+    lacking = 0 if is_enough else wanted - hopeful + min(stopped, FAILURES) * (stopped > 1)
     wake_at = min(at for at in (now + step, rung_at, sentry_at, second_from) if at > now)
     return Starts(max(1, count, lacking) * (rung_at <= now), int(sentry_at <= now), wake_at)
 

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from tollgate.core import records as r
 from tollgate.core.diffs import bases
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build
+from tollgate.core.model import Build, Change
 from tollgate.core.pauses import Pauses
 from tollgate.core.rules import LADDERS_FROM
 from tollgate.core.verdicts import controls
@@ -23,6 +23,8 @@ from tollgate.core.verdicts.rungs import LATE, SLACK, STEP
 
 # While less than this share of the pool is busy, all builds behind a broken change may hold it, and fail.
 IDLE_BELOW = 0.1
+# So they may when approvals stop. A pool of so many builds then hardly feels ten more.
+AMPLE_FROM = 200
 AS_A_SENTRY = "tells whether the test system works"
 AS_A_WITNESS = "will speed up the verdict if a new change fails"
 
@@ -50,12 +52,19 @@ class Watch:
         is_late = failed.seconds > LATE * state.trend.median_run_seconds > 0
         return is_late and self.pool_is_idle and bool(test) and test not in state.flaky_tests
 
+    @property
+    def _lacks_witnesses(self) -> bool:
+        """Whether the queue may give none, and the pool can afford them."""
+        state, workers = self._state, self._pauses.workers
+        has_room = workers // self._shards >= AMPLE_FROM and 2 * self._ledger.workers_wanted < workers
+        since = self._ledger.now - STEP * state.trend.median_run_seconds
+        is_lull = has_room and bool(state.queue) and state.changes[state.queue[-1]].approved_at < since
+        return (self.pool_is_idle or is_lull) and state.health != "red"
+
     def follow(self, build: Build) -> None:
-        """In an idle pool, a witness follows each change's first build, in case that fails."""
-        state = self._state
-        may_serve = state.runs_all_tests and not (build.ci or self._has_short_runs)
-        is_first = may_serve and build.change and state.changes[build.change].builds[0] == build.id
-        if is_first and build.state == "running":
+        """A witness may follow each build of a change that has yet to pass, in case that fails."""
+        may_serve = self._state.runs_all_tests and not (build.ci or self._has_short_runs)
+        if may_serve and build.change and (build.purpose, build.state) == ("queue", "running"):
             self._unfollowed.append(build)
 
     def step(self) -> float:
@@ -65,15 +74,18 @@ class Watch:
         self._followed_at = min(self._followed_at, now)
         delay = SLACK * MARGIN * run
         while self._unfollowed and run and self._pauses.may_build:
-            soonest = (self._unfollowed[0].started_at or 0) + delay
+            soonest = (self._unfollowed[0].first_started_at or 0) + delay
             if now < (due := max(soonest, self._followed_at + STEP * run)) <= now + delay:
-                return due if self.pool_is_idle else math.inf
+                return due if self._lacks_witnesses else math.inf
             change = state.changes.get(self._unfollowed.popleft().change or 0)
-            is_wanted = self.pool_is_idle and self._followed_at < soonest and state.health != "red"
-            if is_wanted and change and any(each.may_pass for each in state.builds_of(change)):
+            if change and self._followed_at < soonest and self._lacks_witnesses and self._is_untested(change):
                 self._followed_at = now
                 self.start(len(state.queue), AS_A_WITNESS)
         return math.inf
+
+    def _is_untested(self, change: Change) -> bool:
+        own = self._state.builds_of(change)
+        return any(each.may_pass for each in own) and all(each.state != "passed" for each in own)
 
     def start(self, priority: int, why: str = AS_A_SENTRY) -> None:
         ledger, state = self._ledger, self._state
@@ -93,6 +105,7 @@ class Watch:
         """Returns those to whose ladders it has become a witness."""
         if not self._is_witness(build):
             return []
+        self._release_witnesses()
         witness = Witness.of(build)
         if not self._latest or self._latest.started_index < witness.started_index:
             self._latest = witness
@@ -100,6 +113,22 @@ class Watch:
 
     def forget(self) -> None:
         self._latest = None
+
+    def _release_witnesses(self) -> None:
+        """Those that follow only changes which have passed."""
+        state = self._state
+        if not (
+            witnesses := [each for each in state.live() if each.why == AS_A_WITNESS]
+            if self.pool_is_idle
+            else []
+        ):
+            return
+        tried = (state.builds_of(state.changes[id]) for id in state.queue)
+        untested = (each[0].planned_at for each in tried if each and all(b.state != "passed" for b in each))
+        needed_from = min(untested, default=math.inf) + MARGIN * state.trend.median_run_seconds
+        for build in witnesses:
+            if build.planned_at < needed_from and not controls.may_decide(state, build):
+                self._ledger.cancel(build, "no new change has failed")
 
     def _is_witness(self, build: Build) -> bool:
         """A control is none, since it may reach the test system at another time than the queue's builds."""
