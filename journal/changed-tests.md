@@ -284,9 +284,9 @@ No test of a whole queue has a looser limit on waits, or on which changes fail, 
 
 | Change | How |
 | --- | --- |
-| Three cases of blame are expected failures: two nameless culprits, two culprits in nearly every scout, and a change that a later one mends. | The old policy passed them. The rewrite had dropped one and eased two, and the review brought their inputs back. Blame decides no verdict. |
+| Three cases of blame are expected failures: two nameless culprits, two culprits in nearly every scout, and a change that a later one mends. | The old policy passed them. The rewrite had dropped one and eased two, and the review brought their inputs back. [All three pass again](hunts.md#a-second-defect), unchanged. |
 | Blame may be less sure: 0.97 for 0.99, 0.75 for 0.9, and for a pair in a project 0.9 or 0.75 for 0.99. | On tuning alone. |
-| A failover may move the learnt flake rate by 5%, where it had 2%. | It is a fault test's limit, and seed 1 is 2.7% off. The old limit stays as an expected failure. |
+| A failover may move the learnt flake rate by 5%, where it had 2%. | It is a fault test's limit, and seed 1 is 2.7% off. That was [a real fault](bugs/new-old-builds-hold-later-landings.md). It is fixed, and the limit is 2% again. |
 | After a failover, the policy must know the running chain builds, and none that has ended. | It had to know the exact set of live builds, scouts included. |
 | Checks of the old policy's insides went with it: the alibi of a job that names every failure, the learnt delay, a build that ends as its tree lands, a hypothesis that is chosen once, the shape and least number of lone scouts, and five expected failures. | They have no direct successors. The order of imports inside the policy is also checked less. |
 | The test and the mutation "only a pass clears another partner" went with their code. | The test that a failed change names its partner is unchanged. |

@@ -166,6 +166,28 @@ def test_a_change_that_a_later_one_mends_still_fails_where_it_stands():
     assert lab.likely().keys() == {3}
 
 
+def test_two_nameless_culprits_are_found_beside_a_bystander():
+    lab = Lab()
+    lab.fail((3, 9), (4, 9), (3, 5), (3, 6), (4, 7), (4, 8), test=None)
+    assert lab.likely(350).keys() == {3, 4}
+
+
+def test_two_culprits_are_found_though_nearly_every_scout_that_began_with_them_failed():
+    lab = Lab(60)
+    for last in range(10, 60):
+        lab.fail((1, 5, *range(10, last + 1)), (1, 6, *range(10, last + 1)))
+    lab.fail((1, 5), (2, 5), (1, 6), (2, 6))
+    lab.passes((1, 2), (1, 3))
+    assert lab.likely(350).keys() == {5, 6}
+
+
+def test_a_change_that_a_later_one_mends_is_blamed_by_its_scouts_alone():
+    lab = Lab(40)
+    lab.fail((1, 2, 3, 4), (1, 2, 3, 5))
+    lab.passes((1, 2), *(range(1, last) for last in range(12, 40)))
+    assert lab.likely(350).keys() == {3}
+
+
 def test_a_dropped_change_deep_in_their_base_still_explains_the_scouts_that_fail_late():
     lab = Lab()
     lab.state.changes[1].state = "withdrawn"

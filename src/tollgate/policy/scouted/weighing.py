@@ -96,6 +96,9 @@ class Conditions:
         # By culprit and condition: the prior, and whether the culprit then fails where it stands.
         self.priors, self.fails = np.empty(shape), np.empty(shape, np.bool_)
         self.priors[:, :3] = (1, UNSAMPLED * PAIR, UNSAMPLED * PAIR) if placed else (1, UNSAMPLED * NEED, 0)
+        if not placed:
+            # A change can only need one that the build lacks.
+            self.priors[:, 1] *= columns - first > np.append(held, False).argmin()
         self.priors[:, 3:] = np.where(is_behind, behind, ahead) * (self.others != columns[:, None])
         self.fails[:, :3] = True, placed, True
         self.fails[:, 3:] = (self.held == lands) | (is_behind & ~self.held)
@@ -149,7 +152,7 @@ class Weighing:
         rows = self._near(columns)
         weights = self._weights(rows)
         otherwise = self._otherwise(anchor, self._flake * (LATE if anchor.shards > 1 else 1))
-        gains = weights > 0
+        gains, read = weights > 0, (rows, weights)
         gained = dict(zip(rows[gains].tolist(), np.exp(weights[gains]).tolist(), strict=True))
         gained[anchor.row] = 1 / otherwise
         outage, struck = self._outage(rows, weights)
@@ -176,6 +179,9 @@ class Weighing:
         logs, excess = self._logs(behind, weights, scores, conditions.met(rows))
         general = np.array([math.log(otherwise), outage - excess * self._outage_gains, unsteady - excess])
 
+        shared, of_all = self._second_defect(*read, columns)
+        logs -= shared[:, None]
+        general[1:] -= of_all
         logs[conditions.priors == 0] = -np.inf
         top = max(float(logs.max()), float(general.max()))
         guesses, general = np.exp(logs - top) * conditions.priors, np.exp(general - top)
@@ -278,6 +284,28 @@ class Weighing:
         steps = ((evidence.began[self._failed] - began) / self._step).round()
         weight = float(earlier.max() + later.max() - sums[FURTHEST]) + math.log(prior * self._usual)
         return weight, (steps >= -earlier.argmax()) & (steps <= later.argmax())
+
+    def _second_defect(self, rows: Indexes, weights: Floats, culprits: Indexes) -> tuple[Floats, float]:
+        """What each culprit gains from failures that a change outside the anchor would explain as well.
+
+        Also the same for a cause of all failures. Two culprits would else pass for one, or for an outage.
+        """
+        evidence = self._evidence
+        # `_logs` bounds the say of failures in place.
+        failed = (weights > 0) & ~evidence.placed[rows]
+        if weights[failed].sum() + math.log(self._prior) <= 0:
+            return np.zeros(len(culprits)), 0.0
+        top = int(evidence.tops[rows[failed]].max())
+        near = range(max(min(top, culprits[-1]) - NEAR, evidence.first), top + 1)
+        others = np.arange(near.start, near.stop)
+        scores = evidence.held_by(others, rows[failed]) * weights[failed]
+        gains = scores.sum(axis=1) + math.log(self._prior)
+        if not (fit := (gains > 0) & ~evidence.held(self._anchor.row, near)).any():
+            return np.zeros(len(culprits)), 0.0
+        gains = gains[fit] + evidence.held_by(others[fit], rows[weights < 0]) @ weights[weights < 0]
+        shared = evidence.held_by(culprits, rows[failed]) @ scores[fit].T
+        best = float(gains.max(initial=0))
+        return best - (gains - shared).max(axis=1, initial=0), best
 
     def _unsteady(self, in_main: float, columns: Indexes, brought: Floats) -> tuple[float, Flags]:
         """The weight of a test that fails now and then, and the failures that it may have given.
