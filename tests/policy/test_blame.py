@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 
 from tollgate.core.model import Build, Candidate, Change, ShardResult
@@ -221,6 +222,14 @@ def test_the_tests_that_one_change_fails_are_one_cause():
     for test in "abc":
         lab.fail((3, 4), (3, 4), test=test)
     assert sum(lab.likely(350).values()) <= 1
+
+
+def test_rows_that_are_alike_all_count_towards_a_changes_weight():
+    lab = Lab(30)
+    lab.start((4, 20), (4, 20), (20, 21), range(1, 22))
+    lab.likely()
+    weights = lab.evidence.weight_with(range(3, 22), np.arange(4), np.array([1.0, 2, 4, 8]))
+    assert weights.tolist() == [11, *[8] * 15, 15, 12, 0]
 
 
 def test_a_hunt_reads_only_the_builds_near_its_failure(monkeypatch):

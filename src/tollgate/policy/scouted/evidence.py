@@ -163,6 +163,17 @@ class Evidence:
         packed &= _BITS[places & 7]
         return np.asarray(packed != 0)
 
+    def weight_with(self, columns: range, rows: Indexes, weights: Floats) -> Floats:
+        """By column: the sum over the rows that hold it. Most rows are alike there, and are read once."""
+        low, skipped = divmod(columns.start - self.first, 8)
+        packed = self._holds[rows, low : low + (skipped + len(columns)) // 8 + 1]
+        kinds: dict[bytes, int] = {}
+        parts = packed.view(f"V{packed.shape[1]}").ravel().tolist()
+        sums = np.bincount([kinds.setdefault(each, len(kinds)) for each in parts], weights)
+        packed = np.frombuffer(b"".join(kinds), np.uint8).reshape(len(kinds), -1)
+        held = np.unpackbits(packed, axis=1, count=skipped + len(columns), bitorder="little")
+        return np.asarray(sums.astype(np.float32) @ held.astype(np.float32))[skipped:]
+
     def holds_any(self, rows: Indexes, columns: Indexes) -> Flags:
         (bytes_,) = (wanted := self._packed(columns)).nonzero()
         packed = self._held_by[bytes_].take(rows, axis=1) & wanted[bytes_, None]

@@ -342,8 +342,8 @@ def _best_partners(evidence: Evidence, rows: Indexes, weights: Floats, first: in
     (told,) = weights.nonzero()
     if not len(held) or weights[weights < 0].sum() > -1:
         return told[:0]
-    differs = evidence.held_by(np.arange(first, first + len(held)), rows[told]) != held[:, None]
-    gains = differs @ -weights[told]
+    with_it = evidence.weight_with(range(first, first + len(held)), rows[told], weights[told])
+    gains = np.where(held, with_it - weights.sum(), -with_it)
     return np.flatnonzero(gains > max(1, gains.max() - 2))
 
 
