@@ -45,6 +45,23 @@ These were tried and not taken:
 
 Three groups for each change, in place of two, took `field-opaque` from 1.85 to 1.77 for 0.25 more runs. So only a job that names nothing gets them.
 
+## A second defect
+
+Three cases that the old policy solved were expected failures at first. In two, a pair of culprits failed nearly every scout, and passed for an outage or for a change that all those scouts shared. In the third, a change that a later one mends was taken to need another change.
+
+The third needed only a prior of zero: a change can't need another if its build lacks none ahead of it. These were tried for the others, with `benchmarks.tails`' measure of the tail, on single days.
+
+| Option | The two cases | On days |
+| --- | --- | --- |
+| An outage gets no credit for what one more change explains, beside the best culprit | One passes. In the other the best culprit is the bystander. | `outages` seed 2 stayed at 1.47 times the floor. |
+| That, and a doubtful outage claims its failures by the square of its chance | Both pass, one by luck | That day took 3.13 times the floor. |
+| Every guess is weighed beside the best broken change outside the anchor, and loses the failures that the two share. Only scouts on main count. | Both pass, at 0.9 or more | The mean tail of four `field-opaque` days fell from 2.51 to 2.08. |
+| **That, and builds in place may clear the second change** | The same | 2.27 on those days. We kept it since a change that has passed in place explains nothing. The difference is within the noise. |
+
+On those four days it also made more bystanders suspect, 30 a day against 26, and the tail of `outages` seed 2 rose from 1.58 to 1.96. With later work on the policy, three other `field-opaque` days gave 1.52 against 1.59, and three `outages` days 1.10 against 1.08. So it mends the cases, and its gain on whole days is not shown. It costs under 1% of a `target` day's processor time.
+
+We had expected it to find the plain breaks that `field-opaque` misses. In all eight that were traced, on seeds 8 and 12, the change's looks also held another change with a defect, mostly in their base. No weighing can see past that.
+
 ## Results
 
 These are medians over seeds 9401 to 9406, which nothing was tuned on, with the worst day in brackets. The job declares `runs_all_tests`, and can't run named tests. The command is `python -m benchmarks.policies table DAY --seeds 9401-9406 --limit 900`.
@@ -82,4 +99,4 @@ No good change was failed on any of these days. With 10,000 queued on 20,000 wor
 - **`field` is a little slower.** Its tail is a late pair that other breaks hide from the surveys, or a late failure of a change that only needed another. The old policy built both futures of a doubtful change, and this one only keeps builds that already run. The same pairs showed late on `agents-fixed`. Probes that ask the job for the failing test alone were not tried.
 - **On `target`, each late event restarts thousands of changes.** A withdrawal may come 90 minutes after its approval, and once waits pass that, such withdrawals keep them above 125 minutes. Each also restarts the hour that a hang behind it must run. That was traced on seeds 1 to 4. Ladders with their controls and deciding builds cost 0.56 runs a change there, and probes 0.38.
 - **The backlog's rate** counts from its arrival to its last verdict, so it includes the first run, in which nothing can end. Its miss was not traced.
-- **Hunts are weighed one at a time.** Two culprits whose failures look alike can be taken for one bystander, or for an outage. The old search over whole sets solved those cases, which are now in `tests/policy/test_shortfalls.py`.
+- **Hunts are weighed one at a time,** each beside [one second defect](#a-second-defect). Three culprits whose failures look alike may still pass for a bystander.
