@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 
@@ -9,7 +10,7 @@ import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tollgate.worker.sandbox.sandbox import Isolation
-from tollgate.worker.shell.result_caches import MARKER
+from tollgate.worker.shell.result_caches import MARKER, Replays
 
 # Go takes no notice of a file outside the module, as it takes none of a service.
 GO_TEST = """package a
@@ -105,11 +106,44 @@ async def test_or_that_any_job_names_in_its_own_words(
     await assert_only_main_sees_an_outage(tmp_path, command, isolation)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells the worker of this cache")
-async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(tmp_path, home, module):
+@pytest.mark.parametrize(
+    "command",
+    [
+        "go test ./...",
+        "go test -json ./...",
+        pytest.param(
+            "GODEBUG=own=1 go test ./...",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it hides every switch"),
+        ),
+    ],
+)
+async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(tmp_path, home, module, command):
     (home / ".cache/go-build").rename(tmp_path / "elsewhere")
-    (tmp_path / "outside.sh").write_text("cd a; GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere go test ./...")
+    (tmp_path / "outside.sh").write_text(f"cd a; GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere {command}")
     await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation())
+
+
+@pytest.mark.parametrize(
+    ("printed", "tools"),
+    [
+        (b"ok  \ta\t0.01s\nok  \tb\t(cached)\n", {"go"}),
+        (b"ok  \ta\t0.01s\nok  \ta\t(cached)\n", set()),
+        (b"> Task :a:test FROM-CACHE\n", {"gradle"}),
+        (b"> Task :a:test\n> Task :a:classes UP-TO-DATE\n", set()),
+    ],
+)
+def test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end(printed, tools):
+    for cut in range(len(printed)):
+        replays = Replays()
+        replays.feed(printed[:cut])
+        replays.feed(printed[cut:])
+        assert replays.tools == tools
+
+
+@pytest.mark.parametrize(("kind", "options"), [("chain", [""]), ("main", ["", "-Dorg.gradle.caching=false"])])
+async def test_only_main_runs_again_after_a_replay_and_only_once(tmp_path, home, kind, options):
+    passed, output = await build(tmp_path, 'echo "> Task :test FROM-CACHE <$GRADLE_OPTS>"', Isolation(), kind)
+    assert (passed, re.findall("<(.*)>", output)) == (True, options)
 
 
 MOVES = "export GOCACHE=/x GRADLE_USER_HOME=/y"

@@ -3,22 +3,25 @@
 Such a build tests a tree that has often passed before. A replay would hide an outage, and a good change could
 then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
 tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
-Only a job that moves those files itself gets a variable. See journal/same-job.md.
+Only a job that moves those files itself, as its scripts or its output show, gets a variable.
+See journal/same-job.md.
 
 A short run gets the same, and must also keep no result: a whole run could replay its pass, and land a break.
 """
 
 import re
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.worker.sandbox.sandbox import Launch
+from tollgate.worker.shell.failures import LONGEST_LINE_BYTES
 from tollgate.worker.shell.job_scripts import lines_with
 from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
+MOST_PACKAGES = 20_000
 # These tools read no such file, and their variables mean nothing else.
 _FORCE = "export NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
 _BAZEL_LINE = "test --nocache_test_results"
@@ -39,18 +42,41 @@ _MOVES_GO = re.compile(r"(GOCACHE|XDG_CACHE_HOME) *\W?[:=]")
 _MOVES_GRADLE = re.compile(r"GRADLE_USER_HOME *\W?[:=]|gradle.user.home")
 # It may pass them to `go build`, which has no -count.
 _READS_GO_FLAGS = re.compile(r"\benv +GOFLAGS\b(?!=)")
+# A package's pass, also under `go test -json`.
+_GO_PASS = re.compile(rb"ok  (?:\t|\\t)(?P<package>[^\s\\]++)(?:\t|\\t)(?P<cached>\(cached\))?")
+_GRADLE_REPLAY = re.compile(rb"> Task :\S++ FROM-CACHE")
 
 
-def switches(files: ToolFiles, command: str, *, is_short: bool) -> str:
-    """For the job's own shell, before its command."""
+class Replays:
+    """Reads one run's output for results that a tool took from an earlier job."""
+
+    def __init__(self) -> None:
+        self.tools: set[str] = set()
+        self._tested: set[bytes] = set()
+        self._partial = b""
+
+    def feed(self, data: bytes) -> None:
+        lines, _, partial = (self._partial + data).rpartition(b"\n")
+        self._partial = partial[-LONGEST_LINE_BYTES:]
+        for package, cached in _GO_PASS.findall(lines):
+            if cached and package not in self._tested:
+                self.tools.add("go")
+            elif len(self._tested) < MOST_PACKAGES:
+                self._tested.add(package)
+        if _GRADLE_REPLAY.search(lines):
+            self.tools.add("gradle")
+
+
+def switches(files: ToolFiles, command: str, replayed: Collection[str], *, is_short: bool) -> str:
+    """For the job's own shell, before its command. The tools in `replayed` have got past them once."""
     said = lines_with(_WORDS, command, files.launch.checkout)
     edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE, "export TURBO_CACHE=local:,remote:" if is_short else "export TURBO_FORCE=true"]
-    if _MOVES_GO.search(said):
+    if _MOVES_GO.search(said) or "go" in replayed:
         # Go ignores a word that it does not know, but makes it part of each result's key.
         variables += _extend("GODEBUG", ",", f"tollgate={time.time_ns()}", said)
-    if _MOVES_GRADLE.search(said):
+    if _MOVES_GRADLE.search(said) or "gradle" in replayed:
         variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
     return edits + "\n".join([*variables, ""])
 

@@ -26,7 +26,7 @@ from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
-from tollgate.worker.shell.result_caches import switches
+from tollgate.worker.shell.result_caches import Replays, switches
 from tollgate.worker.shell.room import RoomWatch
 from tollgate.worker.shell.tool_files import ToolFiles
 
@@ -65,6 +65,7 @@ class ShellRunner(Runner):
         # What its next run needs to itself, as `Claims` names it.
         self._needs: list[int] = []
         self._other_accounts = False
+        self._replayed: set[str] = set()
         self._layers = sandbox.layers if assignment.supply.ticket.checkout.shared else None
         self._layer: Layer | None = None
         self._job: JobProcess | None = None
@@ -112,9 +113,12 @@ class ShellRunner(Runner):
         cache = home_of(self.sandbox.user) / ".cache"
         room = RoomWatch(self.workspace.folder, Path(tempfile.gettempdir()), cache)
         watching, failed, memory_kills = asyncio.create_task(room.run()), False, _memory_kills()
+        replays = Replays()
 
         def print_output(data: bytes) -> None:
             room.printed(data)
+            if self._kind == "main":
+                replays.feed(data)
             log(data)
 
         try:
@@ -132,6 +136,9 @@ class ShellRunner(Runner):
             if not verdict.passed and _memory_kills() > memory_kills and MACHINE not in self._needs:
                 self._needs = [MACHINE]
                 raise Disturbed("the job failed, and the machine ran out of memory meanwhile")
+            if verdict.passed and replays.tools - self._replayed:
+                self._replayed |= replays.tools
+                raise Disturbed("a build of main must not replay cached results")
             failed = not verdict.passed
             return verdict
         finally:
@@ -195,9 +202,9 @@ class ShellRunner(Runner):
         files = ToolFiles(launch, environment, self.sandbox.user)
         first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
         if self._kind == "main":
+            command, is_short = self.assignment.job.command, self._is_short
             first = (
-                await asyncio.to_thread(switches, files, self.assignment.job.command, is_short=self._is_short)
-                + first
+                await asyncio.to_thread(switches, files, command, self._replayed, is_short=is_short) + first
             )
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
