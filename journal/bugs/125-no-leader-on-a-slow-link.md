@@ -20,3 +20,6 @@ Another independent, model-run tester killed the leader of 400 queued changes on
 | 400 ms, 1% loss | 64 and 67 |
 
 **What is left.** A standby fetches nothing until it leads, so a takeover lasts as long as the link needs for the snapshot and the later records.
+
+**A take-over from a slow git host.** An independent, model-run tester ran `up --take-over` against a host that gave under 1 Mbit/s, and `status` answered 500 for a moment. The new gate had adopted the queue but had not yet read main,
+and the check for a stall looked for the first change on top of main. `State.front` now gives none in that state, in place of five copies of the expression. The test is `test_a_queue_that_was_taken_over_can_be_described_before_main_is_read`.

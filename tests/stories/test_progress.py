@@ -3,9 +3,10 @@
 import pytest
 
 from tests.stories.story import Story
-from tollgate.core import apply, ledger, rules
+from tollgate.core import apply, ledger, rules, stalls
 from tollgate.core import records as r
 from tollgate.core.ledger import BrokenInvariant
+from tollgate.core.state import State
 from tollgate.core.verdicts import main_health
 from tollgate.core.verdicts.hangs import UNLEARNT
 from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES
@@ -393,3 +394,11 @@ def test_a_change_that_cannot_be_built_is_left_out_of_a_backlog_before_its_turn(
                 gate.passes(run)
     gate.expect(merged="W" + "".join(backlog), failed="U")
     assert aborted < 40
+
+
+def test_a_queue_that_was_taken_over_can_be_described_before_main_is_read(gate):
+    gate.approve("A")
+    adopted = State(changes=gate.world.state.changes, queue=gate.world.state.queue)
+    assert stalls.stall(adopted, gate.world.gate.pauses, gate.world.now) is None
+    assert not stalls.front_is_losing_builds(adopted)
+    gate.play()

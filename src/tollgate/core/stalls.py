@@ -27,7 +27,7 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
     """`trouble` is what keeps builds from being planned or prepared, if the caller knows of anything."""
     if state.head is None:
         return None
-    head = state.child(state.root, state.head.id)
+    head = state.front
     builds = _awaited_builds(state)
     run, seconds = state.trend.run_seconds or ASSUMED_RUN_SECONDS, seconds_without_progress(state, now)
     lost = _lost_in_a_row(builds)
@@ -47,7 +47,7 @@ def front_is_losing_builds(state: State) -> bool:
 
 def _awaited_builds(state: State) -> list[Build]:
     """Those that the first change waits for."""
-    head = state.child(state.root, state.head.id) if state.head else None
+    head = state.front
     builds = state.chain_builds(head) if head else []
     if any(build.state == "failed" for build in builds) and not any(build.live for build in builds):
         # Its verdict waits for these.

@@ -189,6 +189,11 @@ class State(Struct, kw_only=True, dict=True):
         return self.candidates[self.root_id]
 
     @property
+    def front(self) -> Candidate | None:
+        """The first change on main. A gate that takes over has its queue before it has read main."""
+        return self.child(self.root, self.queue[0]) if self.queue and self.root_id else None
+
+    @property
     def head(self) -> Change | None:
         return self.changes[self.queue[0]] if self.queue else None
 

@@ -44,7 +44,7 @@ def _is_of_interest(state: State, build: Build) -> bool:
 def _failed(state: State, build: Build) -> None:
     doubt, subject = state.doubt, build.subject or MAIN
     if not doubt.failing:
-        head = state.child(state.root, state.queue[0]) if state.queue else None
+        head = state.front
         earlier = [each for each in (state.chain_builds(head) if head else ()) if each.failure]
         doubt.since = min(each.started_index for each in (build, *earlier))
     if EVERYTHING in build.also:

@@ -94,7 +94,7 @@ def stands(state: State, build: Build, machines: int) -> bool:
 
 def machines_to_prove(state: State) -> list[str]:
     """Where a build of bare main should run, to tell whether the head is at fault or those machines are."""
-    head = state.child(state.root, state.queue[0]) if state.queue else None
+    head = state.front
     return sorted(_unproven(state, aborts(state, head, "chain"))) if head else []
 
 

@@ -26,7 +26,7 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
 
     It makes sure of a verdict under any policy. Returns when to call it again.
     """
-    head = state.child(state.root, state.queue[0]) if state.queue else None
+    head = state.front
     if state.health == "red":
         wakes = _check_passes(state, planner), _retest_red_main(state, planner)
         return min(filter(None, wakes), default=None)
