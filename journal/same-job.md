@@ -11,7 +11,7 @@ A variable is read by every program, and not only by its tool, and any wrapper m
 | option | result |
 | --- | --- |
 | The same variables in every build | On paper. Every Makefile that passes `$(GOFLAGS)` to `go build` would fail always, and no build would have a cache. |
-| A script before `go` on `PATH` | On paper. It misses `./gradlew`, and any job that installs its own tool. |
+| A script before `go` on `PATH` | [Tried later](#a-cache-that-no-script-in-the-tree-names). It misses `./gradlew`, and any job that installs its own tool. |
 | A new word in `GODEBUG`, which Go hashes into each result's key | This was the first choice, since it needs no path. A search of public code then found several Makefiles with `GODEBUG ?= ...`. Their default would vanish in controls alone: the same bug under another name. |
 | Go's `testexpire.txt`, as `go clean -testcache` writes it | Chosen. Nothing but Go's test cache reads it. It misses a cache whose path only the job knows. |
 | `-count=1` first in the job's own `go env` file | Chosen too, for that case. Make does not import it, and the team's later `-count` wins. A `GOFLAGS` variable hides it. |
@@ -38,7 +38,6 @@ Bazel 9.0.0 was only seen to read its switch, since it runs no test offline. Pan
 ## What it costs, and what is left
 
 An expiry empties the machine's cache of Go results, so the next builds there run their tests once more. Compiled packages stay.
-A cache that only a script outside the tree names is covered for Go alone, and only with a home of the job's own and no `GOFLAGS` variable.
 
 ## A job that moves its cache
 
@@ -53,6 +52,25 @@ The first version lost what 0.4.0 gave a job that sets `GOCACHE` or `GRADLE_USER
 
 The text is the command and the scripts among the first 5,000 entries of the tree's top three levels. It is a guess, but a false match only adds a harmless word.
 The same look leaves `-count=1` out for a job that reads `go env GOFLAGS`, whose controls used to fail in `go build`.
+
+## A cache that no script in the tree names
+
+A script outside the tree could still move a cache. An independent, model-run tester tried a `go` shim, first on `PATH` in builds of main, that adds `-count=1` to `go test`. With Go 1.26:
+
+| the job | with the shim |
+| --- | --- |
+| `go test ./...` | Ran its test. |
+| Puts Go's folder first on `PATH`, or calls `$(go env GOROOT)/bin/go` | Replayed. |
+| Works out `GOROOT` from `which go` | Failed with `no such tool "vet"`. It passes without the shim, so this is bug 114 again. |
+| Sets `GOFLAGS=-count=2` | Ran its test once, as in bug 115. A shim that read the flags could avoid that. |
+
+So the shim lost: it changes jobs that work today. But both tools say when they replay, as `(cached)` and `FROM-CACHE`. A build of main that passes with such a line now runs once more, with `GODEBUG` or `GRADLE_OPTS`.
+Go's replay of a package that the same run has tested does not count. Other jobs see no change. The cost is the replayed run, or a whole one if a test prints such a line itself.
+
+On a running gate, with real Go and an outside script that set `GOCACHE` and `GOFLAGS`, an outage used to fail a good change. Now the gate paused, and merged it afterwards. Gradle 9.3 is in `tests/worker/large_tools.py`.
+
+A second replay still counts as a pass, since otherwise such a job could never fail a change. That leaves a job that sets its own `GODEBUG`, or that hides the tool's output.
+The trial also showed that `gradle --build-cache` overrides `GRADLE_OPTS`, whichever script moves the home. The first and the last are strict xfails.
 
 ## Why no fix covers every tool
 

@@ -8,4 +8,4 @@
 
 **Fix.** A job whose command or scripts move a cache also gets a variable. [The design](../same-job.md#a-job-that-moves-its-cache) has the options. With real Go 1.26 and Gradle 9.3, the change then stayed queued in all four set-ups.
 
-**Tests.** `test_or_that_any_job_names_in_its_own_words`, and `test_a_job_that_moves_a_cache_gets_a_variable_unless_it_has_a_default`. What is left is the strict xfail between them.
+**Tests.** `test_or_that_any_job_names_in_its_own_words`, and `test_a_job_that_moves_a_cache_gets_a_variable_unless_it_has_a_default`. A script outside the tree is [caught by the tool's output](../same-job.md#a-cache-that-no-script-in-the-tree-names), and that section says what is left.

@@ -1,10 +1,12 @@
-"""Short runs under real Gradle and Bazel, which are too large for the suite. See tests/README.md."""
+"""Jobs under real Gradle and Bazel, which are too large for the suite. See tests/README.md."""
 
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
+from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.sandbox import Isolation
 
 pytestmark = pytest.mark.timeout(600)
 GRADLE = {
@@ -58,3 +60,28 @@ async def test_gradle_runs_only_the_classes_of_those_tests(tmp_path, monkeypatch
 async def test_bazel_runs_only_those_targets(tmp_path):
     command = "bazel --batch --output_user_root=$OUTSIDE/bazel test --spawn_strategy=local //..."
     await check(tmp_path, command, BAZEL, "bazel", "//:bad", "//:good", "//:new")
+
+
+CACHED_TASK = """tasks.register('t') {
+    outputs.dir('build')
+    outputs.cacheIf { true }
+    doLast { assert !new File(System.getenv('OUTSIDE'), 'down').exists() : 'the service is down' }
+}"""
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        ". $OUTSIDE/outside.sh; gradle",
+        pytest.param(
+            "GRADLE_USER_HOME=$OUTSIDE/gradle gradle --build-cache",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flag beats GRADLE_OPTS"),
+        ),
+    ],
+)
+async def test_gradle_replays_nothing_on_main_from_a_home_of_the_jobs_own(tmp_path, command):
+    (checkout := tmp_path / "worker/checkout").mkdir(parents=True)
+    (checkout / "build.gradle").write_text(CACHED_TASK)
+    (checkout / "gradle.properties").write_text("org.gradle.caching=true")
+    (tmp_path / "outside.sh").write_text("export GRADLE_USER_HOME=$OUTSIDE/gradle")
+    await assert_only_main_sees_an_outage(tmp_path, f"rm -rf build; {command} --no-daemon t", Isolation())
