@@ -49,7 +49,7 @@ class Verdict(Struct, frozen=True):
 
 
 class Disturbed(Exception):
-    """Another job, or its cached result, got in this one's way. It is prepared and run again, in its `turn`."""
+    """Another job, or its cached result, got in the way. It is prepared and run again, in its `turn`."""
 
 
 class Runner(ABC):
