@@ -261,7 +261,7 @@ LISTED = {
     "worker/link/switchboard.py": (
         "tests/pool/test_machines.py",
         ("a frozen node is given up", "if process.unanswered_beats >= SILENT_BEATS:", "if False:"),
-        ("so is an idle one", " or process.idle_beats >= IDLE_BEATS", ""),
+        ("so is an idle one", " or self._beats % IDLE_BEATS == 0", ""),
     ),
     "worker/shell/runner.py": (
         "tests/worker/test_shell.py",

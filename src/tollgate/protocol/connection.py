@@ -77,8 +77,10 @@ async def hang_up(socket: Socket) -> None:
 class Connection:
     """Silence is counted in this side's own beats, so a process that was paused blames nobody for it."""
 
-    def __init__(self, socket: Socket, lease_seconds: float) -> None:
-        self._socket = socket
+    def __init__(
+        self, socket: Socket, lease_seconds: float, on_beat: Callable[[], None] = lambda: None
+    ) -> None:
+        self._socket, self._on_beat = socket, on_beat
         self._beat_seconds = lease_seconds / BEATS_PER_LEASE
         self._outbox: list[object] = []
         self._due = asyncio.Event()
@@ -119,7 +121,11 @@ class Connection:
         if self.silent:
             self.drop()
         else:
-            self._timer = asyncio.get_running_loop().call_later(self._beat_seconds, self._beat)
+            self._timer = asyncio.get_running_loop().call_later(self._beat_seconds, self._next_beat)
+
+    def _next_beat(self) -> None:
+        self._beat()
+        self._on_beat()
 
     async def _read(self, decode: Callable[[msgspec.Raw], T], receive: Callable[[T], None]) -> None:
         while (frame := await self._socket.receive()).type == aiohttp.WSMsgType.BINARY:

@@ -20,6 +20,7 @@ REFUSED = 78
 RESTART_SECONDS = 1.0
 STOP_SECONDS = 15.0
 STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+_AWAITED = {*STOP_SIGNALS, signal.SIGCHLD}
 
 Bodies = Mapping[str, Callable[[], None]]
 
@@ -62,7 +63,7 @@ def supervise(children: Bodies, services: Bodies) -> None:
             signal.signal(signal.SIGINT, signal.SIG_DFL)
             # Started while the signals are blocked, so that they go to the main thread.
             threading.Thread(target=stop_with_parent, daemon=True).start()
-            signal.pthread_sigmask(signal.SIG_UNBLOCK, STOP_SIGNALS)
+            signal.pthread_sigmask(signal.SIG_UNBLOCK, _AWAITED)
             bodies[name]()
 
         return fork(child)
@@ -71,7 +72,7 @@ def supervise(children: Bodies, services: Bodies) -> None:
         present = set(running.values())
         running.update({start(name): name for name in wanted if name not in present})
 
-    signal.pthread_sigmask(signal.SIG_BLOCK, STOP_SIGNALS)
+    signal.pthread_sigmask(signal.SIG_BLOCK, _AWAITED)
     log_to_stderr()
     gc.freeze()
     # The settings worked for these once, so a refusal is passing trouble, which must not stop the others.
@@ -79,7 +80,8 @@ def supervise(children: Bodies, services: Bodies) -> None:
     try:
         while not signal.sigpending() & STOP_SIGNALS:
             start_missing(bodies)
-            if received := signal.sigtimedwait(STOP_SIGNALS, RESTART_SECONDS):
+            received = signal.sigtimedwait(STOP_SIGNALS, RESTART_SECONDS) or signal.sigwaitinfo(_AWAITED)
+            if received.si_signo in STOP_SIGNALS:
                 # The wait took it away. A machine that is preempted may have only seconds left.
                 signal.raise_signal(received.si_signo)
                 break

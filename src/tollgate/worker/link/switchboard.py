@@ -18,7 +18,7 @@ from tollgate.worker.link.uplink import Uplink
 
 _news = msgspec.msgpack.Decoder(Report | Gone | Ping)
 
-# Waking a process is most of what a beat costs, so an idle one is pinged this seldom until it gets an order.
+# Waking a process is most of what a beat costs, so the idle ones are pinged this seldom, and together.
 IDLE_BEATS = 3 * BEATS_PER_LEASE
 
 
@@ -30,7 +30,6 @@ class Process:
     # Those that hold a shard, or have had an order since they last reported.
     busy: set[str] = field(default_factory=set)
     unanswered_beats: int = 0
-    idle_beats: int = field(default_factory=lambda: random.randrange(IDLE_BEATS))
 
 
 class Switchboard:
@@ -44,9 +43,10 @@ class Switchboard:
         self._process_of: dict[str, Process] = {}
         self._preparing: set[str] = set()
         self._listeners = Background()
+        self._beats = random.randrange(IDLE_BEATS)
 
     async def run(self) -> None:
-        await race(self._uplink.run(), self._admit(), self._keep_time(), self._listeners.run())
+        await race(self._uplink.run(), self._admit(), self._listeners.run())
 
     @property
     def is_fetching(self) -> bool:
@@ -67,25 +67,23 @@ class Switchboard:
             process.channel.send(message)
 
     def beat(self) -> None:
-        """Silence is counted in beats, so a switchboard that was paused blames nobody for it."""
+        """Silence is counted in beats, so a switchboard that was paused blames nobody for it.
+
+        The link calls it at its own beat, so that one waking serves both.
+        """
+        self._beats += 1
         for process in list(self._processes.values()):
-            process.idle_beats += 1
             if process.unanswered_beats >= SILENT_BEATS:
                 self._drop(process, silent=True)
             elif process.unanswered_beats:
                 process.unanswered_beats += 1
-            elif process.busy or process.idle_beats >= IDLE_BEATS:
-                process.unanswered_beats, process.idle_beats = 1, 0
+            elif process.busy or self._beats % IDLE_BEATS == 0:
+                process.unanswered_beats = 1
                 process.channel.send(Ping())
 
     def _tell_all(self, message: Message) -> None:
         for process in self._processes.values():
             process.channel.send(message)
-
-    async def _keep_time(self) -> None:
-        while True:
-            await asyncio.sleep(self._uplink.lease_seconds / BEATS_PER_LEASE)
-            self.beat()
 
     async def _admit(self) -> None:
         loop, knocked = asyncio.get_running_loop(), asyncio.Event()

@@ -52,6 +52,8 @@ class Owner(Protocol):
 
     def detached(self) -> None: ...
 
+    def beat(self) -> None: ...
+
     def deliver(self, message: Forward | NameTaken) -> None: ...
 
 
@@ -189,7 +191,7 @@ class Uplink:
             log.warning("can't attach to a cell", machine=self._machine, error=f"{subject}: {complaint}")
 
     async def _converse(self, cell: str, socket: aiohttp.ClientWebSocketResponse) -> None:
-        link = Connection(socket, self.lease_seconds)
+        link = Connection(socket, self.lease_seconds, self._owner.beat)
         self._current = (cell, link)
         self._owner.attached(cell, self.lease_seconds)
         try:
