@@ -9,6 +9,9 @@ scrape_configs:
       ca_file: /etc/tollgate/tls/ca.pem
     static_configs:
       - targets: ["gate1:7400", "gate2:7400", "gate3:7400"]
+      # Repeat this for each gate under [[gates]], or no alert covers it.
+      # - targets: ["gate1:7400", "gate2:7400", "gate3:7400"]
+      #   labels: {gate: release-1, __metrics_path__: /gates/release-1/metrics}
 
   # A store member's /healthz is 200 only while it is part of a quorum. This needs a blackbox exporter
   # on the same host, whose module http_2xx trusts the CA above.

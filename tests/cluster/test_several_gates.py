@@ -51,7 +51,11 @@ def test_a_busy_gate_gives_way_and_its_other_builds_outlast_what_befalls_the_res
     listed = {each["name"]: (each["queued"], bool(each["paused"])) for each in gate.json("status")["gates"]}
     assert listed == {"default": (6, False), "rel": (0, True), "tools": (0, False)}
 
+    gate.cli("drain", "machine-1", "--gate", "tools")
+    until(lambda: "gate tools has drained" in str(main.status()["notices"]))
+    assert "another gate has drained" in gate.refusal("undrain", "machine-1")
     edit(gate, table, "")
+    until(lambda: main.status()["workers"]["live"] == 4)
     assert "no gate named tools" in gate.refusal("status", "--gate", "tools")
     (process := gate.cluster.gate_process(gate.cluster.node("coordinator-1"), "rel")).send_signal(
         signal.SIGSTOP
@@ -67,11 +71,12 @@ def test_a_busy_gate_gives_way_and_its_other_builds_outlast_what_befalls_the_res
     gate.cli("resume", "--gate", "rel")
     gate.cli("approve", project.branch("fix"), "--gate", "rel", "--wait")
     assert project.origin_git("ls-tree", "--name-only", "release").split() == ["README", "fix"]
-    gate.cli("drain", "machine-1", "--gate", "rel")
-    until(lambda: main.get("/v1/machines")["machines"][0]["drained"])
-    assert "another gate has drained" in gate.refusal("undrain", "machine-1")
     assert main.send("GET", "/v1/gates", token="wrong")[0] == 401
     audit(gate, "default", "rel")
+
+    edit(gate, "[repo]\n", "[repo]\nstopped = true\n")
+    assert [main.send("GET", path)[0] for path in ("/healthz", "/", "/v1/changes")] == [200, 200, 503]
+    assert "release" in gate.cli("status", status=1).stdout
 
 
 def test_a_gate_joins_with_its_history_while_the_others_run(gate, tmp_path):

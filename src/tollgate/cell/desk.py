@@ -43,10 +43,12 @@ class Desk:
         self.claim: Claim | None = None
         # Beats in which it has had no leader here, while another gate had one.
         self.absent_beats = 0
+        # The coordinators have no such gate any more.
+        self.is_removed = False
         # The workers that the leader knows as taken, each with what else it was told then.
         self.taken: dict[str, object] = {}
         self._lease = lease_seconds
-        self._coordinators = {url + gate_path(gate) for url in coordinators}
+        self.coordinators = {url + gate_path(gate) for url in coordinators}
         self._left_at = time.monotonic()
         # A listed leader has until then to connect.
         self._unlisted_from = self._left_at + lease_seconds / BEATS_PER_LEASE
@@ -61,9 +63,9 @@ class Desk:
 
         But while the coordinators move to new addresses, a restarted cell is led from an old one.
         """
-        if url in self._coordinators:
+        if url in self.coordinators:
             self._unlisted_from = math.inf
-            self.epoch = self.epoch if self.leader_url in self._coordinators else 0
+            self.epoch = self.epoch if self.leader_url in self.coordinators else 0
         elif time.monotonic() < self._unlisted_from:
             raise Conflict(f"{url} is not in this cell's cluster.coordinators: it serves another gate")
         # An epoch is not honoured for ever: a gate that was set up afresh counts from the start again.

@@ -78,6 +78,8 @@ class Desks:
         any_is_led, orders = any(desk.leader for desk in self), list[Forward]()
         for desk in list(self):
             desk.absent_beats = desk.absent_beats + 1 if any_is_led and not desk.leader else 0
+            if desk.is_removed and not desk.leader:
+                desk.absent_beats = FORGOTTEN_BEATS
             if desk.leader and not desk.is_attentive and not self._beats % CATCH_UP_BEATS:
                 self._catch_up(desk)
             if desk.absent_beats >= NEEDED_BEATS:

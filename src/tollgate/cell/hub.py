@@ -181,7 +181,7 @@ class Hub:
         query = msgspec.convert(dict(request.query), LeaderQuery, strict=False)
         desk = self.desks.open(gate_in(request))
         desk.admit(query.epoch, query.url)
-        desk.absent_beats = 0
+        desk.absent_beats, desk.is_removed = 0, False
         socket = await _accept(request, MAX_BATCH_BYTES)
         leader = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
         self.desks.seat(desk, leader, query.epoch, query.url)

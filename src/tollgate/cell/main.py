@@ -1,6 +1,7 @@
 """A cell: the process between the leader and a few hundred workers. It holds nothing that a build needs."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -9,12 +10,14 @@ from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, ProcessCollector, generate_latest
 
 from tollgate.base.config import Config
+from tollgate.base.errors import NotFound
 from tollgate.base.gates import DEFAULT_GATE, GATE_ROUTE
+from tollgate.cell.desk import Desk
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
 from tollgate.cell.relays import Relays
 from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
-from tollgate.protocol.connection import BEATS_PER_LEASE
+from tollgate.protocol.connection import BEATS_PER_LEASE, LINK_ERRORS
 from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, gate_in, json_errors, json_response, serve
@@ -67,8 +70,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
 
     async with client_session(config.security.tls_ca) as session:
         beat_seconds = config.cluster.worker_lease_seconds / BEATS_PER_LEASE
-        coordinators = config.cluster.coordinators.values()
-        relays = Relays(hub.desks, dir / "packs", session, tokens, coordinators, beat_seconds)
+        relays = Relays(hub.desks, dir / "packs", session, tokens, beat_seconds)
         registry = _metrics(hub, relays)
         app = web.Application(middlewares=[json_errors])
         app.router.add_get(MACHINE_PATH, hub.serve_machine)
@@ -88,6 +90,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
                     disk.run(),
                     make_room(),
                     relays.run(),
+                    _notice_removals(hub, session, beat_seconds),
                     _watch(hub, status, session, peers, beat_seconds),
                 )
             finally:
@@ -112,6 +115,24 @@ async def _watch(
             others = await asyncio.gather(*(cell_status(session, peer, beat_seconds / 2) for peer in peers))
             if not status().can_serve and any(other is None or other.can_serve for other in others):
                 hub.tell_workers_it_ails()
+
+
+async def _notice_removals(hub: Hub, session: aiohttp.ClientSession, beat_seconds: float) -> None:
+    """A cell reads no list of gates, so it asks the coordinators about each one that has no leader."""
+
+    async def status_at(url: str) -> int | None:
+        with contextlib.suppress(*LINK_ERRORS):
+            async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(beat_seconds)) as reply:
+                return reply.status
+        return None
+
+    async def ask(desk: Desk) -> None:
+        answers = {*await asyncio.gather(*map(status_at, desk.coordinators))} - {None}
+        desk.is_removed = answers == {NotFound.status} and not desk.leader
+
+    while True:
+        await asyncio.sleep(beat_seconds)
+        await asyncio.gather(*(ask(desk) for desk in hub.desks if desk.absent_beats))
 
 
 def _metrics(hub: Hub, relays: Relays) -> CollectorRegistry:

@@ -1,14 +1,12 @@
 """A cell's relays: one for each gate, since each has its own leader and its own packs."""
 
 import asyncio
-from collections.abc import Collection
 from pathlib import Path
 
 import aiohttp
 from aiohttp import web
 
 from tollgate.base.errors import Unavailable
-from tollgate.base.gates import gate_path
 from tollgate.cell.desk import Desk
 from tollgate.cell.desks import Desks
 from tollgate.cell.relay import Relay, byte_counters
@@ -24,11 +22,10 @@ class Relays:
         folder: Path,
         session: aiohttp.ClientSession,
         tokens: Tokens,
-        coordinators: Collection[str],
         beat_seconds: float,
     ) -> None:
         self._desks, self._folder, self._session, self._tokens = desks, folder, session, tokens
-        self._coordinators, self._beat_seconds = coordinators, beat_seconds
+        self._beat_seconds = beat_seconds
         self._relays: dict[Desk, tuple[Relay, asyncio.Task[None]]] = {}
         self._watches = Background()
         self.received, self.sent = byte_counters()
@@ -37,8 +34,7 @@ class Relays:
         if desk not in self._relays:
             counters = self.received, self.sent
             relay = Relay(self._folder, self._session, self._tokens, lambda: desk.leader_url, counters)
-            urls = {url + gate_path(desk.gate) for url in self._coordinators}
-            watch = relay.watch_leader(lambda: desk.is_attentive, urls, self._beat_seconds)
+            watch = relay.watch_leader(lambda: desk.is_attentive, desk.coordinators, self._beat_seconds)
             self._relays[desk] = relay, self._watches.start(watch)
         return self._relays[desk][0]
 

@@ -155,7 +155,7 @@ async def _set_drain(gate: Gate, method: str, machine: str, result: str) -> None
     async with gate.client() as client:
         reply = await client.call(method, f"/v1/machines/{quote(machine, safe='')}/drain")
     if method == "DELETE" and any(each["drained"] for each in reply["machines"]):
-        raise TollgateError(f"another gate has drained {machine}: undrain it there, with --gate")
+        raise TollgateError(f"another gate has drained {machine}: give the --gate that `status` names")
     if gate.as_json:
         print_json(reply)
     else:

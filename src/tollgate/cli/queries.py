@@ -1,5 +1,6 @@
 """Looking at the gate: the queue, and one change's story."""
 
+import contextlib
 import time
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -7,7 +8,8 @@ from typing import Any
 
 import click
 
-from tollgate.base.errors import Unavailable
+from tollgate.api.client import NoAnswer
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.gates import gate_flag
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
@@ -36,7 +38,14 @@ EXCERPT_LINES = 40
 async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> None:
     """Show who leads, whether and why merging is paused, the pool, and the front of the queue."""
     async with gate.client(patience=3) as client:
-        summary = await client.get("/v1/status")
+        try:
+            summary = await client.get("/v1/status")
+        except Unavailable as error:
+            # One of several gates may be stopped.
+            if not (gate.as_json or isinstance(error, NoAnswer)):
+                with contextlib.suppress(TollgateError):
+                    _print_gates((await client.get("/v1/gates"))["gates"])
+            raise
         page: dict[str, Any] = {"changes": [], "total": 0}
         if summary["leader"] and not summary.get("other_gate"):
             try:
@@ -52,9 +61,7 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
         print_json(summary | {"changes": page["changes"]})
         return
     if "gates" in summary:
-        print_table(
-            ["gate", "branch", "queued", "workers", "leader", "merging"], map(_gate_row, summary["gates"])
-        )
+        _print_gates(summary["gates"])
         click.echo(f"\nGate {gate.name}:")
     _print_summary(summary)
     if not (changes := page["changes"]):
@@ -108,16 +115,17 @@ async def show(gate: Gate, change: int) -> None:
             _print_checks(build)
 
 
+def _print_gates(gates: Sequence[Mapping[str, Any]]) -> None:
+    print_table(
+        ["gate", "repository", "branch", "queued", "workers", "leader", "merging"], map(_gate_row, gates)
+    )
+
+
 def _gate_row(gate: Mapping[str, Any]) -> list[object]:
     trouble = next((f"{word.upper()}: {gate[word]}" for word in ("paused", "stalled") if gate[word]), None)
-    return [
-        gate["name"],
-        gate["branch"],
-        gate["queued"],
-        gate["workers"]["busy"],
-        gate["leader"],
-        trouble or "yes",
-    ]
+    figures = [gate["queued"], gate["workers"]["busy"]] if gate["leader"] else [None, None]
+    names = [gate["name"], gate["repository"].rpartition("/")[2], gate["branch"]]
+    return [*names, *figures, gate["leader"], trouble or "yes"]
 
 
 def _print_summary(summary: Mapping[str, Any]) -> None:

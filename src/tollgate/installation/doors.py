@@ -39,7 +39,7 @@ class Doors:
             )
         except aiohttp.ClientError:
             raise Unavailable(
-                f"gate {gate} is not running on this coordinator: if that lasts, see its log"
+                f"gate {gate} is starting on this coordinator: if that lasts, see its log"
             ) from None
         async with reply:
             yield reply

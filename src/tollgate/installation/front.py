@@ -49,9 +49,12 @@ class Front:
 
     async def _pass_on(self, request: web.Request) -> web.StreamResponse:
         gate, path = gate_in(request), request.rel_url.raw_path_qs
-        if request.path in (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions"):
-            # Any gate signs people in for all.
+        if request.path in (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions", "/healthz"):
+            # Any gate signs people in for all, and tells a load balancer that this coordinator serves.
             gate = next((name for name, each in self.gates.items() if not each.repo.stopped), gate)
+        if request.path == "/" and self.gates[gate].repo.stopped:
+            other = next(name for name, each in self.gates.items() if not each.repo.stopped)
+            raise web.HTTPFound(f"gates/{other}/")
         self._require_running(gate)
         if request.method != "GET" and has_hung_up(request):
             # Its sender has given up, and may have asked for the opposite since.

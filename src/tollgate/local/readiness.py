@@ -66,7 +66,7 @@ async def refused_gates(manifest: Manifest) -> dict[str, str]:
         async with client_of(manifest, manifest.api, gate) as client:
             with contextlib.suppress(TollgateError):
                 if refusal := (await client.get("/v1/status"))["other_gate"]:
-                    refusals[gate] = refusal.replace("take-over", f"take-over --gate {gate}")
+                    refusals[gate] = refusal
     return refusals
 
 

@@ -6,7 +6,7 @@ Only fairness rests on them: a worker takes one order at a time, whoever sends i
 """
 
 import math
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Iterator, Set
 from itertools import islice
 
 from msgspec.structs import replace
@@ -54,11 +54,17 @@ class Fairness:
         return {machine for claim in self._others.values() for machine in claim.drained}
 
     @property
-    def notice(self) -> str | None:
+    def notices(self) -> Iterator[str]:
         most, live = math.ceil(self._part), self._roster.live
-        if self.claim.wanted.get(ANY_WORKER, 0) < most or most + self._shards > live:
-            return None
-        return f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
+        if 0 < most <= min(self.claim.wanted.get(ANY_WORKER, 0), live - self._shards) and self._has_rivals:
+            yield f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
+        for gate, claim in sorted(self._others.items()):
+            if claim.drained:
+                yield f"gate {gate} has drained {len(claim.drained)} machine(s), such as {min(claim.drained)}"
+
+    @property
+    def _has_rivals(self) -> bool:
+        return any(claim.wanted for claim in self._others.values())
 
     def heard(self, cell: str, claim: Claim) -> None:
         self._heard.setdefault(claim.gate, {})[cell] = claim
@@ -104,7 +110,7 @@ class Fairness:
     # For the scheduler.
 
     def has_its_part(self, held: int) -> bool:
-        return held - self._outside >= self._part and any(claim.wanted for claim in self._others.values())
+        return held - self._outside >= self._part and self._has_rivals
 
     def _is_owed(self, request: Request, held: int) -> bool:
         return not held or held - self._outside + len(request.shards) <= self._part

@@ -94,8 +94,7 @@ class Pool:
             notices.append(
                 f"builds wait for workers that understand {', '.join(unmet)}: upgrade more of them"
             )
-        if self._fairness and (notice := self._fairness.notice):
-            notices.append(notice)
+        notices += self._fairness.notices if self._fairness else ()
         sick, machines = self._roster.sick(), self._roster.machines.values() if self._roster.required else ()
         outdated = [(machine.name, why) for machine in machines if (why := self._roster.outdated(machine))]
         for is_out, what in ((True, "out of service"), (False, "avoided")):

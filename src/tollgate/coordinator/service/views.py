@@ -15,6 +15,7 @@ from tollgate.api.schemas import (
     Workers,
 )
 from tollgate.base.config import Config
+from tollgate.base.gates import gate_flag
 from tollgate.base.wording import moment
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
@@ -93,6 +94,9 @@ class Views:
 
     def status(self) -> Status:
         other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
+        other_gate = other_gate and other_gate.replace(
+            "take-over`", f"take-over{gate_flag(self._config.gate)}`"
+        )
         state, fix = self._engine.state, likely_fix(self._engine.state)
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
         # Until a restored gate has caught up, its newest pause is yet to come.
