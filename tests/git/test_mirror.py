@@ -6,6 +6,7 @@ import re
 import secrets
 import shutil
 import subprocess
+from unittest import mock
 
 import pytest
 from structlog.testing import capture_logs
@@ -325,6 +326,17 @@ async def test_a_sweep_is_announced_once_the_merges_fill_their_room(leader, monk
         write_loose(leader.mirror.git_dir, "blob", str(number))
     await leader.mirror.maintenance.tidy()
     assert leader.mirror.maintenance.sweeps == 1
+
+
+async def test_merges_that_have_filled_a_small_disk_are_swept(leader, monkeypatch):
+    unused = [write_loose(leader.mirror.git_dir, "blob", str(number)) for number in range(2000)]
+    full = shutil.disk_usage(leader.folder)._replace(free=0)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: full)
+    monkeypatch.setattr(leader.mirror.maintenance, "_repack_fetched", mock.AsyncMock(side_effect=OSError))
+    for _ in range(2):
+        with pytest.raises(OSError):
+            await leader.mirror.maintenance.tidy()
+    assert not leader.mirror.objects.kind(unused[0])
 
 
 @pytest.mark.usefixtures("eager_sweeps")

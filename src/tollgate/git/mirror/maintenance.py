@@ -7,6 +7,7 @@ import asyncio
 import contextlib
 import os
 import secrets
+import shutil
 import sys
 import time
 from collections.abc import Callable, Coroutine, Iterable
@@ -30,7 +31,8 @@ TIDY_SECONDS = 20.0
 MOST_PACKS = 30
 # Of the 256 directories of loose objects, in one.
 MOST_LOOSE = 20
-# Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted.
+# Past this, and twice what the last sweep kept, the merges that are no longer in use are deleted. So they
+# are once they take more than the disk has left.
 MOST_WORK_BYTES = 2**28
 # The times of files lag behind the clock by less than this.
 TICK_SECONDS = 0.02
@@ -193,15 +195,17 @@ class Maintenance:
 
     async def tidy(self) -> None:
         async with self._tidy_lock:
-            await self._repack_fetched()
+            room = shutil.disk_usage(self.git_dir).free
             if self._sweep_before is not None:
                 await self._sweep(self._sweep_before)
                 self._sweep_before, self._kept_bytes = None, self._work_bytes()
-            elif self._work_bytes() > max(MOST_WORK_BYTES, 2 * self._kept_bytes):
+            elif self._work_bytes() > min(max(MOST_WORK_BYTES, 2 * self._kept_bytes), room):
                 # It comes in the next round, by when whatever was under way has ended or is in use.
                 self._sweep_before = time.time()
                 await asyncio.sleep(TICK_SECONDS)
                 self.sweeps += 1
+            # Last, since it needs room.
+            await self._repack_fetched()
 
     async def _repack_fetched(self) -> None:
         """Nothing is dropped: a queued commit may have no ref."""
