@@ -75,7 +75,9 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     count = racing - _count_hopeful(evidence, seconds) if second_from <= now and not has_second else 1
     # Those that were lost, or that an outage took, are replaced.
     so_far = min(needed, max(at_first, 1 + hopeful + sum(each.state == "lost" for each in evidence.with_it)))
-    wanted = needed + SPARES + 1 if is_shuffled else needed if evidence.passed_controls else so_far
+    wanted = needed if evidence.passed_controls else so_far
+    if is_shuffled and not is_enough:
+        wanted = hopeful + _top_up(evidence, now) if run else needed + SPARES + 1
     # A second defect may stop as many of the new ones.
     stopped = sum(
         bool(each.named_at) and not (each.live or ladder.told_by(each)) for each in evidence.with_it
@@ -110,6 +112,22 @@ def too_wide(evidence: Evidence, now: float) -> list[Build]:
 
 def _count_hopeful(evidence: Evidence, builds: Sequence[Build]) -> int:
     return sum(bool(each.live or evidence.ladder.told_by(each)) for each in builds)
+
+
+def _top_up(evidence: Evidence, now: float) -> int:
+    """So many that enough will very likely have failed when the controls pass, if tests are shuffled.
+
+    A deep queue has hundreds of ladders at once, and waits for the slowest.
+    """
+    run, lacking = evidence.run, evidence.failures_needed - len(evidence.failures)
+    left = min(max(evidence.ladder.opened_at + run - now, 2 * STEP * run), run)
+    ages = (
+        now - (each.started_at or now)
+        for each in evidence.with_it
+        if each.live and not evidence.ladder.told_by(each)
+    )
+    expected = sum(left / max(run - age, left) for age in ages)
+    return min(math.ceil((lacking + 1 + math.sqrt(lacking) - expected) * run / left), FAILURES + SPARES)
 
 
 def _next(builds: Sequence[Build], step: float, now: float) -> float:
