@@ -254,7 +254,7 @@ class Simulation:
 
     def _assemble(self, id: int) -> None:
         state = self.world.state
-        lane = self._lanes[all(build.kind == "scout" for build in state.builds_of(state.candidates[id]))]
+        lane = self._lanes[{build.kind for build in state.builds_of(state.candidates[id])} == {"scout"}]
         lane.append(id)
         if len(lane) == 1:
             self._begin_merging(lane)
