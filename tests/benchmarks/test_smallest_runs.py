@@ -43,6 +43,10 @@ def test_every_benchmark_has_a_run():
     assert programs - {"policies"} == {name.removeprefix("test_") for name in globals()} & programs
 
 
+def test_accounts():
+    assert "| Its turn has come |" in run("accounts", "smoke", "--seeds=1", "--jobs=1")
+
+
 def test_backlog():
     assert int(run("backlog", "20", "--seeds=1", "--jobs=1").split()[1]) > 0
 
