@@ -88,7 +88,15 @@ class Chain:
         """Enough that a flake or a straggler is unlikely to hold up those behind."""
         behind, allowed = (self._line.end - entry.column - 1) * entry.likely, self._tuning.held_up
         wanted = math.log(allowed / behind, self._job.spoils) if behind > allowed else 1
-        return min(math.ceil(wanted), self._most_copies)
+        # However short the pool is, few builds need a second try, and a third would make them two runs late.
+        is_retry = (
+            self._most_copies == 1 and entry.candidate and self._was_spoilt(entry.candidate) and not entry.out
+        )
+        return min(math.ceil(wanted), 2 if is_retry else self._most_copies)
+
+    def _was_spoilt(self, candidate: Candidate) -> bool:
+        tries = sum(each.state != "cancelled" for each in self._state.chain_builds(candidate))
+        return tries > len(self._hopeful(candidate))
 
     def build_needed(self, likely: float, least_room: int) -> Iterator[int]:
         """Goes on with builds that carry the rest, and the suspects' own, while the prefix is this likely."""

@@ -290,7 +290,9 @@ class Evidence:
 
     def sound(self, columns: range) -> Iterator[tuple[Build, list[Failure]]]:
         """The builds that end in these columns and whose changes have all landed, with their flakes."""
-        for row in np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop)).tolist():
+        rows = np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop))
+        # In the queue's order, so that a new policy learns from them as the last one did.
+        for row in rows[self.tops[rows].argsort(kind="stable")].tolist():
             if not self.bits(row) & ~self._landed:
                 yield self._builds[row], self.failures.get(row, [])
 

@@ -49,7 +49,10 @@ class Likelihood:
         elif anchor.sign in (HUNG, MANY, ABORTED):
             is_broad = anchor.sign == ABORTED
         else:
-            is_broad = any(each.shards > 1 for each in own) or bool(anchor.stopped and build.symptoms)
+            # A test that is broken in one shard may also flake in another, but that stops neither.
+            is_broad = any(each.shards > 1 + (not each.stopped) for each in own) or bool(
+                anchor.stopped and build.symptoms
+            )
         hides_all = is_broad or anchor.sign == MANY or (anchor.sign == UNNAMED and self.job.moving > 0.7)
         stops = 1.0 if hides_all else any(each.stopped for each in own) / build.shards
         return Pattern(sorted(each.seconds for each in own)[len(own) // 2], is_broad, stops)

@@ -17,7 +17,7 @@ LASTS = 0.4
 # In runs: blame reads a ladder that has shown nothing for so long.
 SLOW = 0.15
 # Each failure of the tree ahead calls for so many more with the suspect.
-MORE_PER_FAILURE_AHEAD = 9
+MORE_PER_FAILURE_AHEAD = 5
 AGREES_FROM = 0.9
 
 
@@ -35,7 +35,7 @@ class Trials:
             if not candidate.void and state.ladders[candidate.id].setback != "dropped"
         }
         for change, (candidate, ladder) in latest.items():
-            if (entry := round.line.entries.get(change)) and entry.queued and not candidate.void:
+            if (entry := round.line.entries.get(change)) and entry.queued:
                 self._heed(round, entry, candidate, ladder)
                 yield 1 if ladder.cited else 10
         for entry, at in list(self._confirmed_at.items()):
@@ -50,7 +50,10 @@ class Trials:
         # A failure that names nothing may be an outage's.
         is_plain = with_it >= ALIKE + MORE_PER_FAILURE_AHEAD * without and "" not in ladder.causes
         # A test that fails every other run also looks so at first, and blame can tell.
-        is_plain &= entry.chance > AGREES_FROM or entry.candidate is None
+        ended = sum(
+            each.state == "failed" and bool(ladder.told_by(each)) for each in state.chain_builds(candidate)
+        )
+        is_plain &= entry.chance > AGREES_FROM or entry.candidate is None or ended >= ALIKE
         is_cleared = ladder.setback or all(each.id < entry.cleared_until for each in own)
         if not is_cleared and (ladder.cited or is_plain):
             entry.confirmed_by, self._confirmed_at[entry] = ladder.setup.firsts, now
