@@ -94,6 +94,7 @@ LISTED = {
         ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
     ],
     ("core/verdicts/proof.py", SHORT): [
+        ("runs in turn heed short ones that went against the failure", " * bool(ladder.setup.short)", " * 0"),
         ("runs in turn heed a flake in short ones", "shares.append(SHARE_IF_MIXED)", "pass"),
     ],
     ("core/model.py", SHORT): [

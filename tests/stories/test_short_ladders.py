@@ -78,6 +78,8 @@ def test_a_test_that_has_both_passed_and_failed_alone_takes_more_whole_runs(gate
 def test_a_test_that_fails_alone_on_any_tree_proves_nothing(gate):
     gate.is_down = lambda build: build.is_short
     assert ending(gate, gate.accuses("B")) == "sentries_failed"
+    gate.until(lambda: is_proven(gate))
+    assert len(gate.planner.failures(gate.tree("B"))) >= 5
     assert not gate.world.state.builds[reject(gate).control].only
 
 

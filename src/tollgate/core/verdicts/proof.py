@@ -146,6 +146,9 @@ def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding:
     shares = [share_of_flakes(state, test, cause, OWN_CONTROL_WEIGHT * flakes, own_runs)]
     if any(_has_flaked_alone(state, suspect, each) for each in failed_tests(deciding)):
         shares.append(SHARE_IF_MIXED)
+    if (ladder := state.ladders.get(suspect.id)) and ladder.setback in ("passed", "sentries_failed"):
+        # Its short runs went against the failure, as they do under a flapping service.
+        shares.append(SHARE_OF_A_FLAKE * bool(ladder.setup.short))
     if cause != test and sum(bool(failed_tests(each)) for each in failed) > 1:
         # A break would have failed the same test again.
         shares.append(UNSTEADY_SHARE)

@@ -152,7 +152,8 @@ class LadderReferee:
     def _is_struck(self, ladder: _Ladder, deciding: Attempt) -> bool:
         """Whether a control failed like it, and none that was planned before it did well."""
         ahead = (each for each in self._builds.values() if each.path is deciding.path.before)
-        own = [each for each in ahead if each.purpose != "sentry" and each.started > ladder.opened]
+        its = (each for each in ahead if each.subject == deciding.path.last or each.kind == "chain")
+        own = [each for each in its if each.purpose != "sentry" and each.started > ladder.opened]
         failed = (
             each for each in own if each.purpose == "control" and each.failed_outright > deciding.started
         )
