@@ -26,7 +26,7 @@ class Future(NamedTuple):
     uncarried: int = 0
 
 
-def build_futures(round: Round, least_room: int) -> Iterator[int]:
+def build_futures(round: Round) -> Iterator[int]:
     """Yields the work done."""
     planner, line = round.planner, round.line
     if not (forks := _forks(round)):
@@ -39,7 +39,7 @@ def build_futures(round: Round, least_room: int) -> Iterator[int]:
         futures = [
             each for each in futures if not (each.tip.void or each.tip.broken or _is_past(round, each))
         ]
-        if not futures or planner.room <= least_room:
+        if not futures or planner.room <= round.tuning.reserve[0] * planner.capacity:
             return
         futures = [after for each in futures for after in _step(round, each, entry, may_fork=entry in forks)]
         yield len(futures) * (WORK_OF_A_SUSPECT if entry.chance > round.tuning.cancel_below else 4)

@@ -7,6 +7,7 @@ that fail point at it. A look goes on whatever happens to the line, and what it 
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache, reduce
 from hashlib import blake2b
@@ -178,10 +179,11 @@ class Looks:
         base = self._base(round, kind, batch[0]) if batch else state.root
         if not base or not round.has_room_for_scouts(len(dealt), shards):
             return False
+        met = Counter[tuple[Entry, int]]()
         for pool in dealt:
-            self.start(
-                round, kind, base, pool, self.relatives(round, pool, base) if kind == FIRST else (), shards
-            )
+            along = self.relatives(round, pool, base, met) if kind == FIRST else []
+            met.update((member, each.column) for member in pool for each in along)
+            self.start(round, kind, base, pool, along, shards)
         for entry in batch:
             del self._wanting[kind][entry]
         return True
@@ -225,8 +227,13 @@ class Looks:
                 round.planner.start(tip, "scout", PRIORITY, WHY[kind], fail_fast=False, only=shards), pool
             )
 
-    def relatives(self, round: Round, members: Sequence[Entry], base: Candidate) -> list[Entry]:
-        """The likeliest partners that `base` lacks, for as long as they are unlikely to hide a defect."""
+    def relatives(
+        self, round: Round, members: Sequence[Entry], base: Candidate, met: Counter[tuple[Entry, int]]
+    ) -> list[Entry]:
+        """The likeliest partners that `base` lacks, for as long as they are unlikely to hide a defect.
+
+        `met` counts the scouts of this batch in which a member is with the change of a column.
+        """
         after = last.column if (last := self._line.entries.get(base.change or 0)) else -1
         likeliest = sorted(
             ((chance, column, member) for member in members for column, chance in member.relatives.items()),
@@ -234,7 +241,8 @@ class Looks:
         )
         ahead = (
             each
-            for _, column, member in likeliest
+            for chance, column, member in likeliest
+            if chance > round.tuning.close_relative or met[member, column] < (2 if round.job.is_blind else 1)
             if column > after and (each := self._line.columns.get(column)) and each.queued and not each.out
             if each.chance < round.tuning.cancel_below and not self._line.lacks_parent(each)
             # A conflict would cost the whole scout.

@@ -259,5 +259,5 @@ class Scouted:
         yield from self._looks.send(round, SURVEY)
         yield from self._looks.send(round, FIRST)
         yield from chain.build_needed(0, chain.reserve)
-        yield from build_futures(round, planner.capacity // 25)
+        yield from build_futures(round)
         yield from chain.build_the_rest(tuning.build_at[0])

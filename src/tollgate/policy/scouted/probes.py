@@ -4,6 +4,7 @@ If tests are shuffled, one of many probes meets the failing test within minutes.
 """
 
 import math
+from collections import Counter
 from collections.abc import Iterator
 from itertools import pairwise
 
@@ -12,13 +13,15 @@ from tollgate.policy.scouted.blame import CROWD, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.looks import FIRST, LIFE, PRIORITY, WORK_OF_A_SCOUT, Looks
-from tollgate.policy.scouted.round import Round
+from tollgate.policy.scouted.round import KNOWN_FROM, Round
 
 ALONE, IN_PLACE = "It tests this change alone, and decides nothing", "It settles a doubt about this change"
 # A failure that is less likely than this to be a queued change's is left to the builds that run anyway.
 WORTH_A_HUNT = 0.1
 # A change gets so many times the probes that it may have at once.
 ROUNDS_OF_ONE = 8
+# A chain build serves as a probe if its prefix is this likely. Any other is soon cancelled.
+SETTLED = 0.8
 
 
 class Probes:
@@ -81,7 +84,7 @@ class Probes:
             for place in (True, False) if both else (in_place,):
                 running = sum(each.live and (each.why == IN_PLACE) == place for each in entry.probes)
                 running += not place and entry.was_alone
-                if place and (own := line.laid(entry)):
+                if place and entry.likely > SETTLED and (own := line.laid(entry)):
                     running += any(each.live for each in round.planner.state.chain_builds(own))
                 for _ in range(min(int(count) - running, width - len(hunt.probes))):
                     if (is_clear or not place) and len(entry.probes) < ROUNDS_OF_ONE * most:
@@ -92,10 +95,12 @@ class Probes:
         shards = () if (shard := round.shard_of(hunt)) is None else (shard,)
         if entry.change is planner.state.head or not round.has_room_for_scouts(1, shards):
             return
-        if in_place:
+        if in_place and entry.chance > KNOWN_FROM:
+            tip = (ahead := looks.ahead_of(round, entry)) and planner.extend(ahead, entry.change)
+        elif in_place:
             tip = round.line.laid(entry)
         else:
-            along = looks.relatives(round, [entry], planner.state.root)
+            along = looks.relatives(round, [entry], planner.state.root, Counter())
             along = [each for each in along if hunt.finding.culprits.get(each.column, 0) < 0.02]
             tip = looks.tree(round, planner.state.root, [entry, *along])
         if tip and not tip.broken and not planner.state.passed(tip):

@@ -21,6 +21,8 @@ class Tuning:
     batch: tuple[int, int] = (45, 70)
     # A first look takes along changes to the same projects, up to so many masks.
     relative_masks: float = 0.08
+    # One that is less likely than this to be a change's partner is left out of one of its scouts.
+    close_relative: float = 0.1
     # If tests keep their order, a first look is on the line up to where so many breaks are yet to show.
     base_breaks: float = 0.06
 

@@ -95,16 +95,18 @@ def leads(round: Round, entry: Entry) -> list[Lead]:
     # Without regard to each other, or any flake in a culprit's builds would be a lead too.
     chances = {each: each.finding.by_itself.get(column, 0) for each in round.blame.against(entry)}
     hunts = sorted(chances, key=lambda each: -min(chances[each], round.tuning.sure))
+    # A ladder that waits for the wrong test, or in the wrong shard, would lose a whole run.
+    best = max(chances.values(), default=0)
+    is_clear = best > 1 - round.tuning.cancel_below
     found = [
         Lead(failure.build, UNNAMED if failure.sign == MANY else failure.sign, round.shard_of(hunt))
         for hunt in hunts
-        if hunt.anchor.sign != ABORTED and chances[hunt] >= chances[hunts[0]] / 2
+        if hunt.anchor.sign != ABORTED and chances[hunt] >= best / (2 if is_clear else 8)
         for failure in [each for each in hunt.failures if each.build.id in builds and not each.build.excused][
             :SHOWN
         ]
     ]
-    # A ladder in the wrong shard would lose a whole run.
-    if len({each.shard for each in found}) > 1 and chances[hunts[0]] < 1 - round.tuning.cancel_below:
+    if not is_clear and len({each.shard for each in found}) > 1:
         found = [each._replace(shard=None) for each in found]
     repeated = [Lead(builds[each.build], each.cause) for each in entry.confirmed_by if each.build in builds]
     return found if {each.cause for each in found} >= {each.cause for each in repeated} else repeated

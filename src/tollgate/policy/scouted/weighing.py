@@ -23,6 +23,8 @@ NEAR = 96
 WINDOW, SHORTLIST = 512, 80
 # So many other changes stand for all of their kind.
 SAMPLED = 16
+# A culprit this likely is also tried with the changes that suit it best.
+FAVOURITE_FROM = 0.15
 # Priors, beside a change that is broken alone: one that fails with another, one that fails without a change
 # ahead, one that fails until a change behind mends it, and an unsteady test.
 PAIR, NEED, MENDED, UNSTEADY = 0.2, 0.07, 0.03, 0.05
@@ -75,16 +77,17 @@ class Conditions:
         columns: Indexes,
         rows: Indexes,
         lands: Flags,
-        favourite: Floats,
+        favourites: Floats,
     ) -> None:
-        """`favourite` has the weights of the rows that hold the likeliest culprit, and 0 for the others."""
+        """For each likely culprit, `favourites` has the weights of the rows that hold it, and 0 for others."""
         self._evidence, self._is_placed = evidence, bool(evidence.placed[anchor.row])
         first = max(int(evidence.heads[rows].min(initial=columns[0])), evidence.first)
         lands = lands[first - evidence.first : columns[-1] + NEAR // 2 - evidence.first]
         held = evidence.held(anchor.row, range(first, first + len(lands)))
         self._landing = (held & lands).nonzero()[0] + first
         kinds = 2 * held.view(np.int8) + lands
-        kinds[_best_partners(evidence, rows, favourite, first, held[: columns[-1] - first])] = 5
+        for weights in favourites:
+            kinds[_best_partners(evidence, rows, weights, first, held[: columns[-1] - first])] = 5
         taken, counts = _sample(kinds, columns - first)
         self.others, self.held, lands = taken + first, held[taken], lands[taken]
         is_behind = self.others > columns[:, None]
@@ -174,7 +177,7 @@ class Weighing:
             columns, held = columns[kept], held[kept]
         scores = held * weights
         conditions = Conditions(
-            evidence, anchor, columns, rows, lands, scores[self._favourite(columns, scores)]
+            evidence, anchor, columns, rows, lands, scores[self._favourites(columns, scores)]
         )
         logs, excess = self._logs(behind, weights, scores, conditions.met(rows))
         general = np.array([math.log(otherwise), outage - excess * self._outage_gains, unsteady - excess])
@@ -204,11 +207,11 @@ class Weighing:
         self._claim(finding, fires, general[2] * shaken, gained)
         return finding
 
-    def _favourite(self, columns: Indexes, scores: Floats) -> int:
-        """The place among `columns` of the last weighing's likeliest culprit, or else of the best alone."""
-        before = self._before.culprits
-        is_it = columns == max(before, key=before.__getitem__, default=-1)
-        return int((is_it if is_it.any() else scores.sum(axis=1)).argmax())
+    def _favourites(self, columns: Indexes, scores: Floats) -> list[int]:
+        """The places among `columns` of the last weighing's likely culprits, or else of the best alone."""
+        likely = {column for column, chance in self._before.culprits.items() if chance > FAVOURITE_FROM}
+        places = [place for place, column in enumerate(columns.tolist()) if column in likely]
+        return places or [int(scores.sum(axis=1).argmax())]
 
     def _near(self, columns: Indexes) -> Indexes:
         # The first and the last of these stand for all that are further off.
