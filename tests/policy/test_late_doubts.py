@@ -58,7 +58,7 @@ def test_the_failures_of_a_change_that_needed_another_stay_its_own_once_it_has_l
 
 @pytest.fixture
 def vague_looks(monkeypatch):
-    """Each change is in one scout, as if other breaks had stopped the rest. A failure leaves a few in doubt."""
+    """Each change is in one scout, as if other breaks had stopped the rest."""
 
     def in_threes(batch, *_):
         return [list(each) for _, each in groupby(batch, key=lambda entry: entry.column // 3)]

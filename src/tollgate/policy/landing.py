@@ -11,6 +11,8 @@ from tollgate.core.planner import Planner
 # As shares of a pass's length: how much later a build may have started, and how long it may have
 # run, and still be waited for rather than carried.
 NEARLY_AS_OLD, OVERDUE = 0.1, 1.5
+# A change that has waited so many runs lands on the first pass that can carry it.
+IMPATIENT_FROM = 2.0
 
 # Gets a candidate that the core would let fail. Gives the failed build to cite, or None to wait for more.
 ToBlame = Callable[[Candidate], Build | None]
@@ -56,7 +58,9 @@ def _next_pass(planner: Planner, tip: Candidate, position: int, straggling: floa
         if passed and all(state.can_land(passed, each) for each in carried):
             own = (build for each in carried for build in state.chain_builds(each))
             is_early = any(_about_to_end(each, passed, planner.now, straggling) for each in own)
-            return None if is_early else passed
+            waited = planner.now - state.changes[state.queue[position]].approved_at
+            is_overdue = waited > IMPATIENT_FROM * state.trend.median_run_seconds > 0
+            return None if is_early and not is_overdue else passed
         carried.append(candidate)
     return None
 

@@ -20,7 +20,7 @@ ALONE, IN_PLACE = "It tests this change alone, and decides nothing", "It settles
 WORTH_A_HUNT = 0.1
 # A change gets so many times the probes that it may have at once.
 ROUNDS_OF_ONE = 8
-# A chain build serves as a probe if its prefix is this likely. Any other is soon cancelled.
+# A suspect's own build serves as a probe if its prefix is this likely. Any other is soon cancelled.
 SETTLED = 0.8
 
 
@@ -84,7 +84,7 @@ class Probes:
             for place in (True, False) if both else (in_place,):
                 running = sum(each.live and (each.why == IN_PLACE) == place for each in entry.probes)
                 running += not place and entry.was_alone
-                if place and entry.likely > SETTLED and (own := line.laid(entry)):
+                if place and (entry.likely > SETTLED or not entry.suspect) and (own := line.laid(entry)):
                     running += any(each.live for each in round.planner.state.chain_builds(own))
                 for _ in range(min(int(count) - running, width - len(hunt.probes))):
                     if (is_clear or not place) and len(entry.probes) < ROUNDS_OF_ONE * most:

@@ -79,7 +79,7 @@ class Conditions:
         lands: Flags,
         favourites: Floats,
     ) -> None:
-        """For each likely culprit, `favourites` has the weights of the rows that hold it, and 0 for others."""
+        """For each likely culprit, `favourites` has the weights of the rows that hold it, or else 0."""
         self._evidence, self._is_placed = evidence, bool(evidence.placed[anchor.row])
         first = max(int(evidence.heads[rows].min(initial=columns[0])), evidence.first)
         lands = lands[first - evidence.first : columns[-1] + NEAR // 2 - evidence.first]
