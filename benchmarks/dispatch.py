@@ -20,8 +20,10 @@ import uvloop
 from msgspec.structs import replace
 
 from tests.coordinator import rig
+from tollgate.coordinator.merging.rehearsal import Line
 from tollgate.core.model import Candidate, Change, Seat, ShardResult
 from tollgate.core.policy import Idle
+from tollgate.git.merge.merger import Merger
 from tollgate.lab.bench.repository import Repository
 from tollgate.lab.workloads.catalog import load_workload
 from tollgate.lab.workloads.workload import Workload
@@ -91,6 +93,26 @@ def compatible(whole: Workload, count: int) -> Workload:
     return Workload(whole.header, tuple(kept.values()))
 
 
+async def replace_leader(site: rig.Site, *, rehearses: bool):
+    """With one whose mirror is up to date, as a standby's is."""
+    load_state, mergers = rig.load_state, []
+
+    async def as_standby(store):
+        state, (mirror, merger) = await load_state(store), mergers[0]
+        await mirror.refresh()
+        if rehearses:
+            await Line.of(state).rehearse(mirror, merger)
+        return state
+
+    def noted(mirror):
+        mergers.append((mirror, Merger(mirror)))
+        return mergers[0][1]
+
+    await site.current.kill()
+    with mock.patch.multiple(rig, load_state=as_standby, Merger=noted):
+        return (await site.elect()).leader
+
+
 async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared: bool, busy: float) -> None:
     workload = compatible(load_workload(name, 1), ahead + BEHIND)
     repository, chance = Repository(folder / "authors.git", workload, is_lean=True), random.Random(1)
@@ -124,8 +146,14 @@ async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared
         alone = [each for each in queue[LANDED:] if not each.needs and each.id not in state.needed_by]
         pools = (sorted(chance.sample(alone, 8), key=lambda each: each.id) for _ in range(BURST))
         await bench.play("scouts of eight", [bench.extend(state.root, each)[-1] for each in pools], "scout")
+        bench.engine.submit(lambda gate, _: [gate.planner.cancel(each, "") for each in state.live()])
+        await bench.engine.stored()
         chain = bench.extend(state.root, (each for each in queue[LANDED:ahead] if each is not alone[0]))
         await bench.play("the thin chain, without its first", chain[THIN - 1 :: THIN])
+        for title, rehearses in (("a cold new leader", False), ("one that has rehearsed", True)):
+            await bench.engine.stored()
+            bench = Bench(await replace_leader(site, rehearses=rehearses), busy / 1000)
+            await bench.play(f"the deepest, under {title}", [bench.state.candidates[chain[-1].id]])
 
 
 @click.command(help=__doc__)

@@ -24,7 +24,7 @@ TOGETHER = 0.05
 OTHER_PASSES, NEAR_BUILDS = 5, 200
 
 FLAKED = f"""
-WITH red AS (
+CREATE TEMP TABLE flaked AS WITH red AS (
     SELECT base FROM builds AS b WHERE change IS NULL AND tree IS NOT NULL AND state = 'failed'
     GROUP BY base
     HAVING count(*) >= :red OR NOT EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree)
@@ -45,17 +45,17 @@ WITH red AS (
         own.state = 'merged' AS merged, own.build AS decider
     FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build LEFT JOIN endings AS own ON own.id = b.change
     WHERE b.subject IS NULL AND (passed_beside OR b.base NOT IN red AND NOT b.excused)
-), flaked AS (
-    SELECT *, state != 'passed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
-    WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
-        SELECT 1 FROM json_each(ahead_runs) AS run CROSS JOIN endings AS ahead INDEXED BY endings_unmerged
-        WHERE ahead.state != 'merged'
-            AND ahead.id BETWEEN json_extract(run.value, '$[0]') AND json_extract(run.value, '$[1]')
-    )
+)
+SELECT *, state != 'passed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
+WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
+    SELECT 1 FROM json_each(ahead_runs) AS run CROSS JOIN endings AS ahead INDEXED BY endings_unmerged
+    WHERE ahead.state != 'merged'
+        AND ahead.id BETWEEN json_extract(run.value, '$[0]') AND json_extract(run.value, '$[1]')
 )"""
 # The failures of good trees, of controls and of known outages, each with the passes that end its spell:
 # of its tree, of a control of its change, the one that landed that, and the next after `OTHER_PASSES`.
-FAILURES = f"""{FLAKED}, alike AS (
+FAILURES = f"""
+WITH alike AS (
     SELECT test, id FROM flaked UNION ALL
     SELECT test, id FROM failures CROSS JOIN builds ON id = build WHERE subject IS NOT NULL OR excused
 )
@@ -71,7 +71,8 @@ SELECT test, b.id, b.started_at, b.ended_at, (
     )
 ) FROM alike CROSS JOIN builds AS b USING (id)
 """
-FLAKES = f"""{FLAKED}, fallout AS (
+FLAKES = """
+WITH fallout AS (
     SELECT f.id, f.test, count(*) AS runs,
         sum(c.worker_seconds) AS work, sum(c.ended_at - c.started_at) AS wait
     FROM flaked AS f CROSS JOIN builds AS c INDEXED BY builds_by_time
@@ -102,11 +103,11 @@ RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state I
 
 def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
     """The proven ones first, and then the worst first."""
+    db.execute("PRAGMA temp_store = MEMORY")
+    db.execute(FLAKED, {"red": RED_AFTER_FAILURES})
     struck = json.dumps([*outages.struck_builds(_failures(db))])
     db.row_factory = sqlite3.Row
-    rows = db.execute(
-        FLAKES, {"red": RED_AFTER_FAILURES, "fallout": FALLOUT_SECONDS, "struck": struck, "limit": limit}
-    ).fetchall()
+    rows = db.execute(FLAKES, {"fallout": FALLOUT_SECONDS, "struck": struck, "limit": limit}).fetchall()
     # One pass over the builds, from the newest, counts those since each test's first flake.
     runs_since, runs, below = {}, 0, 2**62
     for first in sorted({row["first_build"] for row in rows}, reverse=True):
@@ -117,6 +118,6 @@ def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
 
 
 def _failures(db: sqlite3.Connection) -> Iterator[outages.Failure]:
-    for test, id, started_at, ended_at, passes in db.execute(FAILURES, {"red": RED_AFTER_FAILURES}):
+    for test, id, started_at, ended_at, passes in db.execute(FAILURES):
         began = (started_at, id)
         yield outages.Failure(test, began, id, outages.over(began, ended_at, json.loads(passes)))
