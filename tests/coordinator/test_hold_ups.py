@@ -3,6 +3,7 @@
 import pytest
 
 from tests.stories.story import Story
+from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import describe_change, describe_hold_up
 from tollgate.coordinator.status.forecast import Forecast
@@ -82,3 +83,32 @@ def test_a_pause_that_was_timed_by_a_wrong_clock_hides_no_stall():
     story.fail_over()
     story.wait(50)
     assert seconds_without_progress(story.world.state, story.world.now) == pytest.approx(50)
+
+
+DAY = 86_400
+
+
+@pytest.mark.parametrize(
+    ("freezes", "thaw"),
+    [
+        ([(DAY, 2 * DAY)], 0),
+        ([(1, DAY)], DAY),
+        ([(0, DAY)], DAY),
+        ([(DAY, 2 * DAY), (0, DAY), (9, 99), (5 * DAY, None)], 2 * DAY),
+        ([(0, DAY), (DAY, None)], None),
+    ],
+)
+def test_no_verdict_is_expected_inside_a_freeze(freezes, thaw):
+    story, gate, forecast = behind_a_suspect()
+    now = story.world.now
+    for start, until in freezes:
+        gate.requests.pause(now, "freeze", "ann", now + start, until and now + until)
+    view = describe_change(story.world.config, gate, forecast, story.change("B"), now)
+    if thaw is None:
+        assert view.expected_by is None
+    else:
+        assert now + thaw <= view.expected_from < view.expected_by < now + thaw + DAY / 10
+    assert bool(backlog(gate, forecast, now).clears_at) == (thaw == 0)
+
+    gate.requests.promote(now, story.change("A"), urgent=True)
+    assert describe_change(story.world.config, gate, forecast, story.change("A"), now).expected_by < now + DAY

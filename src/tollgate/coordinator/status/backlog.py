@@ -73,9 +73,11 @@ def _outlook(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> tupl
     state, queued = gate.state, len(gate.state.queue)
     build = current_build(gate, state.changes[state.queue[-1]], queued - 1)
     last = forecast.expect(queued - 1, build, now)
-    if not (last and (run := state.trend.long_run_seconds)):
+    if gate.pauses.current or not (run := state.trend.long_run_seconds):
         event = "the pause ends" if gate.pauses.current else "a build passes"
         return None, f"There is no estimate until {event}."
+    if not last or any((each.start or now) <= last.likely for each in state.planned_pauses):
+        return None, "It may not clear before the planned pause."
     wait = max(last.likely - now, 1)
     if flow.was_busy and (not build or forecast.hold_ups.first):
         wait = max(wait if build else run, _seconds_at_its_pace(gate, forecast, flow, now))

@@ -9,12 +9,14 @@ margin, and one that holds narrows it a little. So it needs no model of the poli
 import math
 from bisect import bisect
 from collections import Counter, deque
+from collections.abc import Iterable
 from typing import Literal, NamedTuple
 
 from tollgate.coordinator.status.hold_ups import HoldUps
 from tollgate.coordinator.status.progress import current_build
 from tollgate.core.gate_view import GateView
-from tollgate.core.model import Build, Change
+from tollgate.core.model import Build, Change, Pause
+from tollgate.core.pauses import STOPS
 
 # A change's build has ended, is running, is about to start, or has to wait its turn.
 Stage = Literal["built", "building", "next", "in_line"]
@@ -47,6 +49,7 @@ PACE_RUNS, FIRST_CHANGES_A_BUILD = 12, 1.5
 LINE_RISK, OVERDUE_RISK = 2, 2
 # Once a long run has grown by this factor, the misses so far were due to that, and the margins start again.
 OUTDATED_AT = 1.5
+_UNTIMED = [kind for kind in STOPS if kind != "admin"]
 
 
 class Kind(NamedTuple):
@@ -87,14 +90,16 @@ class Forecast:
         self._rounds, self._ended, self._had_line = 0, 0, False
 
     def expect(self, ahead: int, build: Build | None, now: float) -> Range | None:
-        """As times. There is none during a pause, or before any build has passed."""
-        if not self._state.trend.long_run_seconds or self._gate.pauses.current:
+        """As times. There is none before any build has passed, or in a pause that has no end time."""
+        state = self._state
+        if not state.trend.long_run_seconds or self._gate.pauses.find(*_UNTIMED):
             return None
         own = self._range(ahead, build, now)[1]
         if (first := self.hold_ups.first) and first.ahead < ahead:
             its = self._range(first.ahead, current_build(self._gate, first.suspect, first.ahead), now)[1]
-            return Range(*map(max, own, its))
-        return own
+            own = Range(*map(max, own, its))
+        is_urgent = state.changes[state.queue[ahead]].urgent
+        return own if is_urgent else _past_freezes(own, (*state.pauses, *state.planned_pauses), now)
 
     def observe(self, now: float) -> None:
         """Call it after each step. It returns at once unless a sample is due."""
@@ -206,6 +211,20 @@ class Forecast:
                 # A wide margin moves in proportion, so that one bad day is soon forgotten.
                 margin += LEARNING_RATES[end] * weight * (TARGETS[end] - came_before) * max(1.0, margin)
                 self._margins[kind][end] = min(max(margin, LEAST_MARGINS[end]), MOST_MARGIN)
+
+
+def _past_freezes(times: Range, freezes: Iterable[Pause], now: float) -> Range | None:
+    """Builds go on meanwhile, so the verdict may come as a freeze ends. At worst, its wait stood still."""
+    left = times.late - now
+    for freeze in sorted(freezes, key=lambda each: each.start or 0):
+        if (start := max(freeze.start or now, now)) > times.late:
+            break
+        if not (until := freeze.until):
+            return None
+        left = min(left, times.late - start)
+        early, likely, late = (max(at, until) if at >= start else at for at in times)
+        times = Range(early, likely, max(late, until + left))
+    return times
 
 
 def _first_margins() -> dict[Kind, list[float]]:
