@@ -12,7 +12,7 @@ News needed polling, and joining records, since `landed` names no change. Notice
 | Only a cursor into the record for each receiver | The record is trimmed at a million entries. A receiver that is down for a weekend would lose news, or else hold back the trimming until the store is full. |
 | **One small row for each event, and a head row with every receiver's place** | Chosen. |
 
-Only the last was built. An ending's row is about 60 bytes, far less than the archive keeps of that change for good, so the backlog needs no limit. The leader derives the rows from records that it has just stored. A new leader reads the records since the head, and the record is never trimmed past that. A backup holds the rows and the record as of one moment, and a restore's `recovered` records tell the later endings again, under the same ids.
+Only the last was built. An ending's row is about 60 bytes, far less than the archive keeps of that change for good, so the backlog needs no limit. The leader derives the rows from records that it has just stored. A new leader reads the records since the head, and the record is never trimmed past that. A backup holds the rows and the record as of one moment, and a restore's `recovered` records tell the later endings again, under the same ids. Those records come in the order of the changes' ids, so an independent, model-run tester saw a receiver that was behind get them out of order, which for a promoted change would have a bot deploy an older main last. The feed now waits for the restore to finish, and sorts them by the time of their ending. Sorting in the restore itself was not tried: there the order settles which copy has the claim to an id.
 
 A row holds only the change's id. The body is the API's own view at the time of sending, so the rule that hides an ending until the origin has it is written once. Unlike a reader, the sender does not hurry that push, which under a pace could take a landing's turn.
 

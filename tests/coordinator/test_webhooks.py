@@ -15,6 +15,7 @@ from tests.coordinator.test_identity import take_over, until_refused
 from tests.coordinator.test_outbox import REFUSE_FENCE
 from tollgate.base.config import Webhook
 from tollgate.base.errors import Conflict
+from tollgate.coordinator.restore import recovery
 from tollgate.coordinator.webhooks import receiver as receivers
 from tollgate.coordinator.webhooks.news import News
 from tollgate.core.records import PauseChanged
@@ -137,6 +138,23 @@ async def test_endings_that_a_restore_brings_back_are_told_under_the_same_ids(si
     dead.status = 200
     for each in (live, dead):
         await each.hears("merged 1", "failed 2", "merged 3", "paused the end")
+
+
+async def test_a_restore_tells_endings_in_the_order_in_which_they_happened(site, hook, monkeypatch):
+    monkeypatch.setattr(recovery, "ENDINGS_AT_ONCE", 1)
+    dead, site.farm.held = hook(500), True
+    await site.elect()
+    for name in "ABC":
+        await site.approve(site.host.change(name))
+    await take_backup(site)
+    await site.ask(lambda service: service.withdraw(3))
+    await site.ask(lambda service: service.promote(2, urgent=False))
+    site.farm.held = False
+    await site.verdict(1)
+    await catch_up_from(site, site.folder / "backup")
+    await site.ask(lambda service: service.pause("the end"))
+    dead.status = 200
+    await dead.hears("withdrawn 3", "merged 2", "merged 1", "paused the end")
 
 
 async def test_a_backup_that_is_only_looked_at_tells_nobody(site):

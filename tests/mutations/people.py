@@ -35,7 +35,9 @@ LISTED = {
         ("no record is trimmed before its news is saved", "min(through, self._feed.saved_index)", "through"),
     ],
     ("coordinator/webhooks/feed.py", WEBHOOKS): [
-        ("a new leader reads what the last one missed", "self._inherited_index - head.index", "0"),
+        ("a new leader reads what the last one missed", "self._inherited_index - last", "0"),
+        ("a restore's endings are told in order", "sorted(run, key=rank)", "run"),
+        ("a restore's endings wait for each other", "self._state.known_below is not None", "False"),
         ("another gate's history is not told", " and self._state.took_over", " and False"),
     ],
     ("coordinator/webhooks/receiver.py", WEBHOOKS): [("only 2xx counts", "status < 300", "status < 400")],

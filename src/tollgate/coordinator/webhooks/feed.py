@@ -5,7 +5,8 @@ The record is trimmed within hours at a busy gate. These rows are not, so a rece
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from itertools import groupby
 from typing import NoReturn
 
 import msgspec
@@ -26,6 +27,19 @@ SAVE_SECONDS = 1.0
 # Without news, the head is saved after so many records, which a new leader must read again.
 RECORDS_AT_ONCE = 2000
 _PREFIX, _HEAD = "webhooks/", "webhooks/head"
+
+Numbered = tuple[int, Record]
+
+
+def _as_they_happened(records: Iterable[Numbered]) -> Iterator[Numbered]:
+    """A restore brings endings back in the order of their ids."""
+
+    def rank(each: Numbered) -> tuple[float, ...]:
+        change = each[1].ending.change if isinstance(each[1], Recovered) else None
+        return (change.ended_at or each[1].at, change.place) if change else ()
+
+    for _, run in groupby(records, key=lambda each: isinstance(each[1], Recovered)):
+        yield from sorted(run, key=rank)
 
 
 def _row(number: int) -> str:
@@ -49,7 +63,7 @@ class Feed:
         self._store, self._term, self._state, self._now = store, term, state, now
         self._head = _Head(state.index, News.after(state))
         self._inherited_index = self._observed_index = state.index
-        self._unread: list[tuple[int, Record]] = []
+        self._unread: list[Numbered] = []
         self._unsaved: dict[str, bytes] = {}
         self._has_news, self._grew = asyncio.Event(), Notifier()
         self._saved = _Head(0, News([], []))
@@ -106,17 +120,21 @@ class Feed:
                     await self._has_news.wait()
 
     async def _collect(self) -> None:
-        head = self._head
-        while (missed := self._inherited_index - head.index) > 0:
-            for index, data in await self._store.read(head.index, min(missed, RECORDS_AT_ONCE)):
-                self._read(index, record_decoder.decode(data))
-        for index, record in self._unread:
+        if self._state.known_below is not None:
+            # A restore is still bringing endings back, and they can be put in order only once all are here.
+            return
+        head, last, inherited = self._head, self._head.index, list[Numbered]()
+        while (missed := self._inherited_index - last) > 0:
+            for index, data in await self._store.read(last, min(missed, RECORDS_AT_ONCE)):
+                last = index
+                if isinstance(record := record_decoder.decode(data), NEWSWORTHY):
+                    inherited.append((index, record))
+        for index, record in _as_they_happened([*inherited, *self._unread]):
             self._read(index, record)
         self._unread, head.index = [], self._observed_index
         self._add(*head.news.lasting(self._now()))
 
     def _read(self, index: int, record: Record) -> None:
-        self._head.index = index
         # Another gate's whole history is no news.
         if not (isinstance(record, Recovered) and self._state.took_over):
             self._add(*self._head.news.read(self._state.event_index(index), record))
