@@ -7,6 +7,9 @@ import pytest
 from tollgate.base.config import load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import Tenant, repository_of
+from tollgate.core.model import Pause
+from tollgate.core.pauses import Pauses
+from tollgate.core.state import State
 
 BASE = """
 [repo]
@@ -108,3 +111,9 @@ def test_gates_that_make_no_sense_are_refused(load, text, words):
 def test_a_wrong_name_lists_the_right_ones(load):
     with pytest.raises(TollgateError, match="no gate named rl, only default, rel"):
         load(RELEASE).for_gate("rl")
+
+
+def test_a_restores_hint_confirms_the_changes_of_no_other_gate(load):
+    (state := State()).untraced = {3}
+    words = Pauses(load(RELEASE).every_gate[1], state).in_words(Pause("restored"))
+    assert "`tollgate resume --confirm IDS --gate rel`" in words

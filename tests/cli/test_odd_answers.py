@@ -88,3 +88,10 @@ async def test_confirming_ends_no_pause_of_a_leader_that_cannot_confirm(ask):
     answers = {"/v1/changes": [(200, {})], "/v1/status": status, "/v1/resume": [(200, {"paused": None})]}
     result = await ask("resume --confirm 3", answers)
     assert result.exit_code == 1 and "earlier release" in result.output
+
+
+async def test_the_hint_for_several_pauses_ends_those_of_no_other_gate(ask):
+    status = {"pauses": [{"id": id, "kind": "admin", "reason": "why"} for id in (1, 2)]}
+    answers = {"/gates/rel/v1/changes": [(200, {})], "/gates/rel/v1/status": [(200, status)]}
+    result = await ask("resume --gate rel", answers)
+    assert "`tollgate resume ID --gate rel`, or `tollgate resume --all --gate rel`" in result.output

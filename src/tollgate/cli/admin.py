@@ -71,7 +71,7 @@ async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
             each["id"] == id and not each.get("in_force", True) for each in status.get("pauses", ())
         )
         # Each request names its pause, so that a copy which arrives late ends no other.
-        for body in _resumes(status, id, confirm, every=every):
+        for body in _resumes(gate, status, id, confirm, every=every):
             status = await client.call("POST", "/v1/resume", body)
     if is_planned and not gate.as_json:
         say(f"Pause {id} is cancelled.")
@@ -79,7 +79,7 @@ async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
 
 
 def _resumes(
-    status: Mapping[str, Any], id: int | None, confirm: str, *, every: bool
+    gate: Gate, status: Mapping[str, Any], id: int | None, confirm: str, *, every: bool
 ) -> list[dict[str, object]]:
     if "pauses" not in status:
         if id or every or (confirm and "pause_id" not in status):
@@ -95,7 +95,7 @@ def _resumes(
     if len(pauses) > 1 and not (id or every or confirm):
         raise TollgateError(
             f"{len(pauses)} pauses are in force, so none was ended: {listing}."
-            " Run `tollgate resume ID`, or `tollgate resume --all`"
+            f" Run {gate.command('resume ID')}, or {gate.command('resume --all')}"
         )
     named = [id] if id else list(pauses) if every or not confirm else []
     confirmations: list[dict[str, object]] = [{"pause": each, "confirm": confirm} for each in restored]

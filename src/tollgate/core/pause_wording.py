@@ -30,7 +30,7 @@ SENTENCES: dict[PauseKind, str] = {
 }
 UNTRACED = (
     "The origin has no trace of these, which may have been withdrawn: {ids}. Withdraw those that must not"
-    " land, and name the rest in `tollgate resume --confirm IDS`."
+    " land, and name the rest in `tollgate resume --confirm IDS{flag}`."
 )
 # Every queued change repeats the reason, so it tells of no more further pauses than this.
 MOST_TOLD = 3

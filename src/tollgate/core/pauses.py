@@ -8,6 +8,7 @@ from collections.abc import Mapping
 from enum import IntEnum, auto
 
 from tollgate.base.config import Config
+from tollgate.base.gates import gate_flag
 from tollgate.core.id_lists import listed
 from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind
 from tollgate.core.pause_wording import RED_ON_A_CI, UNTRACED, pause_in_words, with_others
@@ -55,7 +56,7 @@ MAIN_IN_DOUBT: tuple[PauseKind, ...] = ("origin", "main_unread", "rereading_main
 
 class Pauses:
     def __init__(self, config: Config, state: State) -> None:
-        self._state = state
+        self._state, self._gate_flag = state, gate_flag(config.gate)
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self._shards = config.shards
         # Those that whole builds can use at once.
@@ -158,5 +159,6 @@ class Pauses:
 
     def in_words(self, pause: Pause) -> str:
         if pause.kind == "restored" and self._state.untraced:
-            return f"{pause_in_words(pause)} {UNTRACED.format(ids=listed(sorted(self._state.untraced)))}"
+            untraced = UNTRACED.format(ids=listed(sorted(self._state.untraced)), flag=self._gate_flag)
+            return f"{pause_in_words(pause)} {untraced}"
         return pause_in_words(pause)

@@ -62,8 +62,8 @@ class Reverts:
             )
         if reverts and replaces != (last := max(each.id for each in reverts)):
             raise Conflict(
-                f"change {last} was to revert change {change.id}, and has ended. To revert it again, run"
-                f" `tollgate revert {change.id}`, or send `replaces: {last}`"
+                f"change {last} was to revert change {change.id}, and has ended. To revert it again,"
+                f" send `replaces: {last}`, as `tollgate revert` does"
             )
         parents, on_record = await self._parents(change), self._assembler.on_record
         commit = await write_revert(self._mirror, self._merger, main, change, parents, on_record)
