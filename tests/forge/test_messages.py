@@ -57,3 +57,13 @@ def test_many_tests_are_counted_and_leave_room_for_the_cause():
     status = failure_of([f"{number:050}" for number in range(30)])
     assert "1, and 28 more, as " in status.text and "change 1" in status.text
     assert "18\nand 11 more\n" in status.detail
+
+
+def test_a_withdrawal_names_the_person():
+    change = SimpleNamespace(
+        id=2, state="withdrawn", commit="c", note="withdrawn on request", withdrawn_by="@bob", because_of=[]
+    )
+    messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
+    status = messages.ending(SimpleNamespace(change=change, builds=[], evidence=[], causes=[]))
+    assert status.text == "Withdrawn: withdrawn on request by @bob"
+    assert "```text\nwithdrawn on request by @bob\n```" in status.detail

@@ -100,7 +100,7 @@ class Messages:
                 "success", f"Merged as {(change.merged_as or change.commit)[:10]}", link, detail
             )
         if change.state == "withdrawn":
-            return CommitStatus("pending", _line(f"Withdrawn: {change.note}"), link, detail)
+            return CommitStatus("pending", _line(f"Withdrawn: {_withdrawal(change)}"), link, detail)
         test = _in_brief(_failed_tests(story))
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         cause = change.note if change.note and change.reason == "conflict" else cause
@@ -168,7 +168,7 @@ class Messages:
                 evidence,
             ]
         elif change.state == "withdrawn":
-            parts = [f"**Withdrawn.** {subject} will not land.", _block(change.note), again]
+            parts = [f"**Withdrawn.** {subject} will not land.", _block(_withdrawal(change)), again]
         elif change.state == "failed":
             parts = [f"**Failed.** {subject} {self.cause(story)}", *self._failure(story)]
             parts += [evidence, again]
@@ -225,6 +225,10 @@ def _in_brief(tests: list[str]) -> str:
     """It leaves half of a status for the cause."""
     fitting = sum(end <= MOST_STATUS_CHARACTERS // 2 for end in accumulate(len(test) + 2 for test in tests))
     return ", ".join(_first(tests, fitting or 1))
+
+
+def _withdrawal(change: ChangeView) -> str:
+    return f"{change.note} by {change.withdrawn_by}" if change.withdrawn_by else change.note
 
 
 def _expected(change: ChangeView) -> str:
