@@ -52,39 +52,38 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     share = SLACK * HUNG_APART if (is_hang := HUNG in ladder.causes) else STEP
     step = max(share * max(run or BLIND_FACTOR * longest, longest, fails_after), LEAST_STEP_SECONDS)
     at_first = _at_first(fails_after, run) if has_witnesses and not is_hang else LEAST_AT_FIRST
+    is_late, is_shuffled = fails_after > LATE * run > 0, _is_shuffled(evidence)
     # A control that flakes alike calls for more failures, and late ones would take another run.
-    is_late = fails_after > LATE * run > 0
     reserve = MORE_PER_FAILED_CONTROL * (may_flake and is_late)
     if not evidence.with_it:
         return Starts(at_first + reserve, 0, now + step)
+
     sentry_at = _next(evidence.sentries or evidence.with_it[:1], step, now)
     rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)
-    is_shuffled = _is_shuffled(evidence)
-    hopeful, needed = _count_hopeful(evidence, evidence.with_it), evidence.failures_needed
-    is_enough = len(evidence.failures) >= needed or (
-        hopeful >= needed + SPARES + 2 * reserve and not is_shuffled
-    )
-    has_second = any(map(ladder.told_by, seconds)) or (
-        _count_hopeful(evidence, seconds) > SPARES and not is_shuffled
-    )
-    if not seconds and second_from <= now and rung_at < math.inf:
-        rung_at = now
-    elif is_enough and (has_second or not seconds) and _may_hang_twice(evidence):
-        rung_at = math.inf
-    racing = SECONDS_IF_SHUFFLED if is_shuffled else 1 + SPARES * is_late
-    count = racing - _count_hopeful(evidence, seconds) if second_from <= now and not has_second else 1
-    # Those that were lost, or that an outage took, are replaced.
-    so_far = min(needed, max(at_first, 1 + hopeful + sum(each.state == "lost" for each in evidence.with_it)))
-    wanted = needed if evidence.passed_controls else so_far
-    if is_shuffled and not is_enough:
-        wanted = hopeful + _top_up(evidence, now) if run else needed + SPARES + 1
-    # A second defect may stop as many of the new ones.
-    stopped = sum(
-        bool(each.named_at) and not (each.live or ladder.told_by(each)) for each in evidence.with_it
-    )
-    lacking = 0 if is_enough else wanted - hopeful + min(stopped, FAILURES) * (stopped > 1)
+    count = max(_lacking(evidence, at_first, reserve, is_shuffled=is_shuffled), not _may_hang_twice(evidence))
+    if second_from <= now and not any(map(ladder.told_by, seconds)):
+        racing, running = 1 + SPARES * is_late, sum(each.live for each in seconds)
+        wanted = SECONDS_IF_SHUFFLED if is_shuffled else racing
+        count = max(count, wanted - running, is_shuffled or running <= SPARES)
+        rung_at = now if not seconds and rung_at < math.inf else rung_at
+    rung_at = rung_at if count else math.inf
     wake_at = min(at for at in (now + step, rung_at, sentry_at, second_from) if at > now)
-    return Starts(max(1, count, lacking) * (rung_at <= now), int(sentry_at <= now), wake_at)
+    return Starts(count * (rung_at <= now), int(sentry_at <= now), wake_at)
+
+
+def _lacking(evidence: Evidence, at_first: int, reserve: int, *, is_shuffled: bool) -> int:
+    """How many builds the next rung takes, to have enough failures in time."""
+    needed, failures = evidence.failures_needed, len(evidence.failures)
+    others = [each for each in evidence.with_it if not evidence.ladder.told_by(each)]
+    hopeful = failures + sum(each.live for each in others)
+    if failures >= needed or (hopeful >= needed + SPARES + reserve and not is_shuffled):
+        return 0
+    # Those that were lost, or that an outage took, are replaced.
+    so_far = min(needed, max(at_first, 1 + hopeful + sum(each.state == "lost" for each in others)))
+    wanted = needed + SPARES + 1 if is_shuffled else needed if evidence.passed_controls else so_far
+    # A second defect may stop as many of the new ones.
+    stopped = sum(bool(each.named_at) and not each.live for each in others)
+    return max(1, wanted - hopeful + min(stopped, FAILURES) * (stopped > 1))
 
 
 def done(evidence: Evidence) -> list[Build]:
@@ -108,26 +107,6 @@ def too_wide(evidence: Evidence, now: float) -> list[Build]:
         return []
     wide = (each for each in evidence.with_it if each.live and each.kind == "scout" and not each.only)
     return [each for each in wide if now - each.planned_at < YOUNG * evidence.run]
-
-
-def _count_hopeful(evidence: Evidence, builds: Sequence[Build]) -> int:
-    return sum(bool(each.live or evidence.ladder.told_by(each)) for each in builds)
-
-
-def _top_up(evidence: Evidence, now: float) -> int:
-    """So many that enough will very likely have failed when the controls pass, if tests are shuffled.
-
-    A deep queue has hundreds of ladders at once, and waits for the slowest.
-    """
-    run, lacking = evidence.run, evidence.failures_needed - len(evidence.failures)
-    left = min(max(evidence.ladder.opened_at + run - now, 2 * STEP * run), run)
-    ages = (
-        now - (each.started_at or now)
-        for each in evidence.with_it
-        if each.live and not evidence.ladder.told_by(each)
-    )
-    expected = sum(left / max(run - age, left) for age in ages)
-    return min(math.ceil((lacking + 1 + math.sqrt(lacking) - expected) * run / left), FAILURES + SPARES)
 
 
 def _next(builds: Sequence[Build], step: float, now: float) -> float:
