@@ -18,6 +18,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
 - [ladder](ladder.md): A proof that overlaps its runs, in large pools
+- [cost-of-a-proof](cost-of-a-proof.md): What ladders share, their slowest cases, and the smallest pool that has them
 - [short-runs](short-runs.md): A proof by runs of the one failed test, in any pool
 - [stuck-tests](stuck-tests.md): An earlier sign of a hang, and ladders under outages
 - [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change

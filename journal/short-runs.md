@@ -11,7 +11,7 @@ An outside study had tried the three runs in turn with 3-minute reruns. It found
 
 The test must pass without the suspect, fail with it, pass and fail again, each run begun after the last has ended. With the first failure, that takes three outages, whenever each tree reaches the test system.
 A large pool asks for 12 failures on three machines and 12 confirmed passes. A small one asks for 5, or 6 if the first failure was another tree's, or 9 if the test has flaked. Each flake of a sentry adds one.
-Two whole chain builds must also name the test, and a sentry must pass after the deciding one. Main must be green, since short runs say nothing of its other tests.
+The test must also [fail in its usual place](#failures-in-place), twice in whole chain builds, and a sentry must pass after the deciding one. Main must be green, since short runs say nothing of its other tests.
 
 It is a form of ladder, so the records, the failover and the policies needed little that was new. Whatever goes wrong, the proof with whole runs follows. That covers a new test, one that needs those before it, and a job that ignores the request.
 Short runs that take over 0.35 of a whole one are given up, and rest for 8 runs and then 64.
@@ -66,9 +66,28 @@ No estimate misses the bar. For the flakes and the sick machine in a small pool,
 - **Four more runs for each flake**, as in the whole ladder. A change that broke a flaky test held a small pool for 119 minutes. The worst `small` day fell from 139 to 50 with one more, and the uneven times.
 - **Whole runs after any two flakes in a row.** `peak` stood at 1.41 times the floor, and at 1.13 once a large pool tried again.
 - **Whole runs after three failures of an outage.** `outages` was slower with short runs than without, at 124 minutes against 106. It is level since they wait the outage out, and leave hung trees alone.
-- **One whole failure.** An independent, model-run tester had a good change make a test need an earlier one. A single flake of that test then failed the change. Two flakes still can. The model has no such world.
+- **One whole failure.** An independent, model-run tester had a good change make a test need an earlier one. A single flake of that test then failed the change. [Two were not enough either](#failures-in-place).
 - **Short runs for every job with `test_output`.** Turborepo kept a short pass under the key of a whole run, which replayed it and passed a broken tree. Any script may have such a cache.
   A forced failing status would not stop one that reads a report, and would hide which failures a job tolerates. So by default only a plain call of the tool is asked, or a job that declares `runs_all_tests`.
+
+## Failures in place
+
+A good change may make a test [need the ones before it](bugs/new-test-needs-others.md). Then only runs of the test's whole shard can clear it. The model now has that world. These are its rates in a million for a small pool, and mean p99s in minutes over seeds 1 to 10, with short runs of 3 minutes.
+
+| Rule | Flaky 5% | Flaky 25% | Flapping | `small` | `tiny` |
+| --- | --- | --- | --- | --- | --- |
+| Runs in turn, with no short runs | 23 | 1,100 | 1,300 | 37 | 112 |
+| Two whole failures | | | | 34 | 72 |
+| Three | 1,500 | 12,000 | 20,000 | | |
+| Five of any build of that shard, begun together beside two sentries | 5 | 830 | 1,400 | 41 | 106 |
+| Five, each begun with a round of short runs | | | 7,200 | 38 | 77 |
+| The same, with one sentry. This was chosen. | 4 | | 2,000 | 38 | 83 |
+
+The flapping rates rest on 1 to 27 verdicts each. A large pool takes seven failures, begun together beside two sentries. That cost no time on `field` or `quiet`, and 0.04 and 0.06 runs a change.
+
+So `small` no longer gains from short runs that take 0.3 of a whole one, and misses its aim of 30 minutes. Ten of them and the builds in place are more work than runs in turn, and its eight workers are busy. Three short runs a side did not help: 43 minutes against 44.
+
+If the short runs go against the first failure, the runs in turn that follow now take five failures and five controls. That took plain flapping from 1,500 to 990. It slows the verdict on a change that breaks a test only in company.
 
 ## The tools
 

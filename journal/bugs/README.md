@@ -343,6 +343,7 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-secret-from-a-file](new-secret-from-a-file.md): A secret that a job read from a file was posted
 - [new-squash-advice-fails](new-squash-advice-fails.md): The advice for a refused child was cut off, or failed
 - [new-stopped-job-cannot-call](new-stopped-job-cannot-call.md): A job that was started again could not give back its lock
+- [new-test-needs-others](new-test-needs-others.md): Short runs failed a change that only made a test need others
 - [new-shrunk-pool-forgets-a-ladder](new-shrunk-pool-forgets-a-ladder.md): A pool that shrank forgot what a ladder had shown
 - [new-second-job-of-another-account](new-second-job-of-another-account.md): With `--job-user`, a worker could run only one job
 - [136](136-half-flaky-taken-for-outage.md): A test that fails half the time was taken for an outage

@@ -27,3 +27,5 @@ Even the true share does not end it, since breaks come in clusters by chance. Th
 **Tests.** `test_a_change_that_breaks_a_flaky_test_holds_a_small_pool_for_six_runs_at_most` and `test_a_small_pool_ends_a_change_for_every_run_though_nameless_breaks_hide_each_other` are expected to fail.
 
 **Cost.** Nothing was changed for it.
+
+**A later attempt.** [Ladders](../cost-of-a-proof.md) in these pools were worse. The day of nameless breaks took 51 runs against 27, and the flaky test held its queue for 13 against 12. In turn, that day's builds already fill its eight workers from start to end, so no better timing can help it.

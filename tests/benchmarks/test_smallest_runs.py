@@ -174,6 +174,10 @@ def test_stacks():
     assert "squash stack: " in run("stacks", CHANGES=2)
 
 
+def test_proof_cost():
+    assert "LadderOpened" in run("proof_cost", "smoke", "--seeds=1", "--trace=3", "--jobs=1")
+
+
 def test_wrong_verdicts():
     assert run("wrong_verdicts", "--worlds=^flapping$", "--suspects=3", "--jobs=1").count("/3") == 3
 
