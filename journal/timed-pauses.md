@@ -20,6 +20,8 @@ Only the last was built. It costs two looks at lists that are nearly always empt
 - **A push that waits for its turn.** Under `pushes_per_minute` an intent can be a minute old. The leader calls it off when a planned pause begins. A push that has begun is left to finish.
 - **Plain `resume` and `--all` leave planned pauses alone.** Otherwise the end of an incident would silently cancel next week's freeze.
 - **Planned pauses have a limit of their own**, so that 50 weekends in the calendar can't refuse an incident's pause.
+- **Expected times.** An independent, model-run tester found that they ignored freezes: a story's change was promised ten minutes just before a freeze of a day, and on a cluster `show` said only "after the pause" though its end was known. A time inside a freeze now moves to its end, and the late end of the range keeps the wait that was left. How often that range holds has not been measured. The clearing time gives no figure across a freeze, since its rates say nothing about one.
+- **The simulation's check of stalls** demanded a stall that counts an ended pause, and now subtracts the paused rounds. The same tester ran both forms side by side on 182 schedules: each demanded a stall in the same 900 rounds.
 
 ## What it costs
 
