@@ -31,3 +31,7 @@ The same work found three older bugs.
 - A rung that will pass takes a whole run, and one that fails takes less. Nothing waits for rungs that are still running, so a change that passes one run in nine was failed while its pass was on its way.
 - The margins of witnesses and of hangs are measured by the leader's clock. A jump forward could make two starts seem further apart than they were.
 - The search for a partner reported "fails alone too" after any two failed probes, even if an outage had failed them in another test. Now only failures like the verdict's count, and after three others the search ends with no finding. An outage that fails the same test, or a job that names none, can still mislead it. It changes no verdict.
+
+## Later, in pools of 40 builds
+
+Storms of 89 seeds under three policies found two more. A gate that had seen no chain build pass took a run to last four times a hung build, and stood idle for eight minutes between rungs. A passed control now ends that guess. And a clock that went back taught `scouted` a negative share of lost builds, on which it crashed. `test_they_hold_in_the_smallest_pool_that_has_ladders` plays both seeds.

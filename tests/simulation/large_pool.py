@@ -71,3 +71,7 @@ class LargePool(Simulation):
             super()._resize_pool()
         else:
             self.world.resize_pool(LADDERS_FROM * self.world.config.shards - self._chance.randint(0, 1))
+
+
+class SmallestLargePool(LargePool):
+    POOLS = tuple(LADDERS_FROM * shards for shards in (2, 3, 3))

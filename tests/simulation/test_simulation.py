@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from tests.simulation.large_pool import LargePool
+from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
@@ -53,6 +53,12 @@ def test_they_hold_in_a_pool_that_fails_changes_by_ladders(policy, first):
 )
 def test_they_hold_where_short_runs_prove_verdicts(policy, kind, option):
     assert play(policy, 0, kind, option)["proved by short runs"]
+
+
+@pytest.mark.parametrize("policy", ["scouted", "hostile"])
+@pytest.mark.parametrize("seed", [0, 1, 2, 35, 62])
+def test_they_hold_in_the_smallest_pool_that_has_ladders(policy, seed):
+    assert simulate(seed, policy, SmallestLargePool)["landed"]
 
 
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])

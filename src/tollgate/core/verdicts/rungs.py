@@ -50,7 +50,10 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
         return Starts()
     longest, fails_after = _longest_run(evidence, now), max(each.seconds for each in ladder.setup.firsts)
     share = SLACK * HUNG_APART if (is_hang := HUNG in ladder.causes) else STEP
-    step = max(share * max(run or BLIND_FACTOR * longest, longest, fails_after), LEAST_STEP_SECONDS)
+    is_blind = not (run or evidence.passed_controls)
+    step = max(
+        share * max(run, BLIND_FACTOR * longest if is_blind else longest, fails_after), LEAST_STEP_SECONDS
+    )
     at_first = _at_first(fails_after, run) if has_witnesses and not is_hang else LEAST_AT_FIRST
     is_late, is_shuffled = fails_after > LATE * run > 0, _is_shuffled(evidence)
     # A control that flakes alike calls for more failures, and late ones would take another run.

@@ -40,7 +40,8 @@ class Learner:
 
     def _timed(self, build: Build, seconds: float, straggling: float) -> None:
         """Most stragglers are cancelled, so every build counts, for as long as it ran."""
-        traits = self._traits
+        # The clock may have gone back.
+        traits, seconds = self._traits, max(seconds, 0)
         is_mishap = build.state == "lost" or (seconds > straggling and not build.silent_index)
         traits.mishaps.add(
             is_mishap, 1 if is_mishap or build.state == "passed" else min(seconds / straggling, 1)
