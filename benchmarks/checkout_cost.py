@@ -53,7 +53,9 @@ async def measure(folder: Path, files: int, differing: int, workers: int, shared
             rows.append((written - began, cpu_after - cpu_before))
             # Git's work depends on where in a second a checkout falls.
             await asyncio.sleep(draw.random())
-        used = await asyncio.to_thread(megabytes, [each.workspace.folder for each in machines])
+        used = await asyncio.to_thread(
+            megabytes, [each for each in (folder / "machine").iterdir() if each.name != "cache"]
+        )
         statuses = [(await machines[0].run(TIMED_STATUS, each))[1].strip() for each in commits]
     print("first: {:.3f} s, {:.2f} s of CPU".format(*rows[0]))
     for name, column in zip(("next", "its CPU"), zip(*rows[2:], strict=True), strict=True):

@@ -26,6 +26,9 @@ def test_a_comparison_and_an_edit_in_slices_are_exact(seed, monkeypatch):
 
     found = list(differences(lambda id: contents.get(id, b""), b"old", b"new"))
 
+    compared = trees.Compared()
+    for _ in range(2):
+        assert list(differences(lambda id: contents.get(id, b""), b"old", b"new", compared=compared)) == found
     for side, own, other in (("old", old, new), ("new", new, old)):
         seen = [(each.name, getattr(each, side).id) for each in found if getattr(each, side).id]
         assert sorted(seen) == sorted((name, entry.id) for name, entry in own.items() - other.items())

@@ -16,6 +16,7 @@ from tollgate.base.config import Repo
 from tollgate.git.command import GitFailed, read_loose, write_loose, write_stand_in
 from tollgate.git.reader import TreeReader
 from tollgate.git.signing import Signer
+from tollgate.git.trees import Compared, Difference, differences
 
 MOST_TEXT = 200
 CACHED_OBJECTS = 1000
@@ -78,7 +79,7 @@ class Objects:
         self._git_dir = git_dir
         self._committer = repo.committer_name, repo.committer_email
         self._signer = Signer(repo.signing_key) if repo.signing_key else None
-        self._reader = TreeReader(git_dir)
+        self._reader, self._compared = TreeReader(git_dir), Compared()
         # It only reads refs. `reader.py` says why it must open no pack.
         self._refs: pygit2.Repository | None = None
         # The last error that damage may explain.
@@ -159,6 +160,9 @@ class Objects:
         except GitFailed:
             with self._noting_damage():
                 raise
+
+    def differences(self, old: bytes, new: bytes) -> Iterator[Difference]:
+        return differences(self.read_tree, old, new, compared=self._compared)
 
     def write_blob(self, content: bytes) -> bytes:
         return bytes.fromhex(write_loose(self._git_dir, "blob", content))

@@ -22,8 +22,7 @@ IDS_AT_ONCE = 64
 MOST_BYTES = 2**30
 # Damage can send git round a loop.
 SILENCE_SECONDS = 60.0
-# A change's trees are read when it is approved, and again for the bases of its builds.
-CACHED_TREE_BYTES = 64 * 2**20
+CACHED_TREE_BYTES = 32 * 2**20
 RENEW_SECONDS = 60.0
 
 

@@ -4,7 +4,9 @@ import functools
 import re
 import stat
 from bisect import bisect_right
+from collections import OrderedDict
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping
+from itertools import chain, islice
 from typing import NamedTuple
 
 SUBMODULE = 0o160000
@@ -15,6 +17,7 @@ _SLICE = re.compile(rb"(?:%s){1,5000}+" % _ENTRY.pattern, re.S)
 NARROW_BYTES = 2**16
 # Parsing a slice costs about as much as so many searches in it.
 SEARCHES_PER_PARSE = 30
+COMPARED_FOLDERS, FEW_EDITS = 50_000, 4
 
 
 class Entry(NamedTuple):
@@ -117,23 +120,53 @@ def _written(mode: int) -> int:
     return mode | (0o644 if stat.S_ISREG(mode) else 0)
 
 
+# A name, with its old and its new entry.
+_Edit = tuple[bytes, Entry, Entry]
+
+
+class Compared:
+    """What recent pairs of folders differ in. Each future that holds a change has the same pairs again."""
+
+    def __init__(self) -> None:
+        self._edits = OrderedDict[tuple[bytes, bytes], list[_Edit]]()
+
+    def edits(self, read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterable[_Edit]:
+        if (known := self._edits.pop((old, new), None)) is None:
+            rest = _edits(read_tree, old, new)
+            if len(known := list(islice(rest, FEW_EDITS + 1))) > FEW_EDITS:
+                return chain(known, rest)
+        self._edits[old, new] = known
+        if len(self._edits) > COMPARED_FOLDERS:
+            self._edits.popitem(last=False)
+        return known
+
+
 def differences(
-    read_tree: Callable[[bytes], bytes], old: bytes, new: bytes, *, closed: Container[bytes] = ()
+    read_tree: Callable[[bytes], bytes],
+    old: bytes,
+    new: bytes,
+    *,
+    closed: Container[bytes] = (),
+    compared: Compared | None = None,
 ) -> Iterator[Difference]:
     """All that differs, a directory before what it holds. It opens none whose new id is `closed`."""
-    pending = [(b"", old, new)]
+    pending, edits = [(b"", old, new)], compared.edits if compared else _edits
     while pending:
         prefix, old, new = pending.pop()
         below = []
-        for before, after in _unlike_slices(old and read_tree(old), new and read_tree(new)):
-            removed, added = by_name(before), by_name(after)
-            for name in sorted(removed | added):
-                was, now = removed.get(name, ABSENT), added.get(name, ABSENT)
-                yield Difference(prefix + name, name, was, now)
-                old, new = was.id * (was.mode == stat.S_IFDIR), now.id * (now.mode == stat.S_IFDIR)
-                if old != new and new not in closed:
-                    below.append((prefix + name + b"/", old, new))
+        for name, was, now in edits(read_tree, old, new):
+            yield Difference(prefix + name, name, was, now)
+            old, new = was.id * (was.mode == stat.S_IFDIR), now.id * (now.mode == stat.S_IFDIR)
+            if old != new and new not in closed:
+                below.append((prefix + name + b"/", old, new))
         pending += reversed(below)
+
+
+def _edits(read_tree: Callable[[bytes], bytes], old: bytes, new: bytes) -> Iterator[_Edit]:
+    for before, after in _unlike_slices(old and read_tree(old), new and read_tree(new)):
+        removed, added = by_name(before), by_name(after)
+        for name in sorted(removed | added):
+            yield name, removed.get(name, ABSENT), added.get(name, ABSENT)
 
 
 def _unlike_slices(before: bytes, after: bytes) -> Iterator[tuple[set[bytes], set[bytes]]]:

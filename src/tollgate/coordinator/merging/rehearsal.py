@@ -41,12 +41,15 @@ class Line(NamedTuple):
 
     @classmethod
     def of(cls, state: State) -> Self:
-        """What the deepest live build of the chain holds."""
+        """What the deepest live build of the chain holds, and all that is queued behind that."""
         built = (state.candidates[each.candidate] for each in state.live() if each.kind == "chain")
         tip = max((each for each in built if not each.void), key=lambda each: each.depth, default=None)
         links, brought = list[_Link](), set[str]()
-        for place in reversed([*state.lineage(tip, state.root.depth)] if tip else []):
-            change = state.changes[place.change or 0]
+        held = (
+            [state.changes[each.change or 0] for each in state.lineage(tip, state.root.depth)] if tip else []
+        )
+        queued = map(state.changes.__getitem__, state.queue)
+        for change in (*held[::-1], *(each for each in queued if not held or each.place > held[0].place)):
             links.append(_Link(change.commit, brought.intersection(change.covers)))
             brought.update(change.covers)
         return cls(state.main, links)

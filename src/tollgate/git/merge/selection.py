@@ -18,7 +18,7 @@ from tollgate.git.merge.folders import EditedFolders, Folders, as_file, is_folde
 from tollgate.git.merge.moves import Moves
 from tollgate.git.merge.stand_ins import StandIns, has_no_like
 from tollgate.git.objects import Objects
-from tollgate.git.trees import ABSENT, Difference, Entry, differences
+from tollgate.git.trees import ABSENT, Difference, Entry
 from tollgate.runtime.turns import Turns
 
 RECENT_LANDINGS = 8
@@ -268,7 +268,7 @@ def _changed_files(objects: Objects, *commits: str) -> AsyncIterator[Difference]
 
 
 async def differing_files(objects: Objects, *trees: bytes) -> AsyncIterator[Difference]:
-    for count, changed in enumerate(differences(objects.read_tree, *trees), start=1):
+    for count, changed in enumerate(objects.differences(*trees), start=1):
         if not changed.is_directory and changed.old != changed.new:
             yield changed
         if count % PATHS_PER_TURN == 0:

@@ -6,7 +6,7 @@ from itertools import chain, islice, zip_longest
 
 from tollgate.base.errors import TollgateError
 from tollgate.git.objects import Objects
-from tollgate.git.trees import Difference, differences
+from tollgate.git.trees import Difference
 
 MOST_PATHS = 100
 # A few trees that name each other many times can stand for billions of files.
@@ -22,7 +22,7 @@ async def survey(objects: Objects, base: str, commit: str, most: int) -> tuple[s
     """The changed paths, or a sample of them. None if over `most` files and directories differ."""
     by_folder: dict[bytes, list[bytes]] = {}
     old, new = (bytes.fromhex(objects.tree_of(each)) for each in (base, commit))
-    for count, changed in enumerate(differences(objects.read_tree, old, new), 1):
+    for count, changed in enumerate(objects.differences(old, new), 1):
         if problem := _problem(objects, changed):
             raise TollgateError(f"commit {commit} can't be checked out: {problem}")
         if count > most:
