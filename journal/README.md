@@ -75,6 +75,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [reading-objects](reading-objects.md): Reading the mirror without crashing on damage
 - [merges](merges.md): Merging in memory
 - [dispatch](dispatch.md): Starting builds thousands of changes deep
+- [sidecars](sidecars.md): Merges and packs leave the leader's thread
 - [futures](futures.md): The cost of many speculative merges
 - [attributes](attributes.md): Merging by `.gitattributes`
 - [squash](squash.md): Writing squashed commits

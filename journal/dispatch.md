@@ -1,5 +1,7 @@
 # Starting builds thousands of changes deep
 
+This describes c31975ca. [Merges and packs have since left the leader's thread](sidecars.md).
+
 ## The problem
 
 An outside study found 2,195 builds waiting while 29,000 workers idled. At today's load, a build waited up to 56 s from its merge to its start.
@@ -81,7 +83,7 @@ After a failover, builds 5,000 deep waited 100 to 230 s for their merges. Three 
 | --- | --- | --- | --- |
 | 40 | 20 | That of 3643e55 | All 2,811 changes ended, with a p99 of 137 minutes. The audit found no violation. |
 | 75, with the leader killed at 69 | 20 | A draft of the next | Stopped at minute 182, for the repairs above. |
-| 72, with the leader killed at 69 | 9 | A later draft | Dispatch resumed 3.5 s after the kill, with about 5,000 queued. The leader spent 60% of its time waiting for a core. The queue stood at 3,064 from about minute 140, and the run's 5 GB of disk filled up, which lost its record. So it has no audit, and the cause of that stall is unknown. |
+| 72, with the leader killed at 69 | 9 | A later draft | Dispatch resumed 3.5 s after the kill, with about 5,000 queued. The leader spent 60% of its time waiting for a core. The queue stood at 3,064 from about minute 140, and the run's 5 GB of disk filled up, which lost its record. So it has no audit, and [the cause of that stall](bugs/new-full-disk-is-never-swept.md) is not proven. |
 
 ## What still grows with the depth
 

@@ -36,7 +36,15 @@ The link names its machine, and a cell refuses reports for any other. A lease of
 | 480, on 16 machines and one cell, each a process | 0.4.0 | 0.090 | 0.205 | 18, scaled |
 | | Now | 0.006 | 0.017 | 1.5, scaled |
 
-So the target is met in the study's shape, and missed by half in the default one, which is too large for one machine's memory. What is left is about 1 ms each second on each machine, and was not worth more code.
+So the target was met in the study's shape, and missed by half in the default one, which is too large for one machine's memory. Each waking costs 0.13 to 0.2 ms here, so three changes then cut the wakings.
+
+| A machine's process | Change | ms in 30 s, before | After |
+| --- | --- | --- | --- |
+| The link's | It beats with its connection, and pings all idle nodes at once | 23 | 15 |
+| The supervisor | It waits for SIGCHLD, and does not poll | 4 | 0 |
+| All, with 30 nodes | | 35 | 20 |
+
+Scaled from eight machines, the workers of 30,000 nodes went from 1.15 to 0.66 cores. Sixty cells add 0.3 to 0.4, most of it whatever the number of their machines. So the sum is about 1.0, which is at the target and not safely under it.
 
 A first run showed 0.39 cores in the cells. The benchmark's leader had no listener, so each cell took itself for ailing, and asked its 19 peers at each beat.
 

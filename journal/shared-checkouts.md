@@ -11,12 +11,12 @@ A job must see [a clone's file times](file-times.md): every file newer than the 
 | Option | Why it fails |
 | --- | --- |
 | Hard links | They share the inode, so they share the time, and a job's edit too. |
-| An overlay, with each file dated through `metacopy` | It makes an inode for every file of every job. The kernel also refuses it to an ordinary account. |
+| An overlay, with each file dated through `metacopy` | It makes an inode for every file of every job: 6.1 s of CPU for 100,000 files, where dating a worker's own checkout takes 0.4 s (`experiments/overlay_times.py`). The kernel also refuses it to an ordinary account. |
 | Reflinks | They save the blocks and not the inodes, and ext4 and tmpfs have none. |
 | A shared layer dated in the future | Make warns of clock skew, and builds everything again at each call. |
 | A FUSE file system | Every read of every test would pass through Python. |
 
-None of these was built. They were ruled out by argument.
+Only the overlay was measured. The others were ruled out by argument. Nor can a job's command show that sharing is safe, since any test may run Make.
 
 ## Design
 

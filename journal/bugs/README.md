@@ -352,3 +352,4 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [jobs-that-share-a-name](jobs-that-share-a-name.md): Jobs that share a check's name
 - [new-restore-hides-a-shown-ending](new-restore-hides-a-shown-ending.md): A restore hid a withdrawal that had been acknowledged, and moved the time of a landing
 - [new-hunt-names-a-forgotten-change](new-hunt-names-a-forgotten-change.md): The policy raised on a day with a storm of flakes
+- [new-full-disk-is-never-swept](new-full-disk-is-never-swept.md): A mirror that had filled its disk was never swept

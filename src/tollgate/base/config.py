@@ -190,7 +190,8 @@ class Checkout(Section, frozen=True, kw_only=True):
     history: bool = False
     # A machine's workers share one checkout, so 32 cost about what one does. It is off since unchanged files
     # then keep old times, and Make or Cargo could pass a broken change on stale output. Turn it on if your
-    # tools go by content, as Bazel and Go do. See journal/shared-checkouts.md.
+    # tools go by content, as Bazel and Go do. The gate can't see that, and new times need an inode for each
+    # file of each job, which costs more than a checkout of its own. See journal/shared-checkouts.md.
     shared: bool = False
     # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
     local_folders: tuple[str, ...] = ()
