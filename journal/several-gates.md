@@ -40,3 +40,44 @@ Two leaders may offer a build to one worker. The loser's build goes back to its 
 - A gate whose label no worker had still claimed one build's worth, which the others then left idle.
 - One idle gate cost etcd and its guards 0.18 cores, all of it from its two standbys' reads. With an empty queue they now read a fifth as often, which leaves 0.035. By the intervals, its failover may take 2 s longer.
 - Sixty simulated days with a part that changed every five minutes broke no promise. One never ended, since the policy planned and cancelled the same controls at one instant. That is fixed, and the day is a test.
+- An independent, model-run tester found that a removed gate's drain and builds stayed for ten minutes, since a cell reads no list of gates. It now asks the coordinators about a gate that has no leader.
+  The tester also found that a stopped default gate failed every coordinator's health check, and that no alert covered the other gates.
+
+## Figures
+
+`python benchmarks/gates.py day --rate 120 --workers 1000 --hours 2.5 --speed 36 --seed N` plays 16 gates, each on its own repository, on real processes with etcd and fake jobs. Main has 80% of the approvals.
+Its leader's whole service, a tenth of the machines, a cell and a store member are killed in turn. Then the second gate is frozen on all coordinators, and later killed.
+With `--alone`, main has all the approvals and the first four faults. The two ran side by side on 8 cores of a machine whose load was 35 to 135.
+
+| Seed | Main's p99 among 16, minutes | Alone | Ratio | A quiet gate's approval to its first build, median and worst, in real seconds | Breaches in 16 audits |
+| --- | --- | --- | --- | --- | --- |
+| 9501 | 83.1 | 85.0 | 0.98 | 0.35, 2.1 | 0 |
+| 9502 | 86.4 | 81.1 | 1.07 | 0.45, 1.8 | 0 |
+| 9503 | 68.2 | 79.5 | 0.86 | 0.19, 0.5 | 0 |
+
+No worker began a shard while it ran another, in 17,074 starts, and no good change failed. The two sides have different changes, and each p99 rests on about three of them, so these ratios show only that the difference is small.
+No build had to be given up on these days, so only tests cover that.
+
+One earlier pair at 350 an hour on 3,000 workers (seed 1, speed 40) missed the target: 119.6 against 76.3, also with no breach. Those two ran at different times, the first beside other tests.
+In it main's builds waited up to minutes for their merges while workers were free, which points to a starved leader and not to sharing. It was not repeated on a quiet machine.
+
+`python benchmarks/gates.py idle` compares 2 gates with 16, on three coordinators, six cells and 3,000 workers.
+
+| | Coordinators, with git | Store | Cells | Memory on the three coordinators |
+| --- | --- | --- | --- | --- |
+| One more idle gate | 0.06 cores | 0.035 | 0.004 | 65 MiB |
+| 200 gates, scaled and not run | 12 | 7 | 0.8 | 13 GiB |
+
+Those gates had never had a change. One that has also keeps its leader's merging and packing processes. At 200, each store member's guard would need about a whole core, which is all that it can use, so I expect the limit to be near 100.
+In one trial on `fleet.py churn`'s 20,000 workers and 20 cells, while main replaced 100 builds a second, an idle gate's view of the pool took 0.045 cores and 52 MiB.
+
+A gate that runs alone is no slower. At 20,000 workers and 500 builds a second, its pool took 0.28, 0.34 and 0.36 cores before, and 0.28, 0.34 and 0.35 after, in alternate runs.
+
+## What it costs
+
+- Every request and pack of an installation passes through the front. If that freezes, all gates that lead there must move, which took 14 s in one trial.
+- A gate that wants more than its part may keep up to one build's workers idle, where that part is not whole builds.
+- Giving way cancels the builds at the back of the queue, which may not be those on the labelled workers that are wanted. Those then come free within a run.
+- Each gate learns for itself which machines are sick.
+- A worker that moves between two gates other than the default one writes a whole checkout.
+- Workers stay on a cell while any gate's leader reaches it.
