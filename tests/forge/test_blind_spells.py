@@ -156,7 +156,6 @@ def test_nor_does_one_that_comes_between_a_comment_and_the_next_sync(new_team):
     assert team.api.endings(change["id"]) == ["merged"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no edit or deletion moves Gitea's date")
 def test_an_older_comment_that_is_a_cancel_only_during_an_outage_lands_nothing_unasked(gitea_team):
     team = gitea_team
     team.start(settings="hold_seconds = 1", connected=True)
@@ -171,3 +170,27 @@ def test_an_older_comment_that_is_a_cancel_only_during_an_outage_lands_nothing_u
     team.gate.cli("up")
     team.gate.release()
     assert team.api.endings(change["id"]) == ["withdrawn"]
+
+
+def test_nor_does_one_that_is_edited_back_though_edits_that_the_gate_heard_of_ask_nobody(gitea_team):
+    team = gitea_team
+    team.start(settings="hold_seconds = 1", connected=True)
+    team.gate.hold()
+    restored, tidied = pulls = [*map(team.open, ("restored", "tidied"))]
+    comment, before, after, reworded = restored.say("Hm."), *map(tidied.say, "abc")
+    for pull in pulls:
+        pull.review()
+    ids = [pull.queued()["id"] for pull in pulls]
+    seconds_pass(3)
+    tidied.delete(before)
+    team.catch_up()
+    team.gate.kill("coordinator-1")
+    for text in ("/cancel", "Hm."):
+        restored.reword(comment, text)
+    team.gate.cli("up")
+    restored.shows(UNSEEN)
+    tidied.delete(after)
+    tidied.reword(reworded, "d")
+    team.catch_up()
+    team.gate.release()
+    assert team.api.endings(*ids) == ["withdrawn", "merged"]

@@ -270,3 +270,25 @@ def test_only_a_webhook_from_before_an_outage_excuses_a_change(world, outage):
         if outage != "down":
             world.run(world.claims.note_webhook(later.number))
     assert [bool(changed_at(world, each)) for each in pulls] == [False, True, True]
+
+
+def read_comments(world, pull, comments):
+    world.run(world.claims.note_comments(replace(pull.pull, comments=comments)))
+    return changed_at(world, pull)
+
+
+@pytest.mark.parametrize("outage", OUTAGES)
+def test_an_unseen_edit_counts_from_its_own_time_and_a_deletion_from_the_end_of_the_outage(world, outage):
+    edited, deleted, same, heard = pulls = [world.open() for _ in range(4)]
+    assert not any(read_comments(world, each, {1: 5, 2: 6}) for each in pulls)
+    with getattr(world, outage)():
+        edited_at = world.now
+    ended_by = world.now
+    world.tick()
+    for pull in (deleted, heard):
+        world.run(world.claims.note_webhook(pull.number, 1))
+    assert read_comments(world, edited, {1: 5, 2: edited_at}) == edited_at
+    assert edited_at < read_comments(world, deleted, {1: 5}) < ended_by
+    assert read_comments(world, same, {1: 5, 2: 6}) == read_comments(world, heard, {2: 6}) == 0
+    # It has been read since, so the outage did not hide this one.
+    assert read_comments(world, same, {}) == 0

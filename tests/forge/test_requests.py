@@ -4,6 +4,7 @@ import time
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from tests.forge.request_world import World
 from tollgate.base.errors import Conflict
@@ -416,3 +417,15 @@ def test_the_queue_waits_once_for_all_that_were_asked_again(world, monkeypatch):
     world.recheck_holds()
     assert [each.changes[0].state for each in pulls] == ["withdrawn", "queued", "queued", "withdrawn"]
     assert world.may_land(quiet.changes[0]) and world.may_land(answered.changes[0])
+
+
+@pytest.mark.parametrize("is_on_a_twin", [False, True])
+def test_the_last_look_finds_that_a_comment_went_while_the_gate_could_not_see(world, is_on_a_twin):
+    pull = queued(world)
+    spoken = world.open(pull.head) if is_on_a_twin else pull
+    spoken.pull = replace(spoken.pull, comments={1: world.now})
+    world.tick()
+    assert world.may_land(pull.changes[0])
+    spoken.pull = replace(spoken.pull, comments={})
+    world.now += 3600
+    assert not world.may_land(pull.changes[0])

@@ -868,6 +868,15 @@ LISTED = (
         "",
         REQUESTS,
     ),
+    ("forge/blind_spells.py", "a comment that went unseen counts", "get(id, math.inf)", "get(id, 0)", CLAIMS),
+    (
+        "forge/eligibility.py",
+        "a reading compares the comments",
+        "await self._claims.note_comments(judged.pull)",
+        "pass",
+        REQUESTS,
+    ),
+    ("forge/eligibility.py", "and a twin's", "await self._claims.note_comments(other)", "pass", REQUESTS),
 )
 
 MUTATIONS = {Mutation(*check): [suite] for *check, suite in LISTED}

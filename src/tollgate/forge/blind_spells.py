@@ -1,15 +1,15 @@
 """When the gate could not see the forge, and what it asks people afterwards. It guesses at nothing.
 
-A forge erases two things that matter. A deleted `/cancel` leaves only a date on its pull request, so the
-requests before that date must be made again. A head that came and went leaves nothing, so each commit that
-may have been one must be confirmed by a person.
+A forge erases two things that matter. A deleted `/cancel` leaves only a date on its pull request, or an older
+comment that is not as it was, so the requests before then must be made again. A head that came and went
+leaves nothing, so each commit that may have been one must be confirmed by a person.
 """
 
 import asyncio
 import itertools
 import math
 import time
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -45,6 +45,18 @@ class _Questions(Struct, frozen=True, omit_defaults=True):
     heard_at: float = 0
     # By commit that the gate has asked about, from when a request confirms it.
     named: dict[str, float] = {}
+    # `Pull.comments` as last read, and when they were stored.
+    comments: Mapping[int, float] = {}
+    comments_at: float = 0
+
+    def after_reading(self, comments: Mapping[int, float], blind_until: float, now: float) -> "_Questions":
+        """A comment that was edited or deleted in a blind spell may have been a `/cancel` meanwhile."""
+        older = self.comments if self.comments_at <= blind_until else {}
+        if not older and comments == self.comments:
+            return self
+        edits = (comments.get(id, math.inf) for id, at in older.items() if comments.get(id) != at)
+        changed_at = max(self.changed_at, min(max(edits, default=0), int(blind_until)))
+        return replace(self, changed_at=changed_at, comments=comments, comments_at=now)
 
 
 def erased_at(pull: Pull, log: Sequence[Push], known_heads: Container[str], since: float) -> float:
@@ -79,7 +91,7 @@ class BlindSpells:
         self.unconfirmed: dict[int, int] = {}
 
     async def all(self) -> tuple[Spell, ...]:
-        return (await self._memory.recall("progress", ["gaps"], _Spells))["gaps"].gaps
+        return (await self._memory.one("progress", "gaps", _Spells)).gaps
 
     async def add(self, spell: Spell) -> None:
         async with self._lock:
@@ -95,12 +107,22 @@ class BlindSpells:
         async with self._lock:
             rows = await self._read(dates)
             later = {number: at for number, at in dates.items() if at > rows[number].changed_at}
-            await self._write({number: replace(rows[number], changed_at=at) for number, at in later.items()})
+            await self._memory.keep(
+                "asked", {str(number): replace(rows[number], changed_at=at) for number, at in later.items()}
+            )
 
-    async def note_webhook(self, number: int) -> None:
-        async with self._lock:
-            row = (await self._read([number]))[number]
-            await self._write({number: replace(row, heard_at=self._clock.latest(time.time()))})
+    async def note_webhook(self, number: int, comment: int) -> None:
+        def heard(row: _Questions) -> _Questions:
+            others = {id: at for id, at in row.comments.items() if id != comment}
+            return replace(row, heard_at=self._clock.latest(time.time()), comments=others)
+
+        await self._update(number, heard)
+
+    async def note_comments(self, pull: Pull, blind_until: float) -> None:
+        now = self._clock.earliest(time.time())
+        await self._update(
+            pull.number, lambda row: row.after_reading(pull.comments, min(blind_until, now), now)
+        )
 
     async def unheard(self, dates: Mapping[int, float]) -> dict[int, float]:
         return {
@@ -114,12 +136,9 @@ class BlindSpells:
         """Empty once a person has asked for the pull request after being told of these commits."""
         # A token has no time of its own, and nobody reads its answer on the pull request.
         if asked_at < math.inf:
-            async with self._lock:
-                row = (await self._read([number]))[number]
-                now = max(asked_at + 1, int(self._clock.earliest(time.time())))
-                if (named := dict.fromkeys(commits, now) | row.named) != row.named:
-                    await self._write({number: replace(row, named=named)})
-            commits = [each for each in commits if asked_at < named[each]]
+            new = dict.fromkeys(commits, max(asked_at + 1, int(self._clock.earliest(time.time()))))
+            row = await self._update(number, lambda row: replace(row, named=new | row.named))
+            commits = [each for each in commits if asked_at < row.named[each]]
         if not commits:
             return ""
         more = f" and {len(commits) - 1} more" if commits[1:] else ""
@@ -132,5 +151,6 @@ class BlindSpells:
         rows = await self._memory.recall("asked", map(str, numbers), _Questions)
         return {int(name): row for name, row in rows.items()}
 
-    async def _write(self, rows: Mapping[int, _Questions]) -> None:
-        await self._memory.keep("asked", {str(number): row for number, row in rows.items()})
+    async def _update(self, number: int, change: Callable[[_Questions], _Questions]) -> _Questions:
+        async with self._lock:
+            return await self._memory.update("asked", str(number), _Questions, change)

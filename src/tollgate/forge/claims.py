@@ -87,6 +87,8 @@ class Claims:
         self._listed_at = 0.0
         # Since when this leader knows that the gate can't see. 0 after a listing.
         self._blind_since = time.time()
+        # By the forge's clock, when the last blind spell ended.
+        self._blind_until = 0.0
         # Those that the first listing showed to be worth a look, of which there may be hundreds.
         self.first_news: list[int] = []
         # Those whose head has been another's too.
@@ -133,6 +135,8 @@ class Claims:
             except TollgateError:
                 self._blind_since = self._blind_since or time.time()
                 raise
+            if self._blind_since:
+                self._blind_until = self._forge.clock.earliest(time.time())
             self._listed_at, self._blind_since = began, 0
 
     async def _follow(self) -> None:
@@ -170,10 +174,15 @@ class Claims:
         was_up = self._forge.clock.earliest(self._blind_since) < connected_at + 1
         return self._progress.listed_at or self._progress.since or (math.inf if was_up else connected_at)
 
-    async def note_webhook(self, number: int) -> None:
+    async def note_webhook(self, number: int, comment: int = 0) -> None:
         """It vouches for all that came before it, in case the leader goes before its next listing."""
         if number and not self._is_blind():
-            await self.spells.note_webhook(number)
+            await self.spells.note_webhook(number, comment)
+
+    async def note_comments(self, pull: Pull) -> None:
+        """No listing shows that one was edited or deleted, so each reading that may clear a change must."""
+        if pull.head:
+            await self.spells.note_comments(pull, math.inf if self._is_blind() else self._blind_until)
 
     async def note_heads(self, heads: Mapping[int, str]) -> None:
         """From webhooks. Only readings tell who held a commit first, as they show those beneath it too."""
@@ -236,7 +245,7 @@ class Claims:
         # A landing may ask before the bridge has started.
         if not hasattr(self._forge, "standing"):
             await self._forge.check()
-        self._progress = self._saved = (await self._memory.recall("progress", ["heads"], _Progress))["heads"]
+        self._progress = self._saved = await self._memory.one("progress", "heads", _Progress)
         since = self._progress.since
         changed = await self._forge.updated(since or 0, None if since else FIRST_LEARNT)
         all_open = await self._forge.updated(None)

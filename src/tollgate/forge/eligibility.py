@@ -39,6 +39,7 @@ class Eligibility:
 
     async def complete(self, judged: Judged) -> Judged:
         """Adds what earlier readings and webhooks showed, and the objections on any twin."""
+        await self._claims.note_comments(judged.pull)
         await self._share_objections(judged.pull)
         pull, ruling = await self._requests.with_objections(judged.pull), judged.ruling
         speakers = self._terms.timeline(pull).speakers
@@ -73,6 +74,7 @@ class Eligibility:
 
     async def _objections(self, other: Pull, pull: Pull) -> list[Event]:
         """Those on the other that are about this one's head."""
+        await self._claims.note_comments(other)
         other = await self._requests.with_objections(other)
         if other.head == pull.head:
             return self._terms.timeline(other).objections(self._terms.branch)

@@ -110,6 +110,8 @@ class Pull(Struct, frozen=True, kw_only=True):
     merged_by: str = ""
     # Oldest first.
     events: tuple[Event, ...] = ()
+    # By id, when each of people's comments was last written. Only where edits leave its own date as it was.
+    comments: Mapping[int, float] = {}
     # OWNER/NAME of the repository that has its branch, if that is another.
     fork: str = ""
     # All that the forge said of it, for that forge's own use.
@@ -155,7 +157,7 @@ class Listing(NamedTuple):
     since: float
     # Of those that may have left their head and come back: a value that changes whenever one does so.
     detours: dict[int, object]
-    # By the forge's clock, when each last changed. Even a comment that is deleted again moves that date.
+    # By the forge's clock, when each last changed. A new comment moves that date, even if it is deleted.
     dates: dict[int, float]
 
 
@@ -171,8 +173,9 @@ class Hint(NamedTuple):
     heads: Mapping[int, str] = {}
     # By pull request, when something happened to it that the gate could not see. Earlier requests lapse.
     unseen: Mapping[int, float] = {}
-    # The pull request that it is about, even if that is not worth a look.
+    # The pull request that it is about, even if that is not worth a look, and the comment.
     subject: int = 0
+    comment: int = 0
 
 
 class Vetted(NamedTuple):

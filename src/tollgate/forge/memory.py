@@ -1,6 +1,6 @@
 """What the gate has seen on the forge, and the forge may not show again. It is kept in the store."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Protocol, TypeVar
 
 import msgspec
@@ -26,6 +26,15 @@ class Memory:
         return {
             name: msgspec.json.decode(row or b"{}", type=kind) for name, row in zip(wanted, rows, strict=True)
         }
+
+    async def one(self, folder: str, name: str, kind: type[Row]) -> Row:
+        return (await self.recall(folder, [name], kind))[name]
+
+    async def update(self, folder: str, name: str, kind: type[Row], change: Callable[[Row], Row]) -> Row:
+        """The caller keeps other writers of that row away."""
+        if (new := change(old := await self.one(folder, name, kind))) != old:
+            await self.keep(folder, {name: new})
+        return new
 
     async def keep(self, folder: str, rows: Mapping[str, Struct]) -> None:
         if rows:

@@ -84,7 +84,7 @@ class RequestLog:
     async def note_settings(self, settings: ForgeSettings) -> None:
         """What was no request when it was made does not become one."""
         ways = ["approval"] * (settings.queue_on == "review") + [f"label {settings.label or ''}".casefold()]
-        known = (await self._memory.recall("progress", ["ways"], _Ways))["ways"].since
+        known = (await self._memory.one("progress", "ways", _Ways)).since
         now = int(self._forge.clock.earliest(time.time()))
         self._since = {way: 0 if known is None else known.get(way, now) for way in ways}
         if self._since != known:
@@ -148,13 +148,11 @@ class RequestLog:
         return row.marking(pull)
 
     async def _read(self, number: int) -> _Row:
-        return (await self._memory.recall("pull", [str(number)], _Row))[str(number)]
+        return await self._memory.one("pull", str(number), _Row)
 
     async def _update(self, number: int, change: Callable[[_Row], _Row]) -> _Row:
         async with self._lock:
-            if (new := change(old := await self._read(number))) != old:
-                await self._memory.keep("pull", {str(number): new})
-            return new
+            return await self._memory.update("pull", str(number), _Row, change)
 
 
 def _is_later(one: Event, other: Event) -> bool:

@@ -33,7 +33,7 @@ class WebhookNotes:
         async with self._lock:
             began = self._forge.clock.earliest(time.time())
             if not self._since:
-                (progress,) = (await self._memory.recall("progress", ["webhooks"], _Progress)).values()
+                progress = await self._memory.one("progress", "webhooks", _Progress)
                 self._since = progress.since or began - FIRST_LOG_SECONDS
             for hint in await self._forge.missed(self._since):
                 await self.note(hint)

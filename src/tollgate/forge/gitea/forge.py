@@ -108,7 +108,8 @@ class GiteaForge:
         moved = [subject.number] if delivery.action in ("opened", "synchronized") else []
         cancels = cancels_in(subject.number, delivery.comment, delivery.changes, delivery.sender)
         heads = dict.fromkeys(moved, subject.head.sha) if subject.head else {}
-        return Hint([subject.number], moved, cancels, heads, subject=subject.number)
+        comment = delivery.comment.id if delivery.comment else 0
+        return Hint([subject.number], moved, cancels, heads, subject=subject.number, comment=comment)
 
     async def missed(self, since: float) -> list[Hint]:
         """Only its web pages list lost webhooks."""
@@ -162,7 +163,12 @@ class GiteaForge:
                 break
         if pull is None:
             return Pull(number=number, state="closed")
-        return replace(_outline(pull), events=events, reading=_Reading(pull, reviews))
+        comments = {
+            each.id: each.updated_at.timestamp()
+            for each in entries
+            if each and each.type in ("comment", "review") and each.by != self.standing.account
+        }
+        return replace(_outline(pull), events=events, comments=comments, reading=_Reading(pull, reviews))
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
         return await self._ruling(pull, people, await rights.read_protection(self._api, self._branch))
