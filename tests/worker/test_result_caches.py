@@ -9,8 +9,10 @@ import subprocess
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
+from tollgate.core.model import Focus
+from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
-from tollgate.worker.shell.result_caches import MARKER, Replays
+from tollgate.worker.shell.result_caches import MARKER, STILL_REPLAYS, Replays
 
 # Go takes no notice of a file outside the module, as it takes none of a service.
 GO_TEST = """package a
@@ -20,6 +22,7 @@ func TestIt(t *testing.T) {
     if _, err := os.Stat("%s"); err == nil { t.Fatal("the service is down") }
 }
 """
+DOWN, REMEDY = "the service is down", STILL_REPLAYS.decode()
 WORKSPACE = {"name": "all", "private": True, "packageManager": "npm@10.0.0", "workspaces": ["a"]}
 TURBO = {
     "package.json": WORKSPACE,
@@ -69,11 +72,12 @@ async def build(folder, command, isolation, kind):
     return verdict.passed, output
 
 
-async def assert_only_main_sees_an_outage(folder, command, isolation):
+async def assert_only_main_sees_an_outage(folder, command, isolation, said=DOWN):
     assert (result := await build(folder, command, isolation, "chain"))[0], result
     (folder / "down").touch()
     assert (result := await build(folder, command, isolation, "chain"))[0], result
-    assert "the service is down" in (await build(folder, command, isolation, "main"))[1]
+    passed, output = await build(folder, command, isolation, "main")
+    assert not passed and said in output
 
 
 @pytest.mark.parametrize("wrapper", ["", "GOFLAGS=-tags=own", 'env -i "HOME=$HOME" "PATH=$PATH"'])
@@ -107,20 +111,20 @@ async def test_or_that_any_job_names_in_its_own_words(
 
 
 @pytest.mark.parametrize(
-    "command",
+    ("command", "said"),
     [
-        "go test ./...",
-        "go test -json ./...",
-        pytest.param(
-            "GODEBUG=own=1 go test ./...",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it hides every switch"),
-        ),
+        ("go test ./...", DOWN),
+        ("go test -json ./...", DOWN),
+        ("GODEBUG=own=1 go test ./...", REMEDY),
+        ("GODEBUG=own=1 go test $(test $TOLLGATE_KIND = main && echo -count=1) ./...", DOWN),
     ],
 )
-async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(tmp_path, home, module, command):
+async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(
+    tmp_path, home, module, command, said
+):
     (home / ".cache/go-build").rename(tmp_path / "elsewhere")
     (tmp_path / "outside.sh").write_text(f"cd a; GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere {command}")
-    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation())
+    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation(), said)
 
 
 @pytest.mark.parametrize(
@@ -143,7 +147,14 @@ def test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end(printed
 @pytest.mark.parametrize(("kind", "options"), [("chain", [""]), ("main", ["", "-Dorg.gradle.caching=false"])])
 async def test_only_main_runs_again_after_a_replay_and_only_once(tmp_path, home, kind, options):
     passed, output = await build(tmp_path, 'echo "> Task :test FROM-CACHE <$GRADLE_OPTS>"', Isolation(), kind)
-    assert (passed, re.findall("<(.*)>", output)) == (True, options)
+    assert (passed, re.findall("<(.*)>", output)) == (kind == "chain", options)
+
+
+@pytest.mark.parametrize("kind", ["scout", "main"])
+async def test_a_short_run_that_still_replays_blames_nobody_and_confirms_nothing(tmp_path, home, kind):
+    command = "echo '[tollgate] PASSED a'; echo '> Task :test FROM-CACHE'"
+    verdict, _ = await run_to_the_end(shell_runner(tmp_path, command, kind=kind, focus=Focus(("a",), False)))
+    assert verdict == Verdict(True)
 
 
 MOVES = "export GOCACHE=/x GRADLE_USER_HOME=/y"

@@ -3,8 +3,8 @@
 Such a build tests a tree that has often passed before. A replay would hide an outage, and a good change could
 then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
 tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
-Only a job that moves those files itself, as its scripts or its output show, gets a variable.
-See journal/same-job.md.
+Only a job that moves those files itself, as its scripts or its output show, gets a variable. A build of main
+that replays even then fails. See journal/same-job.md.
 
 A short run gets the same, and must also keep no result: a whole run could replay its pass, and land a break.
 """
@@ -22,6 +22,10 @@ from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
 MOST_PACKAGES = 20_000
+STILL_REPLAYS = (
+    b"\n[tollgate: this build of main replayed cached results, which could hide an outage, so it fails. When"
+    b" TOLLGATE_KIND is main, have the job pass -count=1 to go test, and --no-build-cache to gradle]\n"
+)
 # These tools read no such file, and their variables mean nothing else.
 _FORCE = "export NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
 _BAZEL_LINE = "test --nocache_test_results"

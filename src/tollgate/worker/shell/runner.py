@@ -26,7 +26,7 @@ from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
-from tollgate.worker.shell.result_caches import Replays, switches
+from tollgate.worker.shell.result_caches import STILL_REPLAYS, Replays, switches
 from tollgate.worker.shell.room import RoomWatch
 from tollgate.worker.shell.tool_files import ToolFiles
 
@@ -139,6 +139,12 @@ class ShellRunner(Runner):
             if verdict.passed and replays.tools - self._replayed:
                 self._replayed |= replays.tools
                 raise Disturbed("a build of main must not replay cached results")
+            if verdict.passed and replays.tools:
+                if self._is_short:
+                    # It may hold a change, which is not at fault. So it passes, and confirms no test.
+                    return Verdict(True)
+                log(STILL_REPLAYS)
+                return Verdict(False)
             failed = not verdict.passed
             return verdict
         finally:
