@@ -53,6 +53,22 @@ So the simplest rule was too dear. On a busy day some pull request changes in ne
 
 Three reconstructions went: the outline of a pull request that can't be read, the earlier name of a renamed branch, and the second list that told a `/cancel` from a comment on a line.
 
+## Older comments
+
+On Gitea no edit or deletion of a comment moves the pull request's date. So an older comment could be a `/cancel` for part of an outage, and the pull request landed.
+Each reading now stores when each of people's comments was last written. The first reading after a blind spell compares, and at the latest that is the one before the landing.
+An edit counts as an unseen change at its own time, and a deletion as one at the spell's end. A webhook that comes while the gate can see excuses its own comment.
+
+| Option, weighed on paper | Why not |
+| --- | --- |
+| Only the times of edits, with nothing stored | It misses a deletion. |
+| Comparing at every reading, outage or not | A reading often comes before its webhook, and a gate with no webhooks would ask after each edit by a bot. |
+| One hash of all the comments | A webhook for one comment would have to excuse them all. |
+| The same on GitHub | Its log of failed deliveries has each edit's text. |
+
+It needs no call to the forge. It costs a read of the store at each look, and a write when the comments have changed or a spell has passed. A bot that edits its comment during a failover now causes a question, which the figures above leave out.
+It misses a comment that the gate had never read, as after a restore, and one that is edited once more, with its webhook, between the spell and the next reading.
+
 ## Decisions apart from I/O
 
 `stacks.py` decided through 30 awaits, so each of its stories needed a gate and a forge. Now `stack_reader.py` reads a snapshot and `stacks.decide` is a pure function of it.

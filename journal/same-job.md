@@ -69,8 +69,23 @@ Go's replay of a package that the same run has tested does not count. Other jobs
 
 On a running gate, with real Go and an outside script that set `GOCACHE` and `GOFLAGS`, an outage used to fail a good change. Now the gate paused, and merged it afterwards. Gradle 9.3 is in `tests/worker/large_tools.py`.
 
-A second replay still counts as a pass, since otherwise such a job could never fail a change. That leaves a job that sets its own `GODEBUG`, or that hides the tool's output.
-The trial also showed that `gradle --build-cache` overrides `GRADLE_OPTS`, whichever script moves the home. The first and the last are strict xfails.
+## A second replay
+
+At first a second replay counted as a pass, since otherwise such a job could never fail a change. But a job's own `GODEBUG`, and `gradle --build-cache` with a moved home, get past every switch, so an outage could fail a good change.
+
+| a build of main that replays again | result |
+| --- | --- |
+| Passes | A wrong verdict, which nobody can recognize as one. |
+| Is lost | On paper. It is retried, and counts against machines that are sound. |
+| Gets another home for Gradle, by `-Dgradle.user.home` | On paper. It loses that home's settings and downloads, which is bug 114 again. |
+| Passes for main's health, but serves no proof | On paper. It needs a stored field and a new kind of pause, and the first broken change would still stop the queue. |
+| Fails, with the remedy as its log's last line | Chosen. Main turns red, and that pause blames nobody. |
+
+A short run may hold a change, so it must not fail for this. It passes and confirms no test.
+With real Go and Gradle, both jobs now fail on main, and see the outage once they follow the remedy. On a running gate, a script that printed Gradle's line during an outage paused the gate, and the good change then merged.
+
+Such a job now pauses the gate even with no outage, until it is edited. So does one that only seems to replay: a test that prints a nested Gradle's `FROM-CACHE`, or a second `go test` after one whose output was hidden.
+`status` says only that main fails, and names the log. A job that hides the tool's output, and moves the cache where the worker can't see, is still missed.
 
 ## Why no fix covers every tool
 

@@ -13,7 +13,7 @@
 **Cost.** A forge that is very slow now causes questions. So that the gate's own work causes none, the hourly sweep of all open pull requests no longer runs between two syncs.
 Once a spell is on record, someone whose clock is fast may be asked about any commit that they push sooner than its date. The 10 s are a guess: GitHub gives up a webhook after as long.
 
-**Left open.** On Gitea, neither an edit nor a deletion of a comment moves the pull request's date. Only writing one does. So an older comment that is edited into a `/cancel`, and then deleted or edited back, is missed if all that happens in one outage.
-A deletion leaves nothing to go by, short of asking about every pull request that has a comment. `test_an_older_comment_that_is_a_cancel_only_during_an_outage_lands_nothing_unasked` is a strict expected failure.
+**Fixed later.** On Gitea, neither an edit nor a deletion of a comment moves the pull request's date. Only writing one does. So an older comment that is edited into a `/cancel`, and then deleted or edited back, was missed if all that happened in one outage.
+This entry said that a deletion leaves nothing to go by, which was wrong: [the gate can remember the comment](../blind-spells.md#older-comments). The test is `test_an_older_comment_that_is_a_cancel_only_during_an_outage_lands_nothing_unasked`.
 
 **What held.** A deleted `/cancel` behind a later comment, a label or a reader's `/merge`, on a twin that was then closed, in a deleted review, and across an ordinary restore. So did a live upgrade from 0.4.0 with a queue and a stored gap.

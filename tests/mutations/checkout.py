@@ -218,6 +218,13 @@ LISTED = (
         "self._check = SEES_ITS_TREE",
         "pass",
     ),
+    (
+        "worker/shell/runner.py",
+        "tests/worker/test_result_caches.py",
+        "a second replay is no pass",
+        "if verdict.passed and replays.tools:",
+        "if False:",
+    ),
     ("worker/checkout/contents.py", DROPPED, "new LFS content is confirmed", IS_NEW, "wanted.is_new"),
     ("worker/checkout/contents.py", DROPPED, "and so is a submodule's", IS_NEW, "not wanted.via"),
     (

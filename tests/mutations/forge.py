@@ -787,7 +787,7 @@ LISTED = (
     (
         "forge/blind_spells.py",
         "only a later request confirms a commit",
-        "if asked_at < named[each]]",
+        "if asked_at < row.named[each]]",
         "if False]",
         CLAIMS,
     ),
