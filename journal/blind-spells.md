@@ -57,7 +57,8 @@ Three reconstructions went: the outline of a pull request that can't be read, th
 
 On Gitea no edit or deletion of a comment moves the pull request's date. So an older comment could be a `/cancel` for part of an outage, and the pull request landed.
 Each reading now stores when each of people's comments was last written. The first reading after a blind spell compares, and at the latest that is the one before the landing.
-An edit counts as an unseen change at its own time, and a deletion as one at the spell's end. A webhook that comes while the gate can see excuses its own comment.
+An edit counts as an unseen change at its own time, and a deletion as one at the spell's end. A webhook that comes while the gate can see updates its own comment's time.
+At first a webhook made the gate forget that comment until the next reading. Under load, the webhook of a new comment came after the reading and just before the kill, and the test's pull request landed.
 
 | Option, weighed on paper | Why not |
 | --- | --- |

@@ -285,10 +285,10 @@ def test_an_unseen_edit_counts_from_its_own_time_and_a_deletion_from_the_end_of_
         edited_at = world.now
     ended_by = world.now
     world.tick()
-    for pull in (deleted, heard):
-        world.run(world.claims.note_webhook(pull.number, 1))
+    world.run(world.claims.note_webhook(deleted.number, {2: 6}))
+    world.run(world.claims.note_webhook(heard.number, {1: 0, 2: 7}))
     assert read_comments(world, edited, {1: 5, 2: edited_at}) == edited_at
     assert edited_at < read_comments(world, deleted, {1: 5}) < ended_by
-    assert read_comments(world, same, {1: 5, 2: 6}) == read_comments(world, heard, {2: 6}) == 0
+    assert read_comments(world, same, {1: 5, 2: 6}) == read_comments(world, heard, {2: 7}) == 0
     # It has been read since, so the outage did not hide this one.
     assert read_comments(world, same, {}) == 0

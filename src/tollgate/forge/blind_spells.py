@@ -111,10 +111,10 @@ class BlindSpells:
                 "asked", {str(number): replace(rows[number], changed_at=at) for number, at in later.items()}
             )
 
-    async def note_webhook(self, number: int, comment: int) -> None:
+    async def note_webhook(self, number: int, comments: Mapping[int, float]) -> None:
         def heard(row: _Questions) -> _Questions:
-            others = {id: at for id, at in row.comments.items() if id != comment}
-            return replace(row, heard_at=self._clock.latest(time.time()), comments=others)
+            kept = {id: at for id, before in row.comments.items() if (at := comments.get(id, before))}
+            return replace(row, heard_at=self._clock.latest(time.time()), comments=kept)
 
         await self._update(number, heard)
 

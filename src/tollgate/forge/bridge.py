@@ -141,7 +141,7 @@ class Bridge:
             self._add(self._due, hint.news)
             self._moved.update(hint.moved)
             self._has_moved.set()
-        await self._claims.note_webhook(hint.subject, hint.comment)
+        await self._claims.note_webhook(hint.subject, hint.comments)
         return json_response({}, 202)
 
     def now(self) -> float:

@@ -174,10 +174,10 @@ class Claims:
         was_up = self._forge.clock.earliest(self._blind_since) < connected_at + 1
         return self._progress.listed_at or self._progress.since or (math.inf if was_up else connected_at)
 
-    async def note_webhook(self, number: int, comment: int = 0) -> None:
+    async def note_webhook(self, number: int, comments: Mapping[int, float] = {}) -> None:
         """It vouches for all that came before it, in case the leader goes before its next listing."""
         if number and not self._is_blind():
-            await self.spells.note_webhook(number, comment)
+            await self.spells.note_webhook(number, comments)
 
     async def note_comments(self, pull: Pull) -> None:
         """No listing shows that one was edited or deleted, so each reading that may clear a change must."""

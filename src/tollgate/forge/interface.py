@@ -173,9 +173,10 @@ class Hint(NamedTuple):
     heads: Mapping[int, str] = {}
     # By pull request, when something happened to it that the gate could not see. Earlier requests lapse.
     unseen: Mapping[int, float] = {}
-    # The pull request that it is about, even if that is not worth a look, and the comment.
+    # The pull request that it is about, even if that is not worth a look.
     subject: int = 0
-    comment: int = 0
+    # What it changes in that one's `Pull.comments`. One that was deleted has 0.
+    comments: Mapping[int, float] = {}
 
 
 class Vetted(NamedTuple):

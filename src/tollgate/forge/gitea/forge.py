@@ -108,8 +108,10 @@ class GiteaForge:
         moved = [subject.number] if delivery.action in ("opened", "synchronized") else []
         cancels = cancels_in(subject.number, delivery.comment, delivery.changes, delivery.sender)
         heads = dict.fromkeys(moved, subject.head.sha) if subject.head else {}
-        comment = delivery.comment.id if delivery.comment else 0
-        return Hint([subject.number], moved, cancels, heads, subject=subject.number, comment=comment)
+        comments = {}
+        if (comment := delivery.comment) and comment.updated_at and delivery.action != "created":
+            comments[comment.id] = 0 if delivery.action == "deleted" else comment.updated_at.timestamp()
+        return Hint([subject.number], moved, cancels, heads, subject=subject.number, comments=comments)
 
     async def missed(self, since: float) -> list[Hint]:
         """Only its web pages list lost webhooks."""
