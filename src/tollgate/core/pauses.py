@@ -121,7 +121,9 @@ class Pauses:
 
     def _holding(self) -> dict[PauseKind, Pause]:
         """The oldest of each kind."""
-        holding = self._of_this_term | {each.kind: each for each in reversed(self._state.pauses)}
+        holding = self._of_this_term.copy()
+        for pause in reversed(self._state.pauses):
+            holding[pause.kind] = pause
         if self._state.health == "red":
             change = first_failing(self._state)
             holding["red_main"] = Pause("red_main", self._red_words, change=change.id if change else None)
@@ -141,7 +143,7 @@ class Pauses:
 
     @property
     def _stops(self) -> Stops:
-        return max(map(STOPS.__getitem__, self._holding()), default=Stops.NOTHING)
+        return max(map(STOPS.__getitem__, holding)) if (holding := self._holding()) else Stops.NOTHING
 
     @property
     def may_build(self) -> bool:

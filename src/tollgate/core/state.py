@@ -335,6 +335,8 @@ class State(Struct, kw_only=True, dict=True):
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
+        if not (self.failed_bases or candidate.owes):
+            return True
         failed = self.failed_bases.get(candidate.change or 0)
         is_old_enough = failed is None or build.base_depth <= failed.depth
         return is_old_enough and shows(build.also, candidate.owes or ())

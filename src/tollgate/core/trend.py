@@ -4,6 +4,7 @@ import bisect
 import copy
 import itertools
 from collections.abc import Iterable
+from functools import cached_property
 
 from msgspec import Struct, field
 
@@ -82,7 +83,7 @@ def has_hung(build: Build) -> bool:
     return build.reason == "timeout" or (silent and build.state == "cancelled")
 
 
-class Trend(Struct):
+class Trend(Struct, dict=True):
     period_seconds: int = 1
     periods: list[Period] = field(default_factory=list)
     run_seconds: float | None = None
@@ -91,9 +92,13 @@ class Trend(Struct):
     # Of the record that began this term. A build that started earlier did so by another leader's clock.
     elected_index: int = 0
 
+    @cached_property
+    def _sorted_runs(self) -> list[float]:
+        return sorted(self.recent_runs)
+
     @property
     def sorted_runs(self) -> list[float]:
-        return sorted(self.recent_runs) or [self.run_seconds or 0.0]
+        return self._sorted_runs or [self.run_seconds or 0.0]
 
     @property
     def short_run_seconds(self) -> float:
@@ -163,6 +168,7 @@ class Trend(Struct):
             self.run_seconds = usual + RUN_TIME_WEIGHT * (seconds - usual)
             if build.kind != "main":
                 self.recent_runs = [*self.recent_runs, seconds][-KEPT_RUNS:]
+                self._sorted_runs = sorted(self.recent_runs)
 
     def _add(self, part: Period) -> None:
         self._fold(part)

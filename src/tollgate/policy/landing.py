@@ -54,7 +54,7 @@ def _next_pass(planner: Planner, tip: Candidate, position: int, straggling: floa
     for id in state.queue[position : position + planner.max_carry]:
         if (candidate := state.child(tip, id)) is None:
             break
-        passed = state.passed(tip := candidate)
+        tip, passed = candidate, state.passed(candidate) if candidate.builds else None
         if passed and all(state.can_land(passed, each) for each in carried):
             own = (build for each in carried for build in state.chain_builds(each))
             is_early = any(_about_to_end(each, passed, planner.now, straggling) for each in own)

@@ -62,7 +62,8 @@ class Job:
 
     def step(self, seconds: float) -> int:
         """For `unseen`, `masks` and `leaving`."""
-        return int(min(seconds / self.run, 2) * STEPS_PER_RUN) if seconds > 0 else 0
+        runs = seconds / self.run
+        return 2 * STEPS_PER_RUN if runs > 2 else int(runs * STEPS_PER_RUN) if runs > 0 else 0
 
     def is_overdue(self, build: Build, now: float) -> bool:
         """Its jobs have run for too long, or it has waited that long for a checkout."""

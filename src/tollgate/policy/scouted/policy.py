@@ -97,9 +97,9 @@ class Scouted:
 
     def observe(self, record: r.Record) -> None:
         state = self._state
-        if isinstance(record, r.Extended | r.Planned):
+        if isinstance(record, (r.Extended, r.Planned)):
             return
-        if isinstance(record, r.Started | r.ShardEnded | r.ShardPrepares | r.ShardMoved):
+        if isinstance(record, (r.ShardEnded, r.Started, r.ShardPrepares, r.ShardMoved)):
             self._unread[record.build] = None
             return
         self.line.note(record)

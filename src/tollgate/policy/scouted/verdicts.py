@@ -27,6 +27,8 @@ def known_outcome(round: Round, candidate: Candidate) -> float | None:
         return 0.0
     failed = [build for build in state.chain_builds(candidate) if build.reason and not build.excused]
     ladder = state.ladders.get(candidate.id)
+    if not (failed or ladder):
+        return None
     # Nothing is worth building on a tree that has hung, or could not be built.
     if (ladder and ladder.cited) or any(build.reason != "tests" for build in failed):
         return 1.0
