@@ -353,3 +353,7 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-restore-hides-a-shown-ending](new-restore-hides-a-shown-ending.md): A restore hid a withdrawal that had been acknowledged, and moved the time of a landing
 - [new-hunt-names-a-forgotten-change](new-hunt-names-a-forgotten-change.md): The policy raised on a day with a storm of flakes
 - [new-full-disk-is-never-swept](new-full-disk-is-never-swept.md): A mirror that had filled its disk was never swept
+- [140](140-stall-counts-a-pause.md): A stall counted the time of a pause
+- [new-ignored-builds-blamed](new-ignored-builds-blamed.md): A filter in a team's CI failed good changes as unbuildable
+- [new-second-run-of-a-check](new-second-run-of-a-check.md): A check passed while another run of it had failed, or had yet to end
+- [new-old-builds-hold-later-landings](new-old-builds-hold-later-landings.md): A new policy took old builds to hold later landings
