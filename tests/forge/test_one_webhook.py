@@ -39,8 +39,9 @@ def test_gitea_has_one_webhook_which_keeps_each_branchs_age_until_a_gate_moves(g
     team.start(settings=RELEASE)
     team.connect("--gate", "default", status=None)
     seconds_pass()
-    for _ in range(2):
-        team.connect(status=None)
+    assert "require `tollgate/main` on main in place of `tollgate`" in team.connect(status=1)
+    team.protect(enable_status_check=True, status_check_contexts=["tollgate/main"])
+    team.connect()
     (shared,) = hooks()
     of_main, _, age = shared.partition("&branch=release&since=")
     assert int(of_main.partition("?branch=main&since=")[2]) < int(age)

@@ -92,7 +92,7 @@ class GiteaForge:
 
     async def check(self) -> Setup:
         self.standing = await settings.read_standing(
-            self._api, self._settings, self._landing, has_ci=bool(self.ci_source)
+            self._api, self._settings, self._landing, has_ci=bool(self.ci_source), is_shared=self._is_shared
         )
         return self.standing
 

@@ -9,13 +9,15 @@ from yarl import URL
 from tollgate.base.config import Gitea, Repo
 from tollgate.forge.gitea import rights, rules, wire
 from tollgate.forge.gitea.api import GiteaApi, segment
-from tollgate.forge.interface import WEBHOOKS, ForgeError, ForgeRefused, Setup, context_of
+from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, ForgeRefused, Setup, context_of
 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
 CI_EVENTS = ("status", "workflow_job")
 
 
-async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: bool) -> Setup:
+async def read_standing(
+    api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: bool, is_shared: bool
+) -> Setup:
     (account, repository), branch = await require_admin(api), repo.branch
     every = await _hooks(api)
     hooks = every.get(branch) or every.get("")
@@ -38,6 +40,16 @@ async def read_standing(api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: b
         ),
     }
     problems = [f"In the Gitea repository's settings, {need}." for need, met in needs.items() if not met]
+    if (
+        is_shared
+        and len(gated) > 1
+        and rule.enable_status_check
+        and CONTEXT in (rule.status_check_contexts or ())
+    ):
+        problems.append(
+            f"In the Gitea repository's settings, require `{context_of(branch, gated)}` on {branch} in place"
+            f" of `{CONTEXT}`, which is not posted once several branches have gates."
+        )
     if has_ci and not any({*CI_EVENTS} <= {*(hook.events or ())} for hook in hooks):
         problems.append("Run `tollgate gitea connect` again, so that the webhook tells of the CI's results.")
     if hidden := await rights.hidden_teams(api, rule):
