@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.policy.test_blame import Lab
+from tests.policy.test_blame import Lab, prefixes
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.lab.workloads.workload import Withdraw
@@ -65,6 +65,13 @@ def test_copies_that_fail_together_condemn_a_change_only_if_they_name_a_test(tes
     state.passed, state.chain_builds = lambda _: None, lambda _: builds
     round = SimpleNamespace(planner=SimpleNamespace(state=state), job=Job(lab.traits, 1, RUN))
     assert known_outcome(round, state.candidates[2]) == outcome
+
+
+def test_two_breaks_of_one_test_are_not_put_down_to_an_unsteady_relative():
+    lab = Lab(400, shuffled=True)
+    lab.fail((2, 299, 300), (2, 300, 301), *prefixes(10, 60))
+    lab.passes((2, 298), *prefixes(2, 9))
+    assert lab.likely().keys() == {10, 300}
 
 
 def test_a_test_that_is_broken_in_one_shard_and_flakes_in_another_is_no_compile_error():

@@ -162,7 +162,7 @@ class Weighing:
 
         rows, weights = rows[weights != 0], weights[weights != 0].astype(np.float32)
         now_and_then = np.log1p(UNSTEADY_RATE * np.expm1(weights))
-        told, behind = self._told(rows, columns)
+        told, behind = self._told(rows, weights, columns)
         rows, weights = rows[told], weights[told]
         held = evidence.held_by(columns, rows).view(np.uint8).astype(np.float32)
         alone, placed, brought = (
@@ -221,12 +221,15 @@ class Weighing:
         is_near = is_near.take(self._evidence.tops - tops[0], mode="clip")
         return np.flatnonzero(is_near & (self._evidence.began < math.inf))
 
-    def _told(self, rows: Indexes, columns: Indexes) -> tuple[Indexes, int]:
+    def _told(self, rows: Indexes, weights: Floats, columns: Indexes) -> tuple[Indexes, int]:
         """Which of the rows hold a possible culprit. From the given one on, they are behind the anchor."""
         evidence = self._evidence
         (told,) = evidence.holds_any(rows, columns).nonzero()
         rows, top = rows[told], evidence.tops[self._anchor.row]
         behind = evidence.placed[rows] & (evidence.tops[rows] > self._is_placed * top)
+        # A defect behind the anchor would begin at the first failure, so earlier passes are alibis.
+        first = evidence.tops[rows[behind & (weights[told] > 0)]].min(initial=np.iinfo(np.intp).max)
+        behind &= (evidence.tops[rows] >= first) | (weights[told] > math.log(LATE) - 1)
         return np.concatenate([ahead := told[~behind], told[behind]]), len(ahead)
 
     def _otherwise(self, failure: Failure, chance: float) -> float:
