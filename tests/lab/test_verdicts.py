@@ -97,6 +97,11 @@ def test_no_good_change_fails_where_one_part_of_the_rule_stands_in_the_way(world
     assert count(WORLDS[world], setting, range(suspects), "quick").wrong == 0
 
 
+@pytest.mark.parametrize("seed", [3050348, 3055166])
+def test_a_witness_that_overtook_a_straggling_first_failure_shows_nothing(seed):
+    assert play(WORLDS["one outage, only controls 10 min later"], DECLARED, seed, "quick")[0] == "cleared"
+
+
 @pytest.mark.xfail(strict=True, reason="under `runs_all_tests`, witnesses can't rule out two causes")
 def test_another_changes_break_and_an_outage_fail_no_slow_tree():
     world = WORLDS["another's break, set-up, 20 min slower, ends no later"]

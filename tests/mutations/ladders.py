@@ -6,6 +6,9 @@ RULES, STORIES = "tests/stories/test_ladder_rules.py", "tests/stories/test_ladde
 AUDIT, SHORT = "tests/audit/test_ladders.py", "tests/stories/test_short_ladders.py"
 SHARED = "tests/stories/test_shared_proofs.py"
 LISTED = {
+    ("core/verdicts/ladder.py", "tests/lab/test_verdicts.py"): [
+        ("a witness did not overtake the first failure", " or self._has_overtaken_first(early)", ""),
+    ],
     ("core/verdicts/ladder.py", SHARED): [
         ("bare main is no late witness", " and not witness.of_main", ""),
     ],

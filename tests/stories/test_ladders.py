@@ -6,6 +6,7 @@ from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, SMALL, TimedStory
 from tollgate.core import records as r
 from tollgate.core.verdicts.controls import Width, width
 from tollgate.core.verdicts.ladder_planner import SHARE_IN_ALL
+from tollgate.core.verdicts.watch import AS_A_WITNESS
 
 DAY = 86_400
 
@@ -98,7 +99,7 @@ def fails_with_a_partner_that_has_yet_to_land(gate):
 
 def test_a_change_lands_once_the_partner_that_it_fails_with_is_withdrawn(gate):
     fails_with_a_partner_that_has_yet_to_land(gate)
-    builds = gate.ladder_builds
+    builds = [each for each in gate.ladder_builds if each.why != AS_A_WITNESS]
     gate.withdraw("A")
     gate.resume()
     assert builds

@@ -414,14 +414,16 @@ def test_a_clock_that_jumps_does_not_put_off_a_retry(gate, jump):
     gate.passes("AB")
 
 
-def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_machine(begin):
-    gate = begin(workers=32, shards=1, machines=2)
+@pytest.mark.parametrize("workers", [32, 60])
+def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_machine(begin, workers):
+    gate = begin(workers=workers, shards=1, machines=2)
     gate.approve("A")
     gate.hangs("A")
     gate.hangs("A")
-    gate.fails("-A")
-    gate.wait(5)
-    gate.fails("-A", "-A", "-A")
+    for _ in range(13):
+        if not gate.paused:
+            gate.fails("-A")
+            gate.wait(5)
     assert gate.paused
     gate.origin.patches["A"].effect = "hangs"
     gate.play()

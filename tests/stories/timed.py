@@ -11,7 +11,6 @@ from tollgate.core.policy import Idle
 from tollgate.core.rules import LADDERS_FROM
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.ladder_planner import Lead
-from tollgate.core.verdicts.watch import AS_A_WITNESS
 from tollgate.lab.sim.workers import Job
 
 # All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.
@@ -163,7 +162,7 @@ class TimedStory(Story):
     @property
     def ladder_builds(self) -> list[Build]:
         """The live ones."""
-        return [each for each in self.world.state.live() if each.is_of_ladder and each.why != AS_A_WITNESS]
+        return [each for each in self.world.state.live() if each.is_of_ladder]
 
     def setbacks(self, name: str) -> list[str]:
         return [each.setback for each in self.about(name, r.LadderClosed)]

@@ -61,6 +61,11 @@ class Evidence:
         failed = sum(bool(self.ladder.told_by(each)) for each in (*self.controls, *self.sentries))
         return FAILURES + MORE_PER_FAILED_CONTROL * failed
 
+    @property
+    def shown_after(self) -> list[float]:
+        """The seconds that each failure took."""
+        return [min(map(each.sign_of, self.ladder.causes))[0] for each in self.failures]
+
     def outcome(self) -> Cited | Setback | None:
         """None while it is open."""
         if any(each.state == "passed" for each in self.with_it):
@@ -103,11 +108,16 @@ class Evidence:
         apart = MARGIN if any(each.silent_index for each in self.sentries) else HUNG_APART
         return len(stopped) > 1 and max(stopped) - min(stopped) >= apart * control.seconds
 
+    def _has_overtaken_first(self, early: Witness) -> bool:
+        """The first failure may have straggled, and met an outage that began after the witness got by."""
+        first_at = min(each.started_at + each.seconds for each in self.ladder.setup.firsts)
+        return early.started_at + max(self.shown_after) < first_at
+
     def _witnesses(self, control: Build, second: Build) -> tuple[int, ...]:
         # The two must be of a kind, so that they keep time with each other.
         early = early_witness(self.ladder)
         late = Witness.of(control) if early and early.of_main else late_witness(self.ladder)
-        if not (early and late):
+        if not (early and late) or self._has_overtaken_first(early):
             return ()
         is_later = max(early.ended_index, late.started_index, control.started_index) < second.started_index
         is_apart = (second.started_at or 0) >= (control.started_at or 0) + MARGIN * early.seconds

@@ -55,7 +55,9 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
         share * max(run, BLIND_FACTOR * longest if is_blind else longest, fails_after), LEAST_STEP_SECONDS
     )
     at_first = _at_first(fails_after, run) if has_witnesses and not is_hang else LEAST_AT_FIRST
-    is_late, is_shuffled = fails_after > LATE * run > 0, _is_shuffled(evidence)
+    # Once a build without the suspect has failed alike, haste would only crowd more failures into an outage.
+    may_hurry = evidence.failures_needed == FAILURES and not ladder.setbacks
+    is_late, is_shuffled = fails_after > LATE * run > 0, may_hurry and _is_shuffled(evidence)
     # A control that flakes alike calls for more failures, and late ones would take another run.
     reserve = MORE_PER_FAILED_CONTROL * (may_flake and is_late)
     if not evidence.with_it:
@@ -65,7 +67,7 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)
     count = max(_lacking(evidence, at_first, reserve, is_shuffled=is_shuffled), not _may_hang_twice(evidence))
     if second_from <= now and not any(map(ladder.told_by, seconds)):
-        racing, running = 1 + SPARES * is_late, sum(each.live for each in seconds)
+        racing, running = 1 + SPARES * (is_late and may_hurry), sum(each.live for each in seconds)
         wanted = SECONDS_IF_SHUFFLED if is_shuffled else racing
         count = max(count, wanted - running, is_shuffled or running <= SPARES)
         rung_at = now if not seconds and rung_at < math.inf else rung_at
@@ -134,8 +136,7 @@ def _at_first(fails_after: float, run: float) -> int:
 
 def _is_shuffled(evidence: Evidence) -> bool:
     """Only failures tell. A build that is past the usual moment may be about to pass."""
-    shown = [min(map(each.sign_of, evidence.ladder.causes))[0] for each in evidence.failures]
-    shown += (each.seconds for each in evidence.ladder.setup.firsts)
+    shown = [*evidence.shown_after, *(each.seconds for each in evidence.ladder.setup.firsts)]
     return max(shown) > 2 * min(shown)
 
 

@@ -82,7 +82,9 @@ class LaddersAlone:
 
     def _climb(self, first: FirstFailure) -> Cited | Setback:
         setup = Setup(base=Base(0, ""), firsts=(first,))
-        ladder = Ladder(setup=setup, opened_at=self._now, opened_index=_index(self._now))
+        ladder = Ladder(
+            setup=setup, opened_at=self._now, opened_index=_index(self._now), setbacks=self._setbacks
+        )
         self._events, self._builds, self._controls = [], [], []
         for _ in range(CONTROLS):
             self._start("without", "control", is_whole=True)
