@@ -313,3 +313,41 @@ No test of a whole queue has a looser limit on waits, or on which changes fail, 
 ## Moved after the review
 
 `test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone` is now the last of its file, with no other change. It deletes a branch, after which Gitea answers 500 for that pull request's commits. The gate takes that as a blind spell. The next test shared the gate, made its commit within that spell, and was asked to confirm it, so it failed in two full runs. Nobody else has reviewed this move.
+
+## Shared proofs, ladders from 40 builds, and several gates
+
+An independent, model-run reviewer, who wrote none of them, read the changes to existing tests, the audit, the referees and the model of verdicts from c28f03d to 9e6f226.
+No check of lost data or of an untested landing is weaker. The old forms of eight changed stories and policy tests were run on the new code. Those that fail do so on an order of builds, a cost, the list of flakes, or a rule that changed, and none on a wrong verdict.
+
+### Restored
+
+- The stories' list of a ladder's builds left out witnesses of bare main, which loosened two checks that no build is left, and a limit on the pool's share. They pass without that filter, so it is gone.
+- The story of a hang during a red main had moved from 60 workers to 32. It now also plays with 60, where the gate pauses after 13 failed controls, against 4 in turn.
+
+### Looser
+
+| Change | Judgment |
+| --- | --- |
+| The audit and the referee accept two timeouts 0.05 of a run apart, where they asked for 0.2. After a silent sentry it is still 0.2. | It follows [the new rule](cost-of-a-proof.md). Its author's model gave no wrong verdict in 33,500, which the reviewer did not repeat. |
+| They accept a deciding build that began before its control, unless a control failed alike. The audit accepts a scout as the second outright failure. | Both follow the rule, and stories pin what is left. The deciding build must still be a failed chain build. The referee and the audit count any earlier build of the prefix that did not fail, a cancelled one included. |
+| Under `runs_all_tests` they accept a chain build as a control, and a sentry of bare main with the control as witnesses. | Doctored records check both limits. The first is argued and not modelled. Only builds of main have their caches of results turned off, so it rests on the declaration, as the queue's witnesses do. |
+| A failover test ignores the chain builds of rounds that forked other futures, a tenth of all. | It is a fault test, but its old form no longer measures the failover: 60 builds are given up without one, and 73 with one. It gains a check that no broken change is expected to land. |
+| A test that fails half the time gets 48 changes in the smallest pool, where it had 24. | An easier workload. With 24, seed 7 no longer lists the flake. It concerns the list alone. |
+| Runs per change may be 2.65, where they had 2.5. A scout of only broken changes may be cancelled before it starts. | On cost alone. |
+| The audit reads a worker's log only from its first line about this gate. | It skips a result with no line before that one. The check of one build at a time still covers all gates. |
+
+### As strict
+
+| Change | Judgment |
+| --- | --- |
+| Ladders begin at 40 builds. | Every story was run with a counter. Of the old ones, only the storm of flakes now judges at 40 to 99 builds, with the same limits. Fifty storms under `classic` fail 59 changes for tests, all in turn, where they failed 61. The model's rows use 39 and 300 builds, with none between. |
+| The story of worthless builds has 39 builds, where it had 40. | It pins the order in turn. With 40, its check that the workers are freed still passes. |
+| The red spell that drops a complete ladder uses a job that names no test. | The old workload moved to the next story, which asks for the same verdict. |
+| The stories of witnesses turn an idle pool's own witnesses off. Wasted time counts seats. | The assertions are the same, and the sum is still exact. |
+| Short ladders need failures in the test's usual place, and shared sentries count against a ladder. A failover may move the flake rate by 2% again. | Stricter. |
+| The storm's check of stalls leaves out a pause that has ended. | It demanded the bug, and measures the pause by itself. |
+| The simulator copies the gate's queue into the referee's now and then. | Only just after finding them equal, which it does at every step. |
+| The test of one webhook checks the exit status of `connect`. | Stricter. |
+| Renamed insides of merging, packs and cells, expected failures that pass, and reworded mutations. | The assertions are the same. Planned merges are compared with git too. The mutations were read, and not run. |
+
+The reviewer's own edits have had no review. Two expected failures of [replayed results](same-job.md#a-second-replay) now ask that main fails with the remedy, where they asked that it sees the outage, and a second replay is no longer a pass.

@@ -430,6 +430,19 @@ def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_mac
     gate.expect(failed="A")
 
 
+def test_nor_does_it_in_a_pool_with_ladders(begin):
+    gate = begin(workers=60, shards=1, machines=2)
+    gate.approve("A")
+    gate.hangs("A")
+    gate.hangs("A")
+    while not gate.paused:
+        gate.fails("-A")
+        gate.wait(5)
+    gate.origin.patches["A"].effect = "hangs"
+    gate.play()
+    gate.expect(failed="A")
+
+
 def red_for_a(begin, *policy, **settings):
     gate = begin(*policy, **settings)
     gate.pushes_to_main("X", effect="breaks")
