@@ -82,3 +82,43 @@ We first compared a long queue only now and then. A model-run review pointed out
 - Some events still cost as much as they touch. One withdrawal near the front took up to 0.13 s to void its futures, and the first failure of
   a chain 8,000 deep took 0.16 s to bind it.
 - A debt is one bit for each change ahead, which was 11 MB in all with 8,400 queued. An archived build lists the gaps in its chain.
+
+## Under `scouted`
+
+These are processor seconds of `python -m benchmarks.sim_speed DAY --seed N`, on shared cores where one run varies by a fifth. The seeds had not been looked at. Between the two commits the policy also learnt to do more, and to keep a shorter queue, so the difference is not all speed.
+
+| Day | c28f03da | 5a32f1c9 | Aim |
+| --- | --- | --- | --- |
+| `field`, seeds 9501 to 9510, in turn: median (worst) | 27.9 (32.1) | 25.9 (31.0) | 10 |
+| `target`, seed 9501, side by side | 455 s, 1.9 GB | 309 s, 1.7 GB | 300 s, 2 GB |
+
+### The roofline
+
+A `field` day has 170,000 records. Encoding, decoding and applying them takes 1.0 s, which is the floor for this record in Python. At that rate `target` takes 10 s.
+The rest is deciding, and the model around the gate. A `field` day made 82 million calls, and seven eighths of its time were in the interpreter. A third of it is outside the gate's steps, in the scheduler, the referee and the model workers. That third alone nearly fills the aim of 10 s.
+Blame takes 15% of it, and the policy's other walks of the queue 27%. No one function takes 3%. So the aim needs rounds that touch only what has changed, and fewer steps. Neither was built.
+
+### Each change alone
+
+For `field`, a commit and its parent played seed 1 at the same time on one core, so that both met the same noise. The figures for `target` are shares of sampled profiles of seed 1.
+
+| Change | `field` | `target` | The records of `field` |
+| --- | --- | --- | --- |
+| The evidence is also kept by column, since a hunt reads some 150 changes of 2,000 builds. How far each shard has got is worked out once a round. The simulator turns the collector off. | 4% less | Blame from 42% to 32% | 16 of 158,853 differ, from a probe that went to another change. Sums round differently now. |
+| An index of each candidate's chain builds. Fewer tests of a record's class, each of which costs 100 ns for a `Struct`. An order's needs skip the fields that every worker understands. | 9% less | Not measured alone | Equal |
+| Choosing workers stops at the first that fit, where it counted hundreds of doubtful machines several times. The evidence grows in turns. The simulator compares two queues, not four. | 1% less | Choosing took 9% of a whole day, and then 2% of its first hours. A step of 0.3 s is gone. | One more step, and the same counts and p99 |
+| The search for a pair's partner reads rows that are alike once. | Not measured | It had grown to 11%, and to steps of 0.1 s. Not measured alone afterwards. | Not compared |
+| The recent runs are sorted once for each pass, not several times a step, and a few early exits. This came after the table above. | 3.5% less, on three seeds | Not measured | Equal |
+
+### What was not taken
+
+| Option | Result |
+| --- | --- |
+| A sure culprit takes new failures without being weighed. Such weighings were 41% of all on `field`, and 19% on `target`. About 1% of them moved a chance by over 0.01. | It saved 32% of the weighings on `field`, 8% on `field-opaque` and 10% on `agents`, or about 4% of a day. Runs per change rose on all three, and two waited longer. That may be noise, but the gain is too small to find out. The patch is in `experiments/`. |
+| Forgetting cancelled probes, which are seven in ten of the evidence's rows | Not tried. Their silence is what places a culprit when tests are shuffled. |
+| One row for each tree | A hunt's 2,360 rows were still 1,520 trees. |
+| Python 3.14 from conda-forge, against a plain build of 3.11 | 11% less, with equal records. It needs no change here. |
+| Huge pages, through glibc's allocator | 8% less in one run. It must be set before Python starts. |
+| A native module for blame | Not built. It could save at most a third of `target` and a seventh of `field`, and every install would need a compiler. |
+
+We expected the layout of the evidence to make a weighing four times as quick. It went from about 3.7 to 2.9 ms, since the time is spread over some 150 calls of numpy. We also suspected the garbage collector, which took only 2 to 4%.
