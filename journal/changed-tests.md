@@ -321,8 +321,8 @@ No check of lost data or of an untested landing is weaker. The old forms of eigh
 
 ### Restored
 
-- The stories' list of a ladder's builds left out witnesses of bare main, which loosened two checks that no build is left, and a limit on the pool's share. They pass without that filter, so it is gone.
-- The story of a hang during a red main had moved from 60 workers to 32. It now also plays with 60, where the gate pauses after 13 failed controls, against 4 in turn.
+- The stories' list of a ladder's builds left out witnesses of bare main, which loosened two checks that no build is left, and a limit on the pool's share. They pass without that filter, which now stays only in the story of a withdrawn partner.
+- The story of a hang during a red main had moved from 60 workers to 32. It now also plays with 60, where the gate must pause within 13 failed controls, against 4 in turn.
 
 ### Looser
 

@@ -414,30 +414,17 @@ def test_a_clock_that_jumps_does_not_put_off_a_retry(gate, jump):
     gate.passes("AB")
 
 
-@pytest.mark.parametrize("workers", [32, 60])
-def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_machine(begin, workers):
+@pytest.mark.parametrize(("workers", "rounds"), [(32, [1, 3]), (60, [1] * 13)])
+def test_a_hang_from_a_time_when_main_failed_does_not_pin_every_retry_to_one_machine(begin, workers, rounds):
     gate = begin(workers=workers, shards=1, machines=2)
     gate.approve("A")
     gate.hangs("A")
     gate.hangs("A")
-    for _ in range(13):
+    for controls in rounds:
         if not gate.paused:
-            gate.fails("-A")
+            gate.fails(*["-A"] * controls)
             gate.wait(5)
     assert gate.paused
-    gate.origin.patches["A"].effect = "hangs"
-    gate.play()
-    gate.expect(failed="A")
-
-
-def test_nor_does_it_in_a_pool_with_ladders(begin):
-    gate = begin(workers=60, shards=1, machines=2)
-    gate.approve("A")
-    gate.hangs("A")
-    gate.hangs("A")
-    while not gate.paused:
-        gate.fails("-A")
-        gate.wait(5)
     gate.origin.patches["A"].effect = "hangs"
     gate.play()
     gate.expect(failed="A")
