@@ -69,6 +69,7 @@ def endpoints(client: Client, last: int, build: int, spare: Iterator[str]) -> di
             "/v1/changes/{last}/story",
         ),
         *("/v1/builds/{build}", "/v1/builds/{build}/log?shard=0", "/v1/events?after=0"),
+        *("/v1/overview", "/v1/flakes", "/v1/report", "/v1/changes/{last}/actions"),
     ]
     return {f"GET {path}": partial(get, path.format(first=1, last=last, build=build)) for path in paths} | {
         "POST /v1/pause": partial(client.call, "POST", "/v1/pause", {}),

@@ -49,4 +49,14 @@ The index is edited twice: `update-index`, and then `checkout-index`. At 500,000
 
 Without sharing, [a reused checkout of 500,000 files](file-times.md#cost) takes 2.2 s, and its first `git status` 0.9 s. On tmpfs it is still written anew for each job.
 
+Later runs, on three cores at a load of 55 to 80, agree. The benchmark had meanwhile come to leave the layer out of its count of the disk, which is mended.
+
+| Files | Workers | Shared | First, CPU s | Next, s | Next, CPU s | Disk, MB | A job's first `git status`, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 4 | no | 27 | 2.5 | 5.3 | 1,770 | 0.3 |
+| 100,000, on tmpfs | 32 | yes | 6.8 | 6.0 | 10 | 796 | 0.6 |
+| 500,000 | 1 | no | 39 | 4.1 | 6.0 | 2,213 | 1.3 |
+| 500,000 | 1 | yes | 35 | 0.73 | 0.67 | 2,278 | 3.2 |
+| 500,000, on tmpfs | 1 | yes | 29 | 0.84 | 0.83 | 2,169 | 3.2 |
+
 **What it costs.** The overlay's first look at each file is slower. So a job that looks at every file gets back nearly all the time that its checkout saved, and gains only the disk. Thirty-two workers in one process queue for Python's lock. They spend that time parsing trees, and asking git for blobs. Asking for those in batches took that row from 9.2 to 7.7 s, which is within this machine's noise.

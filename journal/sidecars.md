@@ -76,8 +76,8 @@ These were not timed alone. Each has a test that counts the work.
 
 A storm's 70 bases need about 0.2 s of the thread, and get a third of it. Moving them out too would bring the sum to about 0.55 s there. It was not built, since a base reads the state and asks git between its steps.
 
-**A chain that was never merged starts 59 to 89 builds a second, against 100.** Its merges are in series. Each reads four trees from git, one after another, and git must merge a file for one in five.
-Together those were about half of the other process's time in a flood. Only a flood meets this now, since a new leader has rehearsed.
+**A chain that was never merged starts 89 to 107 builds a second, or 35 to 72 with `--undeclared`, against 100.** Its merges are in series. Each reads four trees from git, one after another, and git must merge a file for one in five.
+Together those were about half of the other process's time in a flood. Reading the trees of 16 changes together gained nothing: 98 against 107 a second, and 6.3 s for a cold leader either way. Only a flood meets this now, since a new leader has rehearsed.
 
 ## Sizes
 
