@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -19,7 +20,7 @@ async def held_after(error):
     async def run():
         raise error
 
-    node = Node("w", None, Tether())
+    node = Node("w", SimpleNamespace(dir=Path("/no/such/folder")), Tether())
     node._held = Held(build=1, shard=0, tree="t", job_digest="j", epoch=1)
     shard = SimpleNamespace(run=run, ship_log=lambda: asyncio.sleep(0), log=SimpleNamespace(close=int))
     shard.was_signalled = shard.catches_sigterm = False
