@@ -115,12 +115,30 @@ def test_partners():
 
 def test_dispatch():
     output = run("dispatch", "--workload=smoke", "--ahead=20", "--undeclared", BEHIND=3, BURST=3)
-    assert output.count("builds/s") == 6
+    assert output.count("builds/s") == 8
 
 
 def test_real_day(three_changes):
     figures = json.loads(run("real_day", three_changes, "--branches=5", "--speed=60"))
     assert figures["merged"] == 3 and figures["sim_p50"] > 0
+
+
+def test_separate_hosts(three_changes, tmp_path):
+    # The hosts' ports are fixed, so they get a network of their own, and end with it.
+    script = """ip link set lo up; python=$0 workload=$1 out=$2
+        hosts() { "$python" -m benchmarks.separate_hosts "$@"; }
+        hosts plan "$out/day" "$workload" --speed 60 --machines 2 --driver 127.0.0.1 \\
+            --gates 127.0.0.2,127.0.0.3,127.0.0.4 --cells 127.0.0.2 --workers 127.0.0.3
+        for n in 2 3 4; do hosts serve "$out/day" 127.0.0.$n --data "$out/$n" --out "$out/$n" & done
+        hosts play "$out/day" --data "$out/1" --out "$out/evidence"
+    """
+    apart = ["unshare", "-Urn", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", script]
+    output = subprocess.check_output([*apart, sys.executable, three_changes, tmp_path], cwd=ROOT)
+    assert json.loads(output)["merged"] == 3
+
+
+def test_tails():
+    assert "minutes of the tail" in run("benchmarks.tails", "smoke", "--seeds=1", "--jobs=1")
 
 
 def test_real_history(tmp_path):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tests.coordinator.rig import Site, until
 from tollgate.api.schemas import BuildView, CheckReceipt, CheckReport
 from tollgate.base.config import Ci
+from tollgate.base.errors import NotFound
 
 FOLDER = "refs/heads/tollgate-ci/"
 
@@ -89,7 +90,11 @@ class FakeCi:
                 seen.add(pushed)
                 if state := self.judge(pushed, self.host.git("ls-tree", "-r", "--name-only", pushed.commit)):
                     for name in self.site.config.ci.checks:
-                        await self.report(pushed, state, name)
+                        try:
+                            await self.report(pushed, state, name)
+                        except NotFound:
+                            # A restore lost its build, so the gate must be about to delete it.
+                            await until(lambda pushed=pushed: pushed not in self.branches())
 
     async def finish(self, *changes: int) -> list[str]:
         """Serves until those have ended, no branch is left, and the audit has passed."""
