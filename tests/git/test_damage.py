@@ -10,7 +10,7 @@ from tests.git.harm import HARMS, SEEDS, damage_all
 from tests.git.rig import LINES
 from tests.pool.pids import descendants_with
 from tollgate.base.errors import Unavailable
-from tollgate.git.command import git
+from tollgate.git.command import git, write_loose
 from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
 
 TRIES = 4
@@ -75,6 +75,18 @@ async def test_a_hole_in_mains_history_refuses_no_approval(host, leader, depth):
         await leader.mirror.inspect([commit], main)
     [found] = await leader.mirror.inspect([commit], await leader.origin.read_main())
     assert found.covers == (commit,)
+
+
+async def test_a_commit_that_damage_shows_as_a_tree_is_fetched_again(host, leader):
+    await leader.origin.read_main()
+    commit, folder = host.change("a"), leader.mirror.maintenance.fetched
+    tree = write_loose(folder, "tree", b"")
+    (folder / "objects" / commit[:2]).mkdir(exist_ok=True)
+    (folder / "objects" / tree[:2] / tree[2:]).replace(folder / "objects" / commit[:2] / commit[2:])
+    with pytest.raises(Unavailable):
+        await leader.mirror.fetch([commit])
+    await leader.land(commit)
+    assert host.tree("main") == host.tree(commit)
 
 
 async def test_damage_that_only_a_new_commit_meets_is_found(host, leader):

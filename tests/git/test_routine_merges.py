@@ -6,6 +6,7 @@ import pytest
 
 from tests.git.rig import LINES
 from tests.pool.pids import descendants_with
+from tollgate.git.command import GitFailed
 from tollgate.git.merge import routine
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import OnlyPlanned
@@ -113,3 +114,18 @@ async def test_a_merge_that_a_landing_has_overtaken_has_no_history_read_again(
     monkeypatch.setattr(leader.mirror.ancestry, "between", None)
     merges = (leader.merged(each, commit, each) for each in (host.first, main.history))
     assert len({each.tree for each in await asyncio.gather(*merges)}) == 2
+
+
+async def test_a_folder_with_another_ones_content_is_not_left_to_git(host, leader, root):
+    # Without main, git makes these, so the other process has seen neither.
+    onto, other = [await leader.merged(host.change(name), host.change("z")) for name in "ab"]
+    asked, found = [
+        (await leader.mirror.git("rev-parse", f"{each.tree}:src")).decode() for each in (onto, other)
+    ]
+    folder, commit = leader.mirror.git_dir / "objects", host.change("c")
+    (folder / found[:2] / found[2:40]).replace(folder / asked[:2] / asked[2:40])
+    before = leader.merger.by_git
+    with pytest.raises(GitFailed):
+        await leader.merger.merge(onto, commit, host.first)
+    assert leader.merger.by_git == before
+    assert leader.mirror.objects.suspect

@@ -228,6 +228,7 @@ LISTED = {
     ],
     "git/merge/merger.py": [
         ("a future without main may hold any commit", "shared if main else None", "shared"),
+        ("git is given no tree that failed its hash", "if plan.damage:", "if False:"),
         ("a lost tree is no empty one", "await self._mirror.require_tree(side)", "pass"),
         ("a saved merge outlasts a sweep", "self._saved.add(merged)", "pass"),
         (

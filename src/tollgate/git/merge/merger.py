@@ -45,6 +45,7 @@ class Planned:
     conflict: Conflicted | None = None
     # As in an `Outcome`.
     files: tuple[FileMerge, ...] = ()
+    damage: str = ""
 
 
 class OnlyPlanned(Exception):
@@ -112,7 +113,7 @@ class Merger:
             self._check(future := each.future)
             future.tree, each.is_saved, each.files = outcome.tree, outcome.is_saved, outcome.files
             if not outcome.tree:
-                each.conflict = self._conflicts.get(outcome.files)
+                each.conflict, each.damage = self._conflicts.get(outcome.files), outcome.damage
                 continue
             self.by_git += bool(outcome.files)
             # Those of `onto` may have become fewer.
@@ -151,6 +152,9 @@ class Merger:
                 await self.make([plan], [plan])
             if plan.is_saved or plan.conflict:
                 return plan.conflict or plan.future
+            if plan.damage:
+                self._objects.suspect = plan.damage
+                raise GitFailed(f"the mirror can't be read: {plan.damage}")
             bases = [plan.base]
         elif squashes.is_history(history):
             bases = await squashes.stand_ins(await squashes.merge_bases(commit, heads, history), history)

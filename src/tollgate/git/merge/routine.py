@@ -17,7 +17,7 @@ from typing import NamedTuple
 from tollgate.git.command import GitFailed, read_loose, write_loose, write_stand_in
 from tollgate.git.merge.in_memory import ATTRIBUTES, REMEMBERED, Drafts, FileMerge, NeedsGit, TrivialMerges
 from tollgate.git.merge.merge_process import MergeProcess
-from tollgate.git.reader import TreeReader
+from tollgate.git.reader import TreeReader, WrongContent
 from tollgate.git.trees import differences
 
 # It then leaves the other steps, since a more urgent one may be waiting.
@@ -48,6 +48,8 @@ class Outcome(NamedTuple):
     alters_attributes: bool = False
     # Those that had to go to git, if nothing else stood in the way.
     files: tuple[FileMerge, ...] = ()
+    # Why one of its trees could not be read. Git checks no hash, so it must not be given that merge.
+    damage: str = ""
 
 
 @dataclass
@@ -64,7 +66,7 @@ class RoutineMerges:
         self._git: MergeProcess | None = None
         # Two futures differ in few directories, so most of what a merge gives is on disk already.
         self._written: set[bytes] = set()
-        self._sweeps = 0
+        self._sweeps, self._damage = 0, dict[Step, str]()
         self._alters_attributes = lru_cache(REMEMBERED)(partial(differ_in_attributes, self._reader.read_tree))
 
     async def run(self, steps: Sequence[Step], sweeps: int) -> list[Outcome]:
@@ -72,6 +74,7 @@ class RoutineMerges:
         if sweeps != self._sweeps:
             self._sweeps, self._written = sweeps, set()
         self._reader.renew()
+        self._damage.clear()
         made, files = dict[int, _Future](), dict[int, list[FileMerge]]()
         stop_at = time.monotonic() + RUN_SECONDS
         for number, step in enumerate(steps):
@@ -88,7 +91,7 @@ class RoutineMerges:
 
     def _outcome(self, step: Step, made: _Future | None, files: list[FileMerge]) -> Outcome:
         if not made:
-            return Outcome(files=(*files,))
+            return Outcome(files=(*files,), damage=self._damage.get(step, ""))
         alters = self._alters_attributes(step.base_tree, step.tree)
         return Outcome(made.tree.hex(), not made.drafts, alters, (*files,))
 
@@ -105,6 +108,8 @@ class RoutineMerges:
             if files and onto.work_tree and (tree := await self._by_git(onto, step, onto.work_tree)):
                 self._trivial.learn(files, tree, lambda id: read_loose(self._git_dir, "blob", id))
                 return _Future(tree, work_tree)
+        except WrongContent as error:
+            self._damage[step] = str(error)
         except (GitFailed, OSError):
             pass
         except Exception:

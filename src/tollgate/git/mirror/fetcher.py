@@ -20,6 +20,7 @@ from tollgate.runtime.tasks import race
 
 ARRIVAL_POLL_SECONDS = 0.005
 MOST_FETCHED_AT_ONCE = 500
+MOST_HASHED_BYTES = 2**25
 MOST_FETCHES = 16
 # A fetch of several commits that takes this long, and twice as long as usual, is made again in parts.
 LEAST_WAIT_SECONDS = 0.25
@@ -190,6 +191,9 @@ class Fetcher:
             self._seen_in.clear()
         if (kind := self._from_origin.kind(id)) == "commit":
             self._seen_in[id] = self._maintenance.generation
+        elif kind and self._from_origin.size_of(bytes.fromhex(id)) <= MOST_HASHED_BYTES:
+            # A damaged index may lead to another object. This then raises, and has the mirror checked.
+            self._from_origin.read(bytes.fromhex(id))
         return kind
 
     @contextlib.contextmanager
