@@ -84,7 +84,7 @@ The old figures are from [the ladder's entry](ladder.md#results), on other seeds
 | `target` | 142, 172 | 1.44 (1.81), and 1.54 for the p50 | Unfinished | 1.3 at 1.9 runs | 2.24 |
 
 The last three rows were played before a few small later fixes. `field` was played twice, and its worst day was 1.81 before a fault that seed 1 had shown was mended.
-Played again at d68253c0 over ten seeds, with the lab's own generator, `field` gave 62 and 81 minutes, or 1.15 (1.33). Why that differs so much from the six days above was not traced.
+The row for `field` is from before that work ended. The days are the same: those six give 97 minutes at b28499ce, 90 at e0374de8, and 83, or 1.15 (1.33), at a286db2b. Ten seeds then give 81.
 No good change was failed on any of these days. With 10,000 queued on 20,000 workers and a change of leader, the longest step took 92 ms (`python -m benchmarks.policies passes --workers 20000`).
 
 | Backlog, by `python -m benchmarks.backlog` | Seeds | Verdicts an hour |
@@ -96,7 +96,7 @@ No good change was failed on any of these days. With 10,000 queued on 20,000 wor
 ## What it costs, and what is left
 
 - **It is shorter, but has as many numbers.** It has 2,650 lines against 3,600. `Tuning` has 21 fields against 120, but about 100 more constants sit beside the code that uses them.
-- **`field` is a little slower.** Its tail is a late pair that other breaks hide from the surveys, or a late failure of a change that only needed another. The old policy built both futures of a doubtful change, and this one only keeps builds that already run. The same pairs showed late on `agents-fixed`. Probes that ask the job for the failing test alone were not tried.
+- **`field` was a little slower,** for late pairs and changes that only needed another. The same pairs showed late on `agents-fixed`. [Late doubts](late-doubts.md) has the causes, and what mended them.
 - **On `target`, each late event restarts thousands of changes.** A withdrawal may come 90 minutes after its approval, and once waits pass that, such withdrawals keep them above 125 minutes. Each also restarts the hour that a hang behind it must run. That was traced on seeds 1 to 4. Ladders with their controls and deciding builds cost 0.56 runs a change there, and probes 0.38.
 - **The backlog's rate** counts from its arrival to its last verdict, so it includes the first run, in which nothing can end. Its miss was not traced.
 - **Hunts are weighed one at a time,** each beside [one second defect](#a-second-defect). Three culprits whose failures look alike may still pass for a bystander.

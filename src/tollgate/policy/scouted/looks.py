@@ -92,7 +92,7 @@ class Looks:
     def send(self, round: Round, kind: int) -> Iterator[int]:
         line, tuning, wanting, now = self._line, round.tuning, self._wanting[kind], round.planner.now
         for entry in line.queued(self._fronts[kind], round.horizon):
-            if len(wanting) >= MOST_WANTING or (kind == SURVEY and entry.masks > tuning.survey_masks):
+            if len(wanting) >= MOST_WANTING or (kind == SURVEY and entry.masks > round.survey_masks):
                 break
             self._fronts[kind] = entry.column + 1
             wanting.setdefault(entry, now if kind == SURVEY else min(now, entry.change.approved_at))
@@ -104,7 +104,7 @@ class Looks:
             if (
                 kind == SURVEY
                 and entry.queued
-                and (entry.masks > tuning.survey_masks or not line.laid(entry))
+                and (entry.masks > round.survey_masks or not line.laid(entry))
             ):
                 break
             shards = self._untested(round, entry, kind)

@@ -78,7 +78,7 @@ class Probes:
         due = 0.5
         for entry, weight in weights.items():
             count, due = divmod(due + min(most, scale * weight), 1)
-            is_clear = entry.masks <= 2 * tuning.survey_masks + finding.pattern.stops
+            is_clear = entry.masks <= 2 * round.survey_masks + finding.pattern.stops
             # If an answer takes most of a run, there is no time to ask one question after the other.
             both = not is_quick and doubts[entry] > WORTH_A_HUNT and finding.paired < 0.9 and not is_located
             for place in (True, False) if both else (in_place,):

@@ -30,6 +30,10 @@ class Round:
     horizon: int
 
     @cached_property
+    def survey_masks(self) -> float:
+        return self.tuning.blind_survey_masks if self.job.is_blind else self.tuning.survey_masks
+
+    @cached_property
     def stoppers(self) -> dict[int, int]:
         """By shard, as bits: the changes that are known to stop it."""
         stoppers: dict[int, int] = {}

@@ -15,6 +15,8 @@ class Tuning:
     # Looks. A mask is a hidden defect that will stop a given shard. With so few ahead, a change is surveyed
     # where it stands, and with fewer still it needs no first look on main.
     survey_masks: float = 1.0
+    # Without test names, a survey that meets a mask also misleads blame.
+    blind_survey_masks: float = 0.6
     only_look_masks: float = 0.15
     # For a first look and a survey: how long changes are gathered, and the largest batch.
     gather: tuple[float, float] = (0.05, 0.1)
