@@ -60,3 +60,26 @@ Two ideas were not built:
 
 The lab's `field`, `field-opaque`, `real`, `real-going`, `agents-fixed`, `spot`, `hard` and `mixed` have the same events as those of the outside generator that they follow, on each of three seeds.
 `agents` and `outages` draw other times for their faults and pushes. `peak` and `quiet` have the same recipe and other draws, so `peak` was also played from that generator's files below.
+
+## Results
+
+These are medians over seeds 9501 to 9510, which nothing was tuned on, with the worst day in brackets. All days came from the outside generator's files. The code was 600bed52 with the later surveys of the last row above, and the job declares `runs_all_tests`.
+The command is `python -m benchmarks.policies table DAY --seeds 9501-9510 --files DIR`. The first column is from [the rebuilt policy](hunts.md#results), on other seeds, and the gain includes that of [cheaper proofs](cost-of-a-proof.md). No good change failed.
+
+| Day | p99 ÷ floor before | Now | Aim | p50 ÷ floor | Runs per change |
+| --- | --- | --- | --- | --- | --- |
+| `field` | 1.15 (1.33) | 1.12 (1.38) | 1.12 (1.5) | 1.16 | 2.20 |
+| `real` | 1.23 (1.37) | 1.13 (1.20) | 1.12 (1.5) | 1.17 | 2.19 |
+| `real-going` | 1.14 (1.19) | 1.04 (1.23) | 1.12 (1.5) | 1.16 | 2.18 |
+| `peak` | 1.27 (1.83) | 1.14 (1.28) | 1.12 (1.5) | 1.18 | 2.32 |
+| `field-opaque` | 1.73 (2.38) | 1.71 (2.18) | 1.4 (2) | 1.18 | 2.86 |
+| `agents-fixed` | 1.62 (1.92) | 1.30 (2.26) | 1.4 (2) | 1.25 | 1.79 |
+
+## What is left
+
+These causes were traced on the seeds of tuning.
+
+- **`peak`** is at the roofline above. Only a shorter margin in the ladder would lower it.
+- **On `field` and `real`,** the largest causes are a withdrawal after 50 to 90 minutes, by when the floor has landed that change, and a proof of 60 to 90 minutes on about one day in five. Those proofs had two defects in one shard, no witness once approvals had stopped, or controls that straggled.
+- **On `field-opaque`** the median wait fell from 102 minutes to 81, but the p99 misses. On seeds 1 to 7 it was 1.95 before this work. About one pair a day hides behind another in the same shard, or is laid at a neighbour's door, and so takes a third run to find.
+- **The worst day of `agents-fixed`** misses its aim, and was not traced. The worst of seeds 1 to 7 was 1.50.

@@ -9,7 +9,7 @@ from tests.policy.test_blame import Lab
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
 from tollgate.core.model import Change
-from tollgate.policy.scouted import looks
+from tollgate.policy.scouted import looks, policy
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.looks import SURVEY, WHY
 from tollgate.policy.scouted.relatives import RELATED, Relatives
@@ -85,3 +85,19 @@ def test_surveys_go_round_the_changes_of_which_one_stops_a_shard(vague_looks):
     assert 251 in doubted and max(map(play.chance, doubted)) < 0.8
     surveys = (set(play.state.members(each)) for each in play.builds if each.why == WHY[SURVEY] and each.live)
     assert set().union(*(each for each in surveys if not each & doubted)) >= set(range(260, 390))
+
+
+def test_stages_that_disagree_about_a_build_cannot_spin(monkeypatch):
+    rounds = []
+
+    def cancel_all(round):
+        rounds.append(round)
+        assert len(rounds) < 1000
+        for build in round.planner.state.live():
+            round.planner.cancel(build, "another stage does not want it")
+
+    monkeypatch.setattr(policy, "make_way", cancel_all)
+    play = Play(changes(1, RUN)).until(5 / RUN)
+    assert len(play.chain_builds()) > 1
+    monkeypatch.undo()
+    assert play.to_the_end().merged == 1

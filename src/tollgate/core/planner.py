@@ -246,7 +246,8 @@ class Planner:
             ladders.open(suspect, leads, priority, base)
         if ladders.serves(suspect):
             return trial_of(state, suspect, failed).needs(base, self.now)
-        builds = int(failures < PROMPT_TRIES and not any(each.live for each in tries))
+        is_worth_a_try = failures < PROMPT_TRIES or any(each.state == "passed" for each in tries)
+        builds = int(is_worth_a_try and not any(each.live for each in tries))
         # A control tells early whether main is red.
         own = controls.of(state, suspect) if failures and suspect.parent == state.root_id else None
         wanted = own is not None and not any(each.state == "passed" for each in own)

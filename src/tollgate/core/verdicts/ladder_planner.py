@@ -101,7 +101,10 @@ class LadderPlanner:
             return
         only = (shard,) if shard is not None and 0 <= shard < self._shards else ()
         also = debts.to_blame(state, suspect, base.depth)
-        self._begin(suspect, Setup(base=base, also=also, only=only, firsts=firsts, priority=priority))
+        setup = Setup(base=base, also=also, only=only, firsts=firsts, priority=priority)
+        # It would end at once, and the head's would then open again without end.
+        if not ladder_trial.has_passed(state, suspect, Ladder(setup=setup, opened_at=0, opened_index=0)):
+            self._begin(suspect, setup)
 
     def open_short(
         self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base, *, thorough: bool

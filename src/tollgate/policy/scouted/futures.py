@@ -15,6 +15,8 @@ from tollgate.policy.scouted.round import Round
 
 WHY = "A change ahead is in doubt, and this build is for another outcome"
 COPIES = 2
+# In runs: how long a suspect is left alone once its build has been cancelled.
+RESTS = 0.2
 # Beside reading one build.
 WORK_OF_A_SUSPECT = 150
 
@@ -80,11 +82,7 @@ def _step(round: Round, future: Future, entry: Entry, *, may_fork: bool) -> Iter
             yield Future(tip if fails else candidate, outlook)
         elif fails:
             _build(round, tip, COPIES)
-            # Controls that `cut` has cancelled would only be cancelled again.
-            if not any(
-                each.subject == entry.change.id and each.purpose == "control" and each.state == "cancelled"
-                for each in planner.state.builds_of(tip)
-            ):
+            if not _was_cut(round, tip, candidate):
                 planner.suspect(
                     candidate, planner.state.position(entry.change), 1, verdicts.leads(round, entry)
                 )
@@ -94,6 +92,16 @@ def _step(round: Round, future: Future, entry: Entry, *, may_fork: bool) -> Iter
             if uncarried >= planner.max_carry // COPIES:
                 _build(round, candidate, 1)
             yield Future(candidate, outlook, uncarried)
+
+
+def _was_cut(round: Round, ahead: Candidate, suspect: Candidate) -> bool:
+    """What `cut` has cancelled would only be cancelled again."""
+    state, lately = round.planner.state, round.planner.now - RESTS * round.job.run
+    controls = (
+        each for each in state.builds_of(ahead) if (each.subject, each.purpose) == (suspect.change, "control")
+    )
+    own = (each for each in state.chain_builds(suspect) if (each.ended_at or 0) > lately)
+    return any(each.state == "cancelled" for each in (*controls, *own))
 
 
 def _build(round: Round, candidate: Candidate, copies: int) -> None:

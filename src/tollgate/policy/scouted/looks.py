@@ -101,11 +101,7 @@ class Looks:
             yield 2
         batches: dict[Shards, list[Entry]] = {}
         for entry in sorted(wanting, key=lambda each: each.column):
-            if (
-                kind == SURVEY
-                and entry.queued
-                and (entry.masks > round.survey_masks or not line.laid(entry))
-            ):
+            if kind == SURVEY and entry.queued and (entry.masks > round.survey_masks or not line.laid(entry)):
                 break
             shards = self._untested(round, entry, kind)
             if shards is None:

@@ -74,7 +74,8 @@ class Scouted:
         self._failed: list[Build] = []
         self._depth = state.root.depth if state.main else 0
         self._planned_at = self._heard_until = self._deaf_until = -math.inf
-        self._has_news = True
+        # Since the last round: something has happened, and a build has been cancelled.
+        self._has_news, self._has_cancelled = True, False
 
     @property
     def window(self) -> int:
@@ -107,7 +108,11 @@ class Scouted:
             self._has_news |= self.line.cursor < self.line.end
             return
         self._learner.note(record, self._straggling)
-        self._has_news |= not isinstance(record, r.Learned | r.Archived | r.Prioritized)
+        # If that began a round, one stage could plan a build and another cancel it without end.
+        if isinstance(record, r.BuildEnded) and record.state == "cancelled":
+            self._has_cancelled = True
+        else:
+            self._has_news |= not isinstance(record, r.Learned | r.Archived | r.Prioritized)
         match record:
             case r.SymptomSeen():
                 self._unread[record.build] = None
@@ -145,7 +150,8 @@ class Scouted:
         if self._work:
             self._work = None
             self._end_front(planner)
-        return max(now, self._planned_at + self._pause) if state.live_builds or self._has_news else None
+        is_idle = not (state.live_builds or self._has_news or self._has_cancelled)
+        return None if is_idle else max(now, self._planned_at + self._pause)
 
     @property
     def _pause(self) -> float:
@@ -167,7 +173,7 @@ class Scouted:
     def _plan_round(self, planner: Planner) -> Iterator[int]:
         """Yields the work done. The state may move on at each yield."""
         line, tuning, now, since = self.line, self._tuning, planner.now, self._planned_at
-        self._has_news, self._planned_at = False, now
+        self._has_news, self._has_cancelled, self._planned_at = False, False, now
         job = Job(self.traits, self._shards, self._first_guess(now))
         yield from self._read(job)
         is_deaf = self._listen(job, now, since)
