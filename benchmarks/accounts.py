@@ -1,4 +1,4 @@
-"""Says where a simulated day's worker time goes, and how many merges it takes.
+"""Says where a simulated day's worker time goes, and how many merges it takes. See journal/deep-queues.md.
 
 python -m benchmarks.accounts target --seeds 1-4
 """

@@ -98,5 +98,5 @@ No good change was failed on any of these days. With 10,000 queued on 20,000 wor
 - **It is shorter, but has as many numbers.** It has 2,650 lines against 3,600. `Tuning` has 21 fields against 120, but about 100 more constants sit beside the code that uses them.
 - **`field` was a little slower,** for late pairs and changes that only needed another. The same pairs showed late on `agents-fixed`. [Late doubts](late-doubts.md) has the causes, and what mended them.
 - **On `target`, each late event restarts thousands of changes.** A withdrawal may come 90 minutes after its approval, and once waits pass that, such withdrawals keep them above 125 minutes. Each also restarts the hour that a hang behind it must run. That was traced on seeds 1 to 4. Ladders with their controls and deciding builds cost 0.56 runs a change there, and probes 0.38.
-- **The backlog's rate** counts from its arrival to its last verdict, so it includes the first run, in which nothing can end. Its miss was not traced.
+- **The backlog's rate** counts from its arrival to its last verdict, so it includes the first run, in which nothing can end. Its miss, and `target`'s, were [traced later](deep-queues.md).
 - **Hunts are weighed one at a time,** each beside [one second defect](#a-second-defect). Three culprits whose failures look alike may still pass for a bystander.
