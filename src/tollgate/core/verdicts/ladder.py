@@ -78,9 +78,12 @@ class Evidence:
             return "sentries_failed"
         if len(self.failures) >= self.failures_needed and (cited := self._order()):
             return cited
-        others = [
-            each for each in self.with_it if (each.state == "failed" or each.silent_index) and not told(each)
-        ]
+        # After a setback, a silence may be known to end in the failed test.
+        may_hang = not self.ladder.setbacks
+        troubled = (
+            each for each in self.with_it if each.state == "failed" or (may_hang and each.silent_index)
+        )
+        others = [each for each in troubled if not told(each)]
         others = self.without_outages(others)
         return "mistaken" if len(others) > len(self.failures) and is_a_defect(others, self.run) else None
 

@@ -52,7 +52,8 @@ def outlasts_red_main(state: State, suspect: Candidate) -> bool:
 def has_passed(state: State, suspect: Candidate, ladder: Ladder) -> bool:
     """Whether a chain build has passed all its tests, though it may take a wider diff to land the change."""
     passed = (each for each in state.chain_builds(suspect) if each.state == "passed")
-    return any(_runs_its_tests(state, each, ladder) or state.can_land(each, suspect) for each in passed)
+    later = (each for each in passed if each.ended_index > ladder.opened_index)
+    return bool(state.passed(suspect)) or any(_runs_its_tests(state, each, ladder) for each in later)
 
 
 def _runs_its_tests(state: State, control: Build, ladder: Ladder) -> bool:

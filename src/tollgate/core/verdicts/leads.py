@@ -32,10 +32,14 @@ def own_leads(state: State, suspect: Candidate) -> list[Lead]:
     """From the failures of this very tree: what most of them agree on, or else any failure."""
     builds = (each for each in state.builds_of(suspect) if each.kind != "main" and not each.excused)
     troubled = (each for each in builds if (each.told_of("") or each.told_of(HUNG)) and not each.focus)
-    failed = [each for each in troubled if not controls.was_only_slow(state, each)][-RECENT_FAILURES:]
-    hung = [each for each in failed if each.told_of(HUNG)]
+    failed = [each for each in troubled if not controls.was_only_slow(state, each)]
+    # A tree may both hang and fail a test. The verdict must be for whichever ends its chain builds.
+    ended = [each for each in failed if (each.kind, each.purpose, each.state) == ("chain", "queue", "failed")]
+    was_mistaken = suspect.id in state.ladders and state.ladders[suspect.id].setback == "mistaken"
+    failed = (ended if was_mistaken and len(ended) > 1 else failed)[-RECENT_FAILURES:]
+    hung = [each for each in failed if each.told_of(HUNG) and each.reason != "tests"]
     # Those that name nothing may have met an outage.
-    if len(hung) > sum(bool(each.named_at) for each in failed if not each.silent_index):
+    if len(hung) > sum(bool(each.named_at) for each in failed if each not in hung):
         return [Lead(each, HUNG) for each in hung]
     tests = Counter(test for each in failed for test in each.named_at)
     named = sum(bool(each.named_at) for each in failed)

@@ -61,7 +61,8 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     # A control that flakes alike calls for more failures, and late ones would take another run.
     reserve = MORE_PER_FAILED_CONTROL * (may_flake and is_late)
     if not evidence.with_it:
-        return Starts(at_first + reserve, 0, now + step)
+        # With witnesses, twelve failures must not all come from one moment. The rungs then bring the reserve.
+        return Starts(at_first + reserve * (not has_witnesses), 0, now + step)
 
     sentry_at = _next(evidence.sentries or evidence.with_it[:1], step, now)
     rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)

@@ -10,6 +10,8 @@ MAKE_WAY_AFTER = 0.25
 # Within this share of a run of its end, a build costs little more, and is about to tell blame much.
 NEARLY_DONE = 0.25
 GRACE = 0.1
+# Of one tree, within a run.
+MOST_CANCELLED = 30
 
 
 def cut(round: Round, condemned: dict[int, float]) -> Generator[int, None, list[Build]]:
@@ -75,10 +77,20 @@ def cut(round: Round, condemned: dict[int, float]) -> Generator[int, None, list[
         # Blame may waver for a round, and a build that is cancelled by mistake costs all its time.
         if 0 <= planner.now - since < GRACE * (since - (build.began_at or since)) and not ahead & sure:
             continue
+        if _keeps_coming_back(round, build):
+            continue
         planner.cancel(build, why.format(line.columns[evidence.first + bits.bit_length() - 1].change.id))
         cancelled.append(build)
         yield 5
     return cancelled
+
+
+def _keeps_coming_back(round: Round, build: Build) -> bool:
+    """The core replaces what a proof needs at once, so cancelling that again and again would never end."""
+    state, since = round.planner.state, round.planner.now - round.job.run
+    own = state.builds_of(state.candidates[build.candidate])
+    lately = (each for each in own if each.state == "cancelled" and each.planned_at >= since)
+    return sum((each.ended_at or 0) <= build.planned_at for each in lately) >= MOST_CANCELLED
 
 
 def make_way(round: Round) -> None:
