@@ -58,8 +58,8 @@ With `--alone`, main has all the approvals and the first four faults. The two ra
 No worker began a shard while it ran another, in 17,074 starts, and no good change failed. The two sides have different changes, and each p99 rests on about three of them, so these ratios show only that the difference is small.
 No build had to be given up on these days, so only tests cover that.
 
-One earlier pair at 350 an hour on 3,000 workers (seed 1, speed 40) missed the target: 119.6 against 76.3, also with no breach. Those two ran at different times, the first beside other tests.
-In it main's builds waited up to minutes for their merges while workers were free, which points to a starved leader and not to sharing. It was not repeated on a quiet machine.
+**At the default size, 350 an hour on 3,000 workers, the target of 1.1 was missed twice** (seed 1, speed 40): 119.6 against 76.3 when run one after the other, and 124.2 against 87.0 side by side. There was no breach.
+The machine's load was 75 to 85. In the first, main's builds waited up to minutes for their merges while workers were free, which points to a starved leader and not to sharing. That is unproven until it is repeated on a quiet machine.
 
 `python benchmarks/gates.py idle` compares 2 gates with 16, on three coordinators, six cells and 3,000 workers.
 
