@@ -81,6 +81,7 @@ These are medians over seeds 9501 to 9506, which nothing was tuned on, with the 
 | --- | --- | --- | --- | --- | --- |
 | `target`, before | 142, 172 | 1.54 | 1.44 (1.81) | 2.24 | 47, on seeds 1-5 |
 | `target`, at ce0458f8 | 94, 125 | 1.24 (1.53) | 1.19 (1.30) | 1.79 (2.12) | 46 |
+| `target`, at 6183d54c | 101, 127 | 1.25 (1.65) | 1.18 (1.38) | 1.76 (1.92) | 45 |
 | `agents`, before | 94, 136 | | 1.14 (1.62) | 2.27 | 30, on seeds 1-4 |
 | `agents`, at ce0458f8 | 71, 105 | 1.08 (1.19) | 1.03 (1.39) | 1.94 (2.00) | 30 |
 | `field` under `squash`, at ce0458f8 | 68, 98 | 1.29 | 1.39 (1.47) | 2.83 | |
