@@ -95,5 +95,5 @@ The undeclared day is at its roofline, but its median wait is also 1.47 times th
 ## Wrong guesses
 
 - **Shuffled tests were first told by a build that had outlived the usual moment.** That is just what a good change does under a flapping service, and it then got more chances to fail. The rate doubled, to 2,000 in a million for a quicker tree. Only the times of failures tell now.
-- **Rungs beyond the twelfth failure looked needless.** Where a job names nothing and fails at its end, they had covered for a flaked control. Without them 5% of the ladders on `field-opaque` took over 72 minutes, and with four spares 44.
+- **Rungs beyond the twelfth failure looked needless.** Where a job names nothing and fails at its end, they had covered for a flaked control. Without them 5% of the ladders on `field-opaque` took over 72 minutes, and with four spares 44. With witnesses those spares were [unsafe at the start](wrong-verdicts.md#the-bar-row-by-row), so they come as rungs. The wait of that form was not measured.
 - **No whole control at all under the declaration** was argued and not built. A red main, its fix in the queue and a test that changes shards would together fail a good change.

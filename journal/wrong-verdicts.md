@@ -10,7 +10,38 @@ An outside study had modelled these rates with rules restated in numpy. A restat
 
     python -m benchmarks.wrong_verdicts --group failures --queue quiet --seconds 30
 
-## Result
+## The bar, row by row
+
+These rates are of the rule [with shared controls and sentries](cost-of-a-proof.md), in a busy queue. Brackets hold the upper bound with 95% confidence. With `--rule in-turn` first, the benchmark says of each cell whether its upper bound is under the bar that the lower bound in turn sets. The rule grew stricter between runs, and not every cell was played again. Later sections are of the first ladder.
+
+| World, with `--named` | In turn | Default | Declared | Short runs, small pool | Large pool |
+| --- | --- | --- | --- | --- | --- |
+| flapping | 1,400 | 0 (20) | 13 (42) | 1,090 (1,570), unproved | 0 (20) |
+| flapping, 10 min slower | 26,000 | 570 (690) | 1,700 (2,100), unproved | 10,000 (17,000) | 0 (21) |
+| flapping, 10 min quicker | 28,000 | 870 (1,100) | 1,400 (1,700) | 7,500 (13,000) | 0 (20) |
+| flaky 5% | 23 | 0 | 0 | 11 (22) | 0 |
+| flaky 25% | 1,100 | 0 | 0 | 540 (690) | 0 |
+| flaky 50% | 1,800 | 0 | 2 (3) | 830 (1,400) | 0 |
+| the same, and a short control lacks the test | 1,800 | 71 (197), unproved | 11 (34) | 1,340 (1,560), at the bar | 6 (15) |
+| a known flake | 0 | 0 | 0 | 1 | 0 |
+| one sick machine of three | 3,500 | 0 | 3 (10) | 2,300 (3,400), unproved | 0 |
+
+A large pool's short runs under flapping are of the short ladder alone. One estimate is above the bar: flapping, with a change that makes the test [need others](short-runs.md#failures-in-place), gives 2,000 in a small pool against 1,300. Their bounds overlap.
+
+- **Outages, by default:** none of 31 worlds gave a wrong verdict. The bound is 20 in 27 of them, and at most 30 in the rest.
+- **One outage, declared:** 18 of 20 worlds gave none. Four of those have bounds of 69 to 128, and the rest 20. The other two gave 3 (14) and 9 (22).
+- **Those two had first missed, with 27 and 33.** Spare rungs crowded enough failures into one outage, and an early witness could overtake a first failure that straggled. Such a witness no longer counts, and a ladder in doubt gets no spares.
+- **Two causes, declared:** four spares among the first builds let all twelve failures come from one moment. Six worlds with an offset of 10 or 20 minutes then gave 47 to 670. With the spares spread over the rungs, the two that were played again gave 0 (60 and 88).
+- **The three worlds that are doomed in set-up stay open,** at 8,000 to 37,000 before that last fix. Until a later sentry ends, no build can show such an outage, so only waiting closes them.
+
+| No witnesses for | Day | p99 ÷ floor | p50 ÷ floor |
+| --- | --- | --- | --- |
+| any failure after 0.8 run | `field`, four seeds | 1.16, then 1.45 | 1.15, then 1.21 |
+| such a failure that names no test (`experiments/no-late-witnesses.patch`) | `field-opaque`, six seeds | 1.78, then 1.99 | 1.35, then 1.71 |
+
+The first gives up the declaration's whole gain, which leaving it off does too. The second would still fail a job that names its tests only at its end. Neither was taken.
+
+## The first ladder's result
 
 - **Default settings: no world was seen to miss the bar.** The 31 worlds of one or two outages that fail jobs gave no wrong verdict. In a busy queue the samples bound 21 of them by 20, and the rest by 36. In a quiet queue the bounds reach 124. Hangs and traps have smaller samples, so there the bar is not proved.
 - **Flapping, flakes and a sick machine fall at least tenfold**, wherever the rate in turn is above 10. That is by the estimates, not all by their bounds. The least fall among failures is 28-fold, for flapping with a quicker tree. A known flake is about 0 under both proofs.

@@ -35,3 +35,11 @@ The same work found three older bugs.
 ## Later, in pools of 40 builds
 
 Storms of 89 seeds under three policies found two more. A gate that had seen no chain build pass took a run to last four times a hung build, and stood idle for eight minutes between rungs. A passed control now ends that guess. And a clock that went back taught `scouted` a negative share of lost builds, on which it crashed. `test_they_hold_in_the_smallest_pool_that_has_ladders` plays both seeds.
+
+An independent, model-run tester then played small drawn days, and found three ways to hold the queue for ever.
+
+- A change both hung one test and failed another. Its ladder opened on the silence, was mistaken, and opened on the silence again. The next one now follows whatever ended the chain builds (`tests/policy/test_two_defects.py`).
+- An old pass, whose diff was too narrow to land the change, closed each new ladder as it opened. Only a later pass does now.
+- `scouted` cancelled a proof's builds on a tree that had left its line, and the core replaced them in the same instant. After 30 such in a run, they are left alone. That bounds the waste, and does not settle which of the two is right.
+
+The last two were checked on the tester's days, and have no test of their own.

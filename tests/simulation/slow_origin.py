@@ -45,8 +45,12 @@ class SlowOrigin(LargePool):
         super()._serve_origin()
         if has_happened and not world.state.landing:
             check_foreseen(world.state, foreseen)
-            while not self._calm and chance.random() < 0.6:
+            # Under a hostile policy, nearly all such pushes come after the storm.
+            while chance.random() < (0.3 if self._calm else 0.6):
                 self._crash()
+                if self._calm:
+                    world.hear_workers()
+                    world.report_pool()
                 world.referee.seen["died among a push's records"] += bool(world.recover().confirmed)
 
     def _note(self, record: Record) -> None:
