@@ -65,7 +65,7 @@ These were not timed alone. Each has a test that counts the work.
 
 ## What still misses
 
-**From merge to start, the p99 is 1.1 s on `field` at 120 times its speed, against an aim of 0.5.** That is with `--undeclared`, at a load of 50.
+**From merge to start, the p99 is 1.1 s on `field` at 120 times its speed, against an aim of 0.5.** That is with `--undeclared`, at a load of 50. Seed 9501, at a load of about 70, gave 4.6 s, and 1.3 s for a job that declares `runs_all_tests`. Those two were not traced, and the old code was not run beside them. The table is of the first run.
 
 | Wait | Median, s | Among the slowest 3% |
 | --- | --- | --- |
