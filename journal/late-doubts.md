@@ -75,6 +75,8 @@ The command is `python -m benchmarks.policies table DAY --seeds 9501-9510 --file
 | `field-opaque` | 1.73 (2.38) | 1.71 (2.18) | 1.4 (2) | 1.18 | 2.86 |
 | `agents-fixed` | 1.62 (1.92) | 1.30 (2.26) | 1.4 (2) | 1.25 | 1.79 |
 
+At dcd9d02b, on the first four of those seeds, `spot` gave 0.98 (1.02), `outages` 1.11 (1.45), `hard` 1.17 (1.34) and `agents` 1.14 (1.32). `hard` took 2.56 runs a change, where it had taken 1.97 on other seeds.
+
 ## What is left
 
 These causes were traced on the seeds of tuning.
