@@ -71,3 +71,14 @@ added to a copy of the source timed each turn of the loop, in processor seconds.
 
 The leader kept its term in all of them. In the last two runs that finished, a new one answered 2.3 s after the kill, against 3.5 s before.
 So the aim of 0.1 s is nearly met, but not quite: each task takes a short turn, and several may share one pass of the loop.
+
+The sampler is now part of the benchmark, in `benchmarks/turn_meter`. It times the standbys too. These are single runs, each with the whole cluster on three shared cores. The last three had far more competition for them.
+
+| Code | Turns over 0.1 s | Longest | Outcome |
+| --- | --- | --- | --- |
+| cb025d02 | 3 | 0.125 | Finished with 9,887 queued. All three read and checked every pin at once. The longest turn of another kind took 0.087 s. |
+| 5a32f1c9, which does that in several turns | 0 | 0.087 | Stuck at 3,002 approvals, until the driver's connection timed out |
+| 386a7485 | 5 | 0.112 | The same, at about 3,300 |
+| 386a7485, at 60 approvals a second on 3,000 workers | 20 | 1.6, collecting garbage | Stopped at 7,039 approvals, after nearly five minutes. The next longest turns, of 0.3 to 0.4 s, were piled-up requests and garbage. |
+
+So the aim is not shown to be met. We did not find out whether the later runs stuck for want of cores, or by a change to the code.
