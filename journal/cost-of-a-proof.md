@@ -69,6 +69,8 @@ The limit of 100 builds had been a guess. These are six `field` days with an und
 
 A full pool of 30 loses, so the limit is 40. Those pools pay a tenth to a half more runs, and get the ladder's safety too. Ladders made the 8 builds of [many nameless breaks](bugs/new-proofs-slow-a-small-pool.md) twice as slow.
 
+A job that names no tests keeps the limit of 100. On six days of 50 builds with 8% of changes broken, an independent, model-run tester measured a mean p99 of 207 minutes by ladders, at 4.5 to 7 runs a change. In turn it is 197, at 3.8. Release 0.4.0 took 141, and the code before this work 213, so the rest of that gap is not the proof's. It was not traced. With names, the same days take 117 against 124, at 3.8 runs against 2.5.
+
 ## Hangs
 
 A hang's two timeouts had to begin 0.2 run apart, so that an outage which stuck both would strike two sentries. Now the sentries come twice as often, and 0.05 run is enough while none has gone silent. The verdict comes 62 minutes after the ladder opens, and not 70. The model failed none of 33,500 suspects with a quiet rebuild and one outage.
@@ -89,6 +91,8 @@ These are medians of seeds 9501 to 9510 at commit 832f7048, with the worst day i
 | `quiet` with short runs | 1.13 (1.45) | 1.1 (1.4) | 1.45 |
 | `small`, in minutes | 35 (49) | | 1.51 |
 | `small` with short runs | 36 (70) | 30 | 1.64 |
+
+Played again at 3fd119ed, `outages` gave 1.06 (1.39), and `quiet` 1.25 (1.53) at 2.56 runs.
 
 The undeclared day is at its roofline, but its median wait is also 1.47 times the floor's, against an aim of 1.25. With short runs a proof takes 12 minutes, well within the rebuild behind it, so the rest is the time that blame takes. [Short runs](short-runs.md#failures-in-place) explains `small`.
 

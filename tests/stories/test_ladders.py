@@ -233,6 +233,13 @@ def test_a_pool_of_forty_builds_stops_a_hang_within_one_limit_of_its_ladder(begi
     assert gate.change("B").ended_at - ladder.opened_at < HUNG_AT + RUN / 4
 
 
+@pytest.mark.parametrize("named", [True, False])
+def test_a_pool_of_forty_builds_has_ladders_only_for_named_tests(begin, named):
+    queue_a_break(gate := begin(workers=40 * SHARDS, named=named))
+    gate.finish()
+    assert bool(gate.verdict("B").second_failure) == named
+
+
 def test_a_verdict_comes_though_the_pool_has_shrunk_below_a_ladders_size(gate):
     queue_a_break(gate)
     gate.until_open("B")

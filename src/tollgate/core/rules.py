@@ -27,6 +27,8 @@ from tollgate.core.verdicts.short_trial import trial_of
 
 # A pool that can run so many builds at once fails a change only by a ladder.
 LADDERS_FROM = 40
+# Or so many, if failures name nothing. Blame is then unsure, and wrong suspects would fill a smaller pool.
+NAMELESS_LADDERS_FROM = 100
 
 
 class RuleViolation(Exception):
@@ -211,13 +213,20 @@ class Verdict(NamedTuple):
         return Rejection(change, build.id, note=build.note if build.reason == "conflict" else "")
 
 
+def _affords_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
+    if not LADDERS_FROM <= capacity < NAMELESS_LADDERS_FROM:
+        return capacity >= LADDERS_FROM
+    own = state.builds_of(state.changes.get(suspect.change or 0, suspect))
+    return bool(state.flaky_tests) or any(each.named_at or each.silent_index for each in own)
+
+
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
     """A tree that has had a whole one needs one in any pool: runs in turn would overlook what it showed.
 
     One that fails only with the files of other changes in its diff is tried in turn.
     """
     ladder = state.ladders.get(suspect.id)
-    is_due = capacity >= LADDERS_FROM or bool(ladder and ladder.whole_tries)
+    is_due = _affords_ladder(state, suspect, capacity) or bool(ladder and ladder.whole_tries)
     return is_due and not debts.passes_by_itself(state, suspect)
 
 
