@@ -15,8 +15,14 @@ def test_the_clock_never_stands_still(name, is_declared):
 
     def note(record):
         records_at[record.at] += 1
-        assert records_at[record.at] < 2000
+        assert records_at[record.at] < 600
 
     simulation = Simulation(day, sim_config(day, runs_all_tests=is_declared))
     simulation.on_record = note
     assert simulation.run().clean
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_fifty_builds_whose_job_names_nothing_are_no_slower_than_in_release_0_4_0():
+    day = read_workload(Path(__file__).parent / "days" / "nameless.jsonl")
+    assert Simulation(day, sim_config(day)).run().wait_p99 <= 130
