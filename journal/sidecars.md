@@ -88,3 +88,14 @@ By minute 86 of a cut of `target` with 3,051 approvals, c28f03da had 49 MB in ea
 - A leader has two more processes, of 40 and 90 MB with 4,000 queued. A standby has one.
 - A never-merged chain sends 22 kB a build where git's packs took 11, since only a folder's own earlier version serves as a delta's base. Part of that is the benchmark's, whose folders are all alike. A rebuilt chain still sends 1 to 3 kB.
 - About 60 lines write git's pack format. A test has git index such packs, and compares the indexes byte for byte.
+
+## On a quiet machine
+
+`benchmarks/real_day.py field --seed 9501 --minutes 90 --speed 120` ran three times on each commit, alternately, on 32 idle cores. The later commits also have another policy and proof.
+
+| Job | Commit | Merge to start p99, s | Acknowledgement p99, s | Wait p99, minutes |
+| --- | --- | --- | --- | --- |
+| `runs_all_tests` | c28f03da | 0.57, 0.47, 0.52 | 0.79, 0.92, 0.90 | 82, 83, 78 |
+| | 79b0e5db | 0.39, 0.35, 0.37 | 0.69, 0.69, 0.68 | 76, 79, 78 |
+| Declares nothing | c28f03da | 2.44, 1.78, 1.34 | 1.53, 1.62, 1.63 | 112, 109, 111 |
+| | e8bb96d2 | 1.21, 1.14, 0.90 | 0.85, 0.87, 0.85 | 108, 107, 107 |

@@ -358,3 +358,5 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-second-run-of-a-check](new-second-run-of-a-check.md): A check passed while another run of it had failed, or had yet to end
 - [new-old-builds-hold-later-landings](new-old-builds-hold-later-landings.md): A new policy took old builds to hold later landings
 - [new-damage-that-no-hash-caught](new-damage-that-no-hash-caught.md): Damage to a mirror that no hash caught
+- [new-futures-restart-cancelled-controls](new-futures-restart-cancelled-controls.md): Another future restarted controls that had just been cancelled
+- [new-planning-spins](new-planning-spins.md): Planning went round without end

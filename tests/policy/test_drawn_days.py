@@ -26,3 +26,9 @@ def test_the_clock_never_stands_still(name, is_declared):
 def test_fifty_builds_whose_job_names_nothing_are_no_slower_than_in_release_0_4_0():
     day = read_workload(Path(__file__).parent / "days" / "nameless.jsonl")
     assert Simulation(day, sim_config(day)).run().wait_p99 <= 130
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_job_that_names_a_failure_and_then_hangs_is_no_slower_than_in_release_0_4_0():
+    day = read_workload(Path(__file__).parent / "days" / "fail-then-hang.jsonl")
+    assert Simulation(day, sim_config(day, runs_all_tests=False)).run().wait_max <= 83

@@ -56,7 +56,7 @@ class Driver:
         self.led_at: list[tuple[float, int]] = []
         self.status: dict[str, Any] = {}
         self.policy = "unknown"
-        # The live builds that look for a failed change's partner. They may outlast the queue.
+        # The live builds that may outlast the queue: searches for a partner, and an idle pool's of main.
         self._probes: set[int] = set()
         # Without this wait, which may take hours of the workload, their workers count as leaked.
         self.waits_for_probes = True
@@ -229,7 +229,7 @@ class Driver:
             self.events += page
             self.seen_at += [clock.now()] * len(page)
             for event in page:
-                if event["type"] == "planned" and event.get("purpose") == "partner":
+                if event["type"] == "planned" and event.get("purpose") in ("partner", "sentry"):
                     self._probes.add(event["build"])
                 elif event["type"] == "build_ended":
                     self._probes.discard(event["build"])
