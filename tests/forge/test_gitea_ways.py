@@ -12,7 +12,7 @@ from tests.forge.team import seconds_pass
 from tollgate.base.config import Gitea, Security, parse_config
 from tollgate.forge.gitea import rights, timeline, wire
 from tollgate.forge.gitea.api import GiteaApi
-from tollgate.forge.interface import ForgeError
+from tollgate.forge.interface import ForgeError, Setup
 from tollgate.forge.registry import open_forge
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
@@ -369,7 +369,9 @@ async def test_a_404_for_everything_is_not_taken_for_an_answer(gitea_team, api, 
 def forge_of(team, tokens, session):
     repo, table = team._prepare(tokens)
     config = parse_config(f'jobs = [{{command = "x"}}]\n[repo]\n{repo}\n[gitea]\n{table}', "test")
-    return open_forge(config, Tokens(tokens), session)
+    forge = open_forge(config, Tokens(tokens), session)
+    forge.standing = Setup("the gate", 0, [], frozenset({"main"}))
+    return forge
 
 
 @pytest.mark.parametrize("outage", ["no pull requests", "no access"])
