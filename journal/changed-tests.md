@@ -351,3 +351,9 @@ No check of lost data or of an untested landing is weaker. The old forms of eigh
 | Renamed insides of merging, packs and cells, expected failures that pass, and reworded mutations. | The assertions are the same. Planned merges are compared with git too. The mutations were read, and not run. |
 
 The reviewer's own edits have had no review. Two expected failures of [replayed results](same-job.md#a-second-replay) now ask that main fails with the remedy, where they asked that it sees the outage, and a second replay is no longer a pass.
+
+## Not yet reviewed
+
+- `test_a_ladder_outlives_a_landing_and_its_leader` asked that the new leader planned the second failure. A rung that fails outright now counts as that failure, and the old leader may have planned it. The test now asks that it was planned after the control, and that the new leader completed the proof. The audit still checks the ladder.
+- The fake CI in `tests/ci/rig.py` accepts a 404 for a report, if the gate then deletes that branch.
+- `tests/simulation/slow_origin.py` also kills the leader after its storm, since its seeds no longer reached one landmark.

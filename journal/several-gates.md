@@ -59,7 +59,9 @@ No worker began a shard while it ran another, in 17,074 starts, and no good chan
 No build had to be given up on these days, so only tests cover that.
 
 **At the default size, 350 an hour on 3,000 workers, the target of 1.1 was missed twice** (seed 1, speed 40): 119.6 against 76.3 when run one after the other, and 124.2 against 87.0 side by side. There was no breach.
-The machine's load was 75 to 85. In the first, main's builds waited up to minutes for their merges while workers were free, which points to a starved leader and not to sharing. That is unproven until it is repeated on a quiet machine.
+The machine's load was 75 to 85. In the first, main's builds waited up to minutes for their merges while workers were free, which points to a starved leader and not to sharing.
+
+On 32 idle cores, `python benchmarks/gates.py day --hours 1.5 --speed 80` played the full load, alternately alone and among 16, at f0bc7df2. On seeds 9601 to 9603, main's p99 was 106, 80 and 77 minutes among 16, against 102, 80 and 82 alone. Those ratios of 1.04, 1.00 and 0.94 meet the target. No audit found a breach, and a quiet gate's change started within 3 real seconds.
 
 `python benchmarks/gates.py idle` compares 2 gates with 16, on three coordinators, six cells and 3,000 workers.
 

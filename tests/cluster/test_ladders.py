@@ -51,7 +51,8 @@ def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, met
     assert events(api, "ladder_opened") == opened
     (verdict,) = events(api, "rejected")
     assert events(api, "planned", build=verdict["control"])[0]["index"] < elected
-    assert events(api, "planned", build=verdict["second_failure"])[0]["index"] > elected
+    # Either leader may have planned the rung that failed again, but only the new one can complete the proof.
+    assert verdict["control"] < verdict["second_failure"] and events(api, "proved")[0]["index"] > elected
     assert api.get(f"/v1/builds/{verdict['second_failure']}")["purpose"] == "ladder"
     assert project.files() == {"first", "a", "c"}
     gate.check_promises()
