@@ -39,3 +39,11 @@ I read the notices of the first three failures. Each showed the old error and tw
 An idle runner takes stories from another's list, so those that share a gate can come in any order. I played the shared stories in reverse, on the stand-in for GitHub, and one failed.
 `test_a_gate_leaves_a_command_to_the_gate_of_its_branch` connects a second gate, after which the first names its status `tollgate/main`. The next story that waited for the status `tollgate` timed out.
 The gate was right. That story now has a gate and a repository of its own, and its assertions are the same.
+
+## A reserved port that was taken
+
+In two of three whole runs, a job in `test_neighbours.py` could not bind the port that its test had reserved. I suspected the worker's own probe of a port, but it probes only those that a job with the same file of claims has had, and each of these tests has a new one.
+They get it by moving the temporary folder. That also gave each a new cursor of ports, which starts at random, so nothing was reserved.
+
+Chance alone would explain one collision in 5,000. But a cursor skips ports that are in use, and those lie just behind the suite's cursor. So any start among them ends at the very ports that the suite hands out next.
+With the last 500 ports half in use, 53 of 2,000 new cursors did, and that file reserves over twenty times. The tests that run pytest as another account had a second cursor too. Now `tests/conftest.py` gives them all one.

@@ -6,9 +6,15 @@ from pathlib import Path
 
 import pytest
 
+from tollgate.local import ports
+
 # Gates are remembered there for as long as their tokens exist, and each slows the start of every job.
 STATE = os.environ["XDG_STATE_HOME"] = tempfile.mkdtemp(prefix="tollgate-state-")
 atexit.register(shutil.rmtree, STATE, ignore_errors=True)
+# Some tests change the temporary folder, or run pytest as another account. A second cursor would skip the
+# ports in use, and so arrive at those that the first hands out next.
+PORT_CURSOR = Path(os.environ.setdefault("TESTS_PORT_CURSOR", str(ports.cursor_file())))
+ports.cursor_file = lambda: PORT_CURSOR
 
 
 @pytest.fixture(autouse=True)

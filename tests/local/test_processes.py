@@ -74,6 +74,12 @@ def test_no_port_is_handed_out_twice():
     assert len(set(given)) == 40
 
 
+def test_a_test_with_its_own_temporary_folder_gets_no_cursor_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
+    reserve_ports()
+    assert not list(tmp_path.iterdir())
+
+
 @pytest.mark.parametrize(
     ("ephemeral", "allowed"),
     [
@@ -84,9 +90,9 @@ def test_no_port_is_handed_out_twice():
 )
 def test_ports_avoid_the_kernels_own_range_while_there_are_others(tmp_path, monkeypatch, ephemeral, allowed):
     (tmp_path / "range").write_text(ephemeral)
-    (tmp_path / f"tollgate-ports-{os.getuid()}").write_bytes((20000).to_bytes(2))
+    (tmp_path / "cursor").write_bytes((20000).to_bytes(2))
     monkeypatch.setattr(ports, "EPHEMERAL", tmp_path / "range")
-    monkeypatch.setattr(ports.tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(ports, "cursor_file", lambda: tmp_path / "cursor")
     monkeypatch.setattr(ports, "_is_free", lambda port: True)
     assert reserve_ports(2) in allowed
 

@@ -16,14 +16,17 @@ FIRST, LAST = 10_081, 32_000
 EPHEMERAL = Path("/proc/sys/net/ipv4/ip_local_port_range")
 
 
+def cursor_file() -> Path:
+    return Path(tempfile.gettempdir()) / f"tollgate-ports-{os.getuid()}"
+
+
 def reserve_ports(count: int = 1) -> int:
     """The first of `count` consecutive free ports.
 
     All of a user's clusters share one cursor, so no port is handed out twice before the range wraps.
     Other programs know nothing of it: `LocalCluster.up` recovers from that.
     """
-    path = Path(tempfile.gettempdir()) / f"tollgate-ports-{os.getuid()}"
-    with os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:
+    with os.fdopen(os.open(cursor_file(), os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o600), "r+b") as cursor:
         fcntl.flock(cursor, fcntl.LOCK_EX)
         start = int.from_bytes(cursor.read(2)) or random.randrange(FIRST, LAST)
         ports = itertools.chain(range(start, LAST), range(FIRST, start))
