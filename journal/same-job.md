@@ -87,6 +87,14 @@ With real Go and Gradle, both jobs now fail on main, and see the outage once the
 Such a job now pauses the gate even with no outage, until it is edited. So does one that only seems to replay: a test that prints a nested Gradle's `FROM-CACHE`, or a second `go test` after one whose output was hidden.
 `status` says only that main fails, and names the log. A job that hides the tool's output, and moves the cache where the worker can't see, is still missed.
 
+That case has a strict xfail in `test_result_caches.py`. Three more ideas each narrow it, and lost on paper:
+
+| idea | why not |
+| --- | --- |
+| `GODEBUG` and `GRADLE_OPTS` in every build of main | The script that the worker can't read may have its own default, which is bug 114 again, or may overwrite them. |
+| A new path for each control's checkout, since Go hashes the path | It compiles the whole module again. `-trimpath` and Gradle's cache ignore the path. |
+| Learn the cache's place from the `flock` calls that the reaper sees | It rests on Go's private files. Gradle locks by `fcntl`, and jobs without isolation are not watched. |
+
 ## Why no fix covers every tool
 
 An outside study held that a replayed pass can't be told from a real one. Take two days. On one, a good change meets an outage, and the job has a cache. On the other, the change

@@ -117,6 +117,11 @@ async def test_or_that_any_job_names_in_its_own_words(
         ("go test -json ./...", DOWN),
         ("GODEBUG=own=1 go test ./...", REMEDY),
         ("GODEBUG=own=1 go test $(test $TOLLGATE_KIND = main && echo -count=1) ./...", DOWN),
+        pytest.param(
+            "go test ./... >log || ! cat log",
+            DOWN,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the replay"),
+        ),
     ],
 )
 async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(
