@@ -1,6 +1,6 @@
 """What a checkout costs a worker whose builds alternate between two trees, and its job's first `git status`.
 
-python -m benchmarks.checkout_cost [--files N] [--differing N] [--workers N] [--shared]
+python -m benchmarks.checkout_cost [--files N] [--differing N] [--workers N] [--shared] [--dir PATH]
 """
 
 import asyncio
@@ -72,8 +72,9 @@ def megabytes(folders: list[Path]) -> int:
 @click.option("--differing", default=100, show_default=True)
 @click.option("--workers", default=1, show_default=True, help="They all check out at once.")
 @click.option("--shared", is_flag=True)
-def main(**options) -> None:
-    with tempfile.TemporaryDirectory() as folder:
+@click.option("--dir", type=click.Path(exists=True), help="A folder on the file system to measure.")
+def main(dir: str | None, **options) -> None:
+    with tempfile.TemporaryDirectory(dir=dir) as folder:
         asyncio.run(measure(Path(folder), **options))
 
 
