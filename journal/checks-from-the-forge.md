@@ -49,8 +49,14 @@ forge lists them all, and that a source which could hide a run passes nothing. T
 | A check run of a GitHub App other than Actions | It passes only with `check_runs_are_final`. | Trusting a leader that saw the run begin, since the failure's webhook can still be lost. GitHub's log of deliveries, which may lag by minutes. |
 | `POST /v1/checks` | Each report may name its `run`, which is exact. Without that, a `running` report with a new link is a second run. So is one that names no test, over 30 s after the first. | An attempt number, which two jobs of a matrix share. Refusing every second `running`, which a repeated request sends. |
 
-The cost falls on two sound set-ups, which each need a line of configuration that the note names. One is a CI that links first to its queue and then to its run: its statuses are the same as those of two jobs. Telling them apart by the shape of the links would be a guess.
-The other is an App that never overwrites a check run.
+The cost falls on two sound set-ups, and the note names the remedy of each. One is an App that never overwrites a check run. The other is a CI, other than Jenkins, whose link moves as its job starts: it must report by `POST /v1/checks`.
+
+### Jenkins's two links
+
+Jenkins links first to its queue and then to its run. We took any rule on the shape of links for a guess, and added a setting that allowed two. With it, two jobs of one name looked like one until both had ended.
+The source of its GitHub, Gitea and display-URL plugins shows that no guess is needed. A queued run links to its job, as in `job/NAME/display/redirect`, and a begun one to `job/NAME/7/display/redirect`. So a link does not count if another is
+that very link with a run's number put in, and the setting is gone. Another job's queue, another job's run and the same job's second run all still count. Dropping any number from any link was rejected, since other systems link a pipeline and one of its jobs in that way.
+Such histories were played to a real Gitea. Jenkins itself was not run.
 
 ### The run that has not reported
 
@@ -61,6 +67,7 @@ it pauses and names the check. Such a CI does that on every build, so the first 
 Only an ending pauses, since webhooks of starts come late and out of order. Only a build that passed does, since people often rerun all jobs of one that failed. A rerun by hand of a passed build can cost a needless pause.
 
 A failure that never arrives, from a run that never said that it began, is hidden in the same way. The manual's script therefore runs no test until its start is on record.
+Demanding a start of every run would not help, as the rerun sends one. The harm is small: that very tree did pass, and the gate itself lets one pass clear a change.
 
 ## What is left
 

@@ -19,4 +19,6 @@
 | A pass with no `run` ended a check that had begun with one. | A missing `run` matched any. | It loses the build. |
 | A failover lost each build that had one workflow passed, and another with over 30 s to go. | The webhooks of the first had gone to the last leader. | The stored check says that a reading verified it. Its state alone would not do, since a posted pass has the same. |
 
-**What is left.** Changes can land before such a late run has ended. That has a strict xfail.
+A setting for Jenkins, which allowed two links to a run, let two jobs pass for one again. [Its links are now recognised](../checks-from-the-forge.md#jenkinss-two-links), and the setting is gone.
+
+**What is left.** In three cases the gate gets exactly what one sound job may send: a second job has yet to report, no report of a failed run arrived before its rerun, or two jobs begin together with one link and no `run`. Each has a strict xfail.

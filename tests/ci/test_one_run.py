@@ -4,6 +4,7 @@ from unittest import mock
 
 import pytest
 
+from tollgate.ci.inbox import Inbox
 from tollgate.ci.one_run import REPEAT_SECONDS
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
@@ -67,3 +68,22 @@ async def test_a_run_that_has_yet_to_report_keeps_its_change_from_landing(site, 
     await site.verdict(1)
     await ci.report(pushed, "failed", url=TWO)
     assert (await site.change(1)).state != "merged"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated request looks just the same")
+async def test_the_first_of_two_jobs_with_one_link_and_no_run_passes_nothing(ci):
+    pushed = await ci.begin()
+    for _job in range(2):
+        await ci.report(pushed, "running", url=ONE)
+    await ci.report(pushed, "passed", url=ONE)
+    await ci.report(pushed, "failed", url=ONE)
+    assert (await ci.ended(pushed)).state != "passed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows a run that has not reported")
+async def test_a_rerun_hides_no_failed_run_that_the_gate_never_heard_of(site, ci):
+    pushed = await ci.begin()
+    with mock.patch.object(Inbox, "report", side_effect=ConnectionError), pytest.raises(ConnectionError):
+        await ci.report(pushed, "failed", url=ONE, run="first")
+    await ci.report(pushed, "passed", url=TWO, run="rerun")
+    assert (await ci.ended(pushed)).state != "passed"

@@ -263,9 +263,30 @@ async def test_the_first_of_two_jobs_that_write_one_status_passes_nothing(gitea_
         status = {"context": "test", "state": state, "target_url": f"https://ci.example/{job}"}
         gitea_team.call(gitea_team.owner, "POST", f"/statuses/{commit}", status)
     assert await read(await follow(gitea_team, "test"), commit) == {"test": "error"}
-    assert await read(await follow(gitea_team, "test", more="links_per_run = 2"), commit) == {
-        "test": "passed"
+
+
+@pytest.mark.parametrize("tail", ["", "display/redirect"])
+async def test_jenkins_links_to_a_job_and_then_to_its_run_and_any_more_is_a_second(gitea_team, follow, tail):
+    # Each is pending under all but the last of its pages, and passes under that.
+    histories = {
+        "a a/1 a/1 a/1": "passed",
+        "a/1 a a/1": "passed",
+        "a a/1": "passed",
+        "7 7/7 7/7": "passed",
+        "a b a/1 a/1": "error",
+        "b a/1 a/1": "error",
+        "b a/1": "error",
+        "a/1 a/2": "error",
+        "a/1 b/1 a/1": "error",
+        "a a/1 a/2 a/2": "error",
     }
+    commit = gitea_team.project.root
+    for name in histories:
+        *begun, last = (f"https://ci.example/job/repo/job/{page}/{tail}" for page in name.split())
+        for state, url in [*(("pending", url) for url in begun), ("success", last)]:
+            status = {"context": name, "state": state, "target_url": url}
+            gitea_team.call(gitea_team.owner, "POST", f"/statuses/{commit}", status)
+    assert await read(await follow(gitea_team, *histories), commit) == histories
 
 
 async def test_a_second_pass_of_a_status_is_told_of_and_spoils_the_first(gitea_team, follow):

@@ -6,8 +6,10 @@ LISTED = {
     "forge/ci_reports.py": [
         ("an unknown ending is no pass", '_STATES.get(said, "error")', '_STATES.get(said, "passed")'),
         ("a failure outlasts a rerun", "in history if each.rules_out_a_pass", "in history if False"),
-        ("a status begins once", 'links["running"] <= links_per_run and ', ""),
-        ("and passes once", ' and links["passed"] <= 1', ""),
+        ("a status begins once", "len(begun - queued) <= 1 and ", ""),
+        ("only a run's own job is its queue", "begun - queued", "queued or begun"),
+        ("Jenkins's pass shows its run", "filter(_JENKINS_RUN.fullmatch, passed)", "()"),
+        ("and passes once", " and len(passed) <= 1", ""),
         ("every run must have passed", 'if each.state == "running"', "if False"),
     ],
     "forge/ci_checks.py": [

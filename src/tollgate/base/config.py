@@ -160,9 +160,6 @@ class Ci(Section, frozen=True, kw_only=True):
     # For Jenkins, whose failed builds have the status `error`. Without it, each is retried six times. It is
     # off since other systems use that status for their own troubles. See journal/existing-ci.md.
     error_is_failure: bool = False
-    # 2 lets a CI pass whose job links to its queue and then to its run. With any other CI, it would let two
-    # jobs of one name pass for one. See journal/checks-from-the-forge.md.
-    links_per_run: Annotated[int, Meta(ge=1, le=10)] = 1
     # Lets the check runs of a GitHub App other than Actions pass. It is off since an App can overwrite a
     # failure without trace. Turn it on if each attempt gets a new check run. See the same entry.
     check_runs_are_final: bool = False

@@ -31,7 +31,7 @@ class ForgeChecks:
     def __init__(self, source: CheckSource, ci: Ci, poll_seconds: float) -> None:
         assert ci.account
         self._source, self._names, self._account = source, ci.checks, ci.account
-        self._poll_seconds, self._links_per_run = poll_seconds, ci.links_per_run
+        self._poll_seconds = poll_seconds
         self._watched: dict[str, _Watch] = {}
         self._due = asyncio.Queue[str]()
         self._troubles = Troubles()
@@ -119,7 +119,7 @@ class ForgeChecks:
     async def _ask(self, commit: str) -> list[CheckResult]:
         counted = [each for each in await self._source.history(commit) if is_by(each, self._account)]
         histories = ([each for each in counted if each.name == name] for name in self._names)
-        return [outcome(of_one_job(history, self._links_per_run)) for history in histories if history]
+        return [outcome(of_one_job(history)) for history in histories if history]
 
     def _note(self, commit: str, results: Iterable[CheckResult]) -> list[CheckResult]:
         if not (watch := self._watched.get(commit)):

@@ -1,6 +1,6 @@
 """What a team's CI has told the forge about a build's commit, and what that amounts to for each check."""
 
-from collections import Counter
+import re
 from collections.abc import Sequence
 from typing import Literal, Protocol
 
@@ -12,6 +12,8 @@ CI_BRANCHES = "tollgate-ci/"
 TWO_RUNS = "two runs share this name, so give each job its own"
 State = Literal["running", "passed", "failed", "error"]
 _STATES: dict[str, State] = {"pending": "running", "success": "passed", "failure": "failed"}
+# Jenkins links to a job's page while its run is queued. The run's own link is that with its number put in.
+_JENKINS_RUN = re.compile(r"(.+/job/[^/]+/)\d+/(display/redirect)?")
 
 
 class CheckResult(Struct, frozen=True, kw_only=True):
@@ -68,13 +70,16 @@ def is_by(result: CheckResult, account: str) -> bool:
     return account.casefold() in (by, by.removesuffix("[bot]"))
 
 
-def of_one_job(history: Sequence[CheckResult], links_per_run: int) -> list[CheckResult]:
+def of_one_job(history: Sequence[CheckResult]) -> list[CheckResult]:
     """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued."""
-    links = Counter(
-        state for state, _ in {(each.state, each.url) for each in history if each.url and not each.run}
+    begun, passed = (
+        {each.url for each in history if each.state == state and each.url and not each.run}
+        for state in ("running", "passed")
     )
-    is_one = links["running"] <= links_per_run and links["passed"] <= 1
-    why = f"{TWO_RUNS}, or set ci.links_per_run if one job's link moves as it starts"
+    begun.update(filter(_JENKINS_RUN.fullmatch, passed))
+    queued = {run.expand(r"\1\2") for run in map(_JENKINS_RUN.fullmatch, begun) if run}
+    is_one = len(begun - queued) <= 1 and len(passed) <= 1
+    why = f"{TWO_RUNS}. If one job's link moves as it starts, report by `POST /v1/checks`"
     return [each if is_one else each.as_no_pass(why) for each in history]
 
 
