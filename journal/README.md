@@ -159,6 +159,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 
 ## Measurements
 
+- [prior-art](prior-art.md): What came from other merge queues
 - [baseline](baseline.md): The plain queue, as the baseline
 - [loopback-cluster](loopback-cluster.md): What a real cluster showed that the simulator could not
 - [one-machine](one-machine.md): 0.2.0 against 0.1.0, on one machine

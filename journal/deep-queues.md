@@ -101,3 +101,15 @@ These are medians over seeds 9501 to 9506, which nothing was tuned on, with the 
 - **Losing a fifth of the pool** spoils all the copies somewhere, which stalls the queue for 20 to 35 minutes.
 - **A culprit with no ladder can still be lost** among other breaks of its test. One took an hour to find again, in about twenty days. Hunts that go only by older hunts could not explain each other away, but that was not built.
 - **A suspect whose partner has since left the line** stays out until its ladder is silent. That restarts the chain about once in three days.
+
+## What load a pool can take
+
+The workers needed are about 2.5 × approvals an hour × shards × the run's length in hours. At thousands of approvals an hour, 2.2 is enough. Under `squash`, where no pass can carry another change, plan for 3.7.
+These loads were simulated with 35-minute runs of four shards and `runs_all_tests`. The last two include hangs and preempted machines.
+
+| Workers | Approvals an hour | Median wait | Land on their own pass | A backlog clears at |
+| --- | --- | --- | --- | --- |
+| 3,000 | 350 | 1.7 runs | Most | 980 an hour |
+| 3,000, under `squash` | 350 | 1.9 runs | All | 590 an hour |
+| 6,000 | 1,000 | 2 runs | 43% | |
+| 20,000 | 4,000 | 2.9 runs | 24% | 3,700 an hour |

@@ -102,3 +102,13 @@ each pull request.
 Every entry of `tests/mutations/forge.py` has been run once, on the test that it names. Of the first 74, two went unnoticed, one only crashed the gate, and one changed only a message.
 Three of the entries that were then added for later tests went unnoticed too. Webhooks cover one of those checks while the gate is up, so its entry names a test with the gate down.
 Another check, that a late `/cancel` inside a top is not confirmed, has no test that notices it. The others have new tests, or a corrected entry, and are noticed.
+
+## What a pull request cost before the work on GitHub's points
+
+These are three runs of `python -m benchmarks.pull_requests --count 6` on 32 AMD EPYC cores, with a job that takes no time.
+Each pull request is pushed to once. GitHub is a stand-in with guessed delays.
+
+| | Gitea 1.25 on loopback | GitHub's stand-in |
+| --- | --- | --- |
+| API calls | 114-115 | 9.3 queries and 12.0-12.5 REST calls |
+| From the review to `Merged as`, median | 3.3-3.7 s | 3.9 s |

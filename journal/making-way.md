@@ -21,3 +21,12 @@ So if the leader's own test has not failed, but only had no answer, the peer mus
 
 Another such tester had the origin's connections time out after 12 s, for all alike, and the leader changed in 4 of 10 outages. A test that had failed during the outage let the peer's lead be the short one, while the leader's next test still hung.
 Now only a failed test that began after the peer's first pass counts (`test_a_failure_from_before_an_outage_ended_does_not_cost_a_leader_its_place`). While no peer passes, the leader also tests itself only once a second: it had opened 15 connections a second to a read-only origin.
+
+## The rules of 0.5.0, in full
+
+A leader resigns if it can't fetch from or push to the origin, reaches no cell, can't write to its disk or the store, or takes no connections, but only for a coordinator that passes eight tests
+of the same things in a row while the leader passes none. If the leader's test only has no answer yet, that must go on for 20 s. So a slow origin, or trouble that all share, moves no leadership.
+Nor does overload (`coordinator/leadership/overload.py`). A thread renews the lease of a busy loop for up to 30 s, and a swamped leader has five minutes to answer again.
+A leader that can fetch main but keeps failing to fetch an approved commit, as for want of room, says so in `status`, and resigns for a coordinator that has fetched it.
+A leader whose pushes are refused or break off holds a trial once a minute: it pushes and deletes a ref under `refs/tollgate/check/`, and makes a push to main that is bound to fail as a whole.
+It resigns if the host objects to four trials of its own, and to none of the three that a peer makes between them. Under `pushes_per_minute` that takes up to 28 turns.

@@ -40,6 +40,8 @@ class Fact(Struct, frozen=True, tag_field="type", tag=_snake_case, gc=False):
 
 
 class Elected(Fact, frozen=True):
+    """A leader has begun its term."""
+
     epoch: int
     leader: str
     format: int = FORMAT
@@ -161,6 +163,8 @@ class Arrived(Fact, frozen=True):
 
 
 class Rejected(Fact, frozen=True):
+    """The change has failed."""
+
     change: int
     build: int
     # The origin's main, read for this verdict, or the commit just ahead of it in its push.
@@ -220,6 +224,8 @@ class Searched(Fact, frozen=True):
 
 
 class Extended(Fact, frozen=True):
+    """A new candidate: its parent plus one change."""
+
     candidate: int
     parent: int
     change: int
@@ -229,6 +235,8 @@ class Extended(Fact, frozen=True):
 
 
 class Assembled(Fact, frozen=True):
+    """The candidate has merged, and has a tree."""
+
     candidate: int
     tree: str
 
@@ -314,6 +322,8 @@ class ShardMoved(Fact, frozen=True):
 
 
 class SymptomSeen(Fact, frozen=True):
+    """A running shard has shown a failed test, or a long silence."""
+
     build: int
     symptom: Symptom
 

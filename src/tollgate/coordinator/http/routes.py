@@ -120,19 +120,29 @@ async def list_changes(service: GateService, page: Page, _: None) -> object:
 
 @route("POST /v1/retries", APPROVE, views.Retried)
 async def retry(service: GateService, _: Parameters, body: views.RetryRequest, by: Caller) -> object:
-    """Approve ended changes again, with their failed parents and the changes that failed because of them."""
+    """Approve ended changes again, with their failed parents and the changes that failed because of them.
+
+    `skipped` says why any were refused. A withdrawn parent comes only if it is named.
+    """
     return await service.approvals.retry(body, by)
 
 
 @route("GET /v1/changes/{id}", READ, views.ChangeView)
 async def get_change(service: GateService, path: Id, _: None) -> object:
-    """One change."""
+    """One change.
+
+    It reads as queued until the origin has its ending. A failure's `because_of` and `evidence` may change
+    while `searching` is true. 410 if a restore may have lost the id.
+    """
     return await service.queries.change(path.id)
 
 
 @route("DELETE /v1/changes/{id}", APPROVE, views.ChangeView)
 async def withdraw(service: GateService, path: Id, _: None, by: Caller) -> object:
-    """Withdraw a change. 200 once it can no longer land; 409 if it is too late."""
+    """Withdraw a change. 200 once it can no longer land; 409 if it is too late.
+
+    409 too if its push is still in doubt after 5 s. 503 until the origin has the withdrawal.
+    """
     return await service.commands.withdraw(path.id, by=by)
 
 
@@ -144,14 +154,17 @@ async def last_revert(service: GateService, path: Id, _: None) -> object:
 
 @route("POST /v1/changes/{id}/revert", APPROVE, views.ChangeView)
 async def revert(service: GateService, path: Id, body: views.RevertRequest, by: Caller) -> object:
-    """Make and approve the commit that undoes a merged change. 200 if that is queued; 409 if it conflicts."""
+    """Make and approve the commit that undoes a merged change. 200 if that is queued; 409 if it conflicts.
+
+    409 too if it has not merged, or is undone. Once a revert has ended, another needs its id in `replaces`.
+    """
     change, created = await service.approvals.revert(path.id, by, body.replaces)
     return Created(change) if created else change
 
 
 @route("GET /v1/changes/{id}/story", READ, views.Story)
 async def get_story(service: GateService, path: Id, _: None) -> object:
-    """A change with its builds, the cause of each, and the evidence against it."""
+    """A change with its last 100 builds, the cause of each, and the evidence against it."""
     return await service.queries.story(path.id)
 
 
@@ -169,19 +182,22 @@ async def promote(service: GateService, path: Id, body: views.PromoteRequest, by
 
 @route("GET /v1/builds/{id}", READ, views.BuildView)
 async def get_build(service: GateService, path: Id, _: None) -> object:
-    """One build."""
+    """One build. Its shards are numbered across all jobs."""
     return await service.queries.build(path.id)
 
 
 @route("GET /v1/builds/{id}/log", READ, LogChunk)
 async def get_log(service: GateService, place: LogPlace, _: None) -> object:
-    """A piece of one shard's log. Ask again from `next` until `done`."""
+    """A piece of one shard's log. Ask again from `next` until `done`. 503 while its cell is down."""
     return await service.queries.log(place.id, place.shard, place.offset)
 
 
 @route("POST /v1/checks", ("ci",), views.CheckReceipt)
 async def report_check(service: GateService, _: Parameters, body: views.CheckReport) -> object:
-    """Report a check of a build that a team's own CI runs. 200 once it is stored."""
+    """Report a check of a build that a team's own CI runs. 200 once it is stored.
+
+    `counted` is false if the build had ended. 404 if no recent build has that commit.
+    """
     return await service.require_inbox().report(body)
 
 
@@ -205,25 +221,34 @@ async def get_overview(service: GateService, _: Parameters, __: None) -> object:
 
 @route("POST /v1/pause", ADMIN, views.Status)
 async def pause(service: GateService, _: Parameters, body: views.PauseRequest, by: Caller) -> object:
-    """Stop landings and verdicts, now or between two times. Approvals and builds go on."""
+    """Stop landings and verdicts, now or between two times. Approvals and builds go on.
+
+    The answer has a `pause_id`. The same reason and times from the same token are the same pause.
+    """
     return await service.commands.pause(body.reason, by, *body.times)
 
 
 @route("POST /v1/resume", ADMIN, views.Status)
 async def resume(service: GateService, _: Parameters, body: views.ResumeRequest, by: Caller) -> object:
-    """End one of the status's `pauses`, or all. If several are in force, a request must say which."""
+    """End one of the status's `pauses`, or all. If several are in force, a request must say which.
+
+    A restore's pause may need `confirm`, as in "3,7-9".
+    """
     return await service.commands.resume(by, body.pause, confirm=body.confirm, every=body.all)
 
 
 @route("POST /v1/take-over", ADMIN, views.Status)
 async def take_over(service: GateService, _: Parameters, __: None) -> object:
-    """Take the branch from a gate that is gone, and adopt its queue. It does nothing if no other holds it."""
+    """Take the branch from a gate that is gone, and adopt its queue. It does nothing if no other holds it.
+
+    409 if this gate has changes of its own.
+    """
     return await service.commands.take_over()
 
 
 @route("GET /v1/machines", READ, Machines)
 async def list_machines(service: GateService, _: Parameters, __: None) -> object:
-    """The machines of the pool."""
+    """The machines of the pool. It may get 503 just after a failover."""
     return Machines(await service.queries.machines())
 
 

@@ -1,7 +1,7 @@
 # Prior art
 
 These notes come from the code and documentation of the other systems (Zuul 14.3.0, and uber/submitqueue as of August 2026). This project has run
-none of them: the [policies](policies.md) `classic` and `wide` stand in for them.
+none of them: the [policies](../docs/policies.md) `classic` and `wide` stand in for them.
 
 - **Zuul** gave the chain, the adaptive window, and verdicts only at the front of the queue. Tollgate builds only on changes that it expects to land, weighs
   a failure against the chance of a flake, and pushes the tested tree itself.
@@ -13,4 +13,4 @@ none of them: the [policies](policies.md) `classic` and `wide` stand in for them
 - **Group testing** gave the scouts: overlapping groups that run at once. Bisection needs fewer builds, but each round costs a run. Weighing results by
   Bayes' rule follows Google's flake-aware culprit finding.
 
-Tollgate has no independent lanes, does not land ahead of a slow change, and never fails a change on a build of it alone. Each of those would break a [promise](promises.md).
+Tollgate has no independent lanes, does not land ahead of a slow change, and never fails a change on a build of it alone. Each of those would break a [promise](../docs/promises.md).
