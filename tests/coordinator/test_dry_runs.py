@@ -15,7 +15,7 @@ from tests.coordinator.backups import (
 from tests.coordinator.rig import until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, Gone, Unavailable
-from tollgate.coordinator.restore.restore_notes import FILE, RestoreNotes
+from tollgate.coordinator.restore.restore_notes import FILE, DryRunNotes
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.coordinator.storage import kept_commits
 
@@ -117,7 +117,7 @@ async def test_a_withdrawal_outlasts_a_restore_on_a_coordinators_disk(site, disk
     later = await site.approve(site.host.change("C"))
     told = [await withdraw(site, each) for each in (regretted, later)]
     if disk == "a standby's":
-        following = asyncio.create_task(RestoreNotes(folder, dry_run=True).follow_as_standby(site.store))
+        following = asyncio.create_task(DryRunNotes(folder).follow_as_standby(site.store))
         await until(lambda: later.commit in (folder / FILE).read_text())
         following.cancel()
 

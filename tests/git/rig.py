@@ -10,11 +10,11 @@ from collections.abc import AsyncIterator, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.base.config import Repo
+from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.core.model import Approval
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.origin.host_check import HostCheck
-from tollgate.git.origin.origin import LandingStep, Mark, Origin
+from tollgate.git.origin.origin import LandingStep, Mark
 
 LINES = "".join(f"line {number}\n" for number in range(20))
 FENCE, PINS = "refs/tollgate/branches/main/@fence", "refs/tollgate/branches/main/@pins/"
@@ -114,8 +114,8 @@ class Leader:
         self.mark = Mark(epoch, 10 * epoch, 1, 1)
         self.mirror = Mirror(folder, repo)
         self.merger = Merger(self.mirror)
-        self.origin = Origin(self.mirror)
-        self.host_check = HostCheck(self.mirror, self.origin)
+        self.origin = mode_of(repo).origin(self.mirror)
+        self.host_check = self.origin.host
 
     async def merged(self, onto: Merged | str, commit: str, main: str | None = None) -> Merged:
         if isinstance(onto, str):

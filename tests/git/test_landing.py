@@ -343,6 +343,22 @@ async def test_a_dry_run_needs_no_right_to_push(host, leaders, tmp_path):
     assert not (tmp_path / "pushed").exists()
 
 
+async def test_a_dry_runs_origin_reads_under_anothers_fence_and_refuses_each_write(host, leader, leaders):
+    dry, before = await leaders.standby(dry_run=True), host.git("for-each-ref")
+    origin, main = dry.origin, (await dry.origin.read_main(dry.mark)).commit
+    for write in (
+        origin.push_refs([f"{main}:refs/heads/new"]),
+        origin.pin(dry.mark.epoch, dry.mark.index, []),
+        origin.unpin(dry.mark, []),
+        origin.land(dry.mark, "landing", main, []),
+        origin.put_back(dry.mark, main, None),
+    ):
+        with pytest.raises(PushRefused, match="a dry run"):
+            await write
+    await origin.host.check_key()
+    assert (main, host.git("for-each-ref")) == (host.main, before)
+
+
 @pytest.mark.parametrize("lost", ["creation", "deletion"])
 async def test_the_check_outlasts_a_lost_reply_and_leaves_no_trace(host, leader, monkeypatch, lost):
     before, push, count = host.git("for-each-ref"), leader.mirror.push, itertools.count()

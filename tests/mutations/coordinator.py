@@ -102,6 +102,9 @@ LISTED = {
             "await self._kept.add(approvals); await super()._keep(approvals, other_keys)",
         ),
         ("a dry run keeps its commits", "await self._kept.add(approvals)", "pass"),
+        ("a backup in a dry run is left as it is", "await self._is_copy_of_live_gate()", "False"),
+        ("a backup in a dry run dials no cell", "self._branch is not BranchState.HOLDING", "False"),
+        ("a dry run leaves the fence alone", "if self._state.landing:", "if True:"),
     ],
     "coordinator/storage/kept_commits.py": [
         ("a commit that is gone is noticed", "if not mirror.has(each.commit)}", "if False}"),
@@ -180,7 +183,6 @@ LISTED = {
             "if await self._is_m",
         ),
         ("so is one that only main is ahead of", " or await self._is_main_ahead()", ""),
-        ("a backup in a dry run dials no cell", "while self._repo.dry_run and", "while False and"),
         ("its own fence is no sign of a restore", "if self._branch in UNCOMPARED:", "if True:"),
         ("a deleted fence is put back", "if isinstance(error, FenceLost):", "if False:"),
         (
@@ -189,7 +191,6 @@ LISTED = {
             "if self._branch not in ANSWERING:",
         ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
-        ("a dry run leaves the fence alone", "if not isinstance(self._pins, DryRunPins):", "if True:"),
         (
             "only a restored copy replaces its original",
             "(is_replaced or await self._is_restored()) and holder.gate",
@@ -197,7 +198,6 @@ LISTED = {
         ),
         ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),
         ("a store with changes does not take over", "self._lineage.other_gate() if next", "None if next"),
-        ("a backup in a dry run is left as it is", "await self._is_copy_of_live_gate()", "False"),
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
     ],
     "coordinator/restore/recovery.py": [

@@ -46,7 +46,7 @@ LISTED = {
         ("a commit is on record before its push", "()\n        await self._listener.stored()", "()"),
         ("a refused gate pushes nothing", "self.live and self._holds_branch()", "self.live"),
         ("a refused name blames no tree", " and await self._branches.takes_name(run, self.inbox.trial)", ""),
-        ("nor does a dry run", "0 if mirror.repo.dry_run else ", ""),
+        ("nor does a dry run", " if origin.takes_pushes else 0", ""),
     ],
 }
 

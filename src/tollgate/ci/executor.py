@@ -59,7 +59,7 @@ class CiExecutor:
         holds_branch: Callable[[], bool],
     ) -> None:
         self._state, self._listener, self._mirror, self._holds_branch = state, listener, mirror, holds_branch
-        self.live = 0 if mirror.repo.dry_run else ci.max_builds
+        self.live = ci.max_builds if origin.takes_pushes else 0
         self._branches = Branches(ci, mirror, origin)
         self._follower = Follower(ci, listener)
         self.inbox = Inbox(ci, self._follower, listener)

@@ -24,7 +24,6 @@ from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.assumptions import Trial
 from tollgate.forge.registry import git_credentials, open_forge, settings_of
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin
 from tollgate.git.signing import Signer
 from tollgate.local.certificate_names import names_host
@@ -170,7 +169,7 @@ async def check_origin(config: Config) -> str:
             )
         if repo.dry_run:
             return f"{shown_url(repo.url)} has {repo.branch}, and a dry run pushes nothing"
-        await HostCheck(mirror, Origin(mirror)).check()
+        await Origin(mirror).host.check()
     return f"{shown_url(repo.url)} takes atomic pushes and custom refs, and a push to {repo.branch}"
 
 

@@ -28,7 +28,7 @@ class SignatureRule:
     def __init__(self, mirror: Mirror, host: HostCheck, main: Callable[[], Main]) -> None:
         self._mirror, self._host, self._main, repo = mirror, host, main, mirror.repo
         # A squash lands none of the author's commits. Without a key, such a host takes no landing at all.
-        self._applies = bool(repo.signing_key) and repo.merge_method == "merge" and not repo.dry_run
+        self._applies = bool(repo.signing_key) and repo.merge_method == "merge"
         self._is_required, self._ask_at = False, -math.inf
         # It also keeps the approvals in their order.
         self._turn = asyncio.Lock()

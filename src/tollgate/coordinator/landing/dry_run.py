@@ -1,13 +1,20 @@
-"""The outbox and the pins of a dry run, which gives the origin no ending, order or pin."""
+"""What a dry run does in place of giving the origin endings, orders, pins, a fence and LFS files."""
 
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 
-from tollgate.base.errors import Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.coordinator.landing.branch_state import UNCOMPARED, BranchState
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.core.model import Approval
+from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.restore.lineage import holder_of
+from tollgate.coordinator.restore.recovery import Trace
+from tollgate.coordinator.storage.kept_commits import DryRunCommits
+from tollgate.core.model import Approval, Pause
+from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.records import Record
 from tollgate.git.origin.pins import OtherKey
+from tollgate.packs.publish.fork_lfs import ForkLfs
 
 
 class DryRunOutbox(Outbox):
@@ -61,6 +68,7 @@ class DryRunPins(QueuePins):
     """The store keeps the queued commits, in the place of pins."""
 
     outbox: DryRunOutbox
+    _kept: DryRunCommits
 
     async def begin(self, gate: str) -> None:
         """Call once the origin's pins are read."""
@@ -77,3 +85,52 @@ class DryRunPins(QueuePins):
     @property
     def needs_push(self) -> bool:
         return False
+
+
+class DryRunTakeover(Takeover):
+    """It takes no fence. A live gate's backup is only looked at."""
+
+    _pins: DryRunPins
+
+    async def until_known_to_be_no_backup(self) -> None:
+        while self._branch is not BranchState.HOLDING:
+            await self._changed.wait()
+
+    async def run(self, read_main: Callable[[str | None], Awaitable[None]]) -> None:
+        if self._branch is BranchState.LOOKING:
+            return
+        if await self._is_copy_of_live_gate():
+            self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
+            self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
+            self._move_to(BranchState.LOOKING)
+            return
+        if await self._is_restored():
+            # It has never been live, so the origin knows nothing of it.
+            await self._skip_ids(Trace(refs="gone"))
+            await self._recovery.catch_up(Trace())
+        if self._state.landing:
+            # This is all that a dry run ever writes: it stops a push from when the gate was live.
+            await self._take_fence()
+        await self._pins.begin(self._identity.owner.gate)
+        await read_main(None)
+        self._move_to(BranchState.HOLDING)
+
+    async def _is_copy_of_live_gate(self) -> bool:
+        """It would take what the live gate has done since for outside pushes, and give the same ids."""
+        if self._branch not in UNCOMPARED:
+            return False
+        was_live = self._identity.upgrading or self._state.landing or self._state.newest_endings
+        if was_live and await self._is_restored():
+            return True
+        pins, fence = await self._origin.read_pins(), await self._origin.read_fence()
+        own = self._identity.owner
+        if not (fence.mark.epoch or pins):
+            return await self._is_restored() and await self._lineage.store_lacks(await self._landings())
+        if (holder := holder_of(fence, pins, own)) == own and self._is_ahead(fence, pins):
+            await self._note_restored()
+        return holder.gate == own.gate and (holder != own or await self._is_restored())
+
+
+class DryRunLfs(ForkLfs):
+    async def _move(self, fork: str, *_: object, **__: object) -> None:
+        raise TollgateError(f"its LFS files are only in {fork}, and a dry run copies nothing to the origin")

@@ -192,7 +192,7 @@ class Lander:
     async def _read(self, compared: str | None = None, *, follows_a_move: bool = True) -> None:
         """`compared` is a later main than the state's, up to which every forced push is on record."""
         self._reads += 1
-        main = await self._origin.read_main(None if self._repo.dry_run else self._engine.mark)
+        main = await self._origin.read_main(self._engine.mark)
         if main.commit == self._state.main:
             self._report(main, [], [])
             return

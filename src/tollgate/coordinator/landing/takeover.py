@@ -10,7 +10,6 @@ import msgspec
 
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
-from tollgate.coordinator.landing.dry_run import DryRunPins
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.restore.format_1 import Format1Upgrade
@@ -21,8 +20,7 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.gate import Gate
-from tollgate.core.model import Landing, Pause
-from tollgate.core.pauses import MAIN_IN_DOUBT
+from tollgate.core.model import Landing
 from tollgate.git.commits import LandedChange
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner
@@ -96,9 +94,7 @@ class Takeover:
             await self._changed.wait()
 
     async def until_known_to_be_no_backup(self) -> None:
-        """One that is only looked at must not dial the live gate's cells."""
-        while self._repo.dry_run and self._branch is not BranchState.HOLDING:
-            await self._changed.wait()
+        """One that is only looked at must not dial the live gate's cells. A live gate is never that."""
 
     def _move_to(self, branch: BranchState) -> None:
         if branch is not self._branch and branch not in NEXT[self._branch]:
@@ -137,49 +133,13 @@ class Takeover:
 
     async def run(self, read_main: Callable[[str | None], Awaitable[None]]) -> None:
         """Ends in `HOLDING` or `LOOKING`, unless it raises. Safe to repeat after an error."""
-        if self._branch is BranchState.LOOKING:
-            return
-        compared = None
-        if not isinstance(self._pins, DryRunPins):
-            if self._must_move_fence:
-                await self._take_fence()
-                self._must_move_fence = False
-            compared = await self._adopt()
-            self._fence_was_missing = self._fence_was_lost = False
-        elif await self._is_copy_of_live_gate():
-            self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
-            self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
-            self._move_to(BranchState.LOOKING)
-            return
-        else:
-            await self._begin_dry_run(self._pins)
+        if self._must_move_fence:
+            await self._take_fence()
+            self._must_move_fence = False
+        compared = await self._adopt()
+        self._fence_was_missing = self._fence_was_lost = False
         await read_main(compared)
         self._move_to(BranchState.HOLDING)
-
-    async def _is_copy_of_live_gate(self) -> bool:
-        """It would take what the live gate has done since for outside pushes, and give the same ids."""
-        if self._branch not in UNCOMPARED:
-            return False
-        was_live = self._identity.upgrading or self._state.landing or self._state.newest_endings
-        if was_live and await self._is_restored():
-            return True
-        pins, fence = await self._origin.read_pins(), await self._origin.read_fence()
-        own = self._identity.owner
-        if not (fence.mark.epoch or pins):
-            return await self._is_restored() and await self._lineage.store_lacks(await self._landings())
-        if (holder := holder_of(fence, pins, own)) == own and self._is_ahead(fence, pins):
-            await self._note_restored()
-        return holder.gate == own.gate and (holder != own or await self._is_restored())
-
-    async def _begin_dry_run(self, pins: DryRunPins) -> None:
-        if await self._is_restored():
-            # It has never been live, so the origin knows nothing of it.
-            await self._skip_ids(Trace(refs="gone"))
-            await self._recovery.catch_up(Trace())
-        if self._state.landing:
-            # This is all that a dry run ever writes: it stops a push from when the gate was live.
-            await self._take_fence()
-        await pins.begin(self._identity.owner.gate)
 
     async def _take_fence(self) -> None:
         # Compared again, the fence would show this leader's own marks.

@@ -18,9 +18,9 @@ from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.making_way import (
     Stranded,
 )
+from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.merging.rehearsal import keep_rehearsing
-from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.storage.follower import Follower
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
@@ -92,8 +92,7 @@ class Election:
             following.append(
                 keep_rehearsing(self._follower.state, self._context.mirror, self._context.merger)
             )
-            if config.repo.dry_run:
-                following.append(RestoreNotes(folder, dry_run=True).follow_as_standby(self._store))
+            following.append(mode_of(config.repo).notes(folder).follow_as_standby(self._store))
             await self._lead(
                 await race(self._win(), self._keep_mirror_warm(), self._watch_leader(), *following)
             )

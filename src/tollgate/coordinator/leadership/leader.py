@@ -16,20 +16,16 @@ from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing.branch_state import BranchState
-from tollgate.coordinator.landing.dry_run import DryRunOutbox, DryRunPins
 from tollgate.coordinator.landing.lander import Lander
-from tollgate.coordinator.landing.outbox import Outbox
-from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.pool_reports import PoolReports
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
-from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
@@ -42,7 +38,6 @@ from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Clock, Engine
 from tollgate.coordinator.storage.identity import Identity
-from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.coordinator.storage.snapshots import Snapshots
 from tollgate.coordinator.webhooks.feed import Feed
 from tollgate.coordinator.webhooks.sender import Sender
@@ -54,9 +49,6 @@ from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
 from tollgate.git.mirror.mirror import Main
-from tollgate.git.origin.host_check import HostCheck
-from tollgate.git.origin.origin import Origin
-from tollgate.packs.publish.fork_lfs import ForkLfs
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
@@ -78,22 +70,19 @@ class Leader:
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
         identity, lander_is_due = Identity(store, term), asyncio.Event()
-        self.origin = origin = Origin(mirror, lambda: identity.owner)
+        mode = mode_of(config.repo)
+        self.origin = origin = mode.origin(mirror, lambda: identity.owner)
         archive = Archive(store, state)
-        self._kept = kept = KeptCommits(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
-        self._identity, self._restore_notes = (
-            identity,
-            RestoreNotes(context.folder, dry_run=config.repo.dry_run),
-        )
+        self._kept = kept = mode.kept(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
+        self._identity, self._restore_notes = identity, mode.notes(context.folder)
         self.pool = self._make_executor(context, term)
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
         self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
-        make_outbox, make_pins = (DryRunOutbox, DryRunPins) if config.repo.dry_run else (Outbox, QueuePins)
-        self._outbox = make_outbox(engine, archive, mirror, origin, lander_is_due)
-        self._pins = pins = make_pins(engine, origin, self._outbox, kept)
-        self._takeover = Takeover(
+        self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
+        self._pins = pins = mode.pins(engine, origin, self._outbox, kept)
+        self._takeover = mode.takeover(
             store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch
         )
         self._lander = Lander(
@@ -108,8 +97,7 @@ class Leader:
             self.publisher.added,
             self._may_land if config.forge else None,
         )
-        host_check = HostCheck(mirror, origin)
-        signatures = SignatureRule(mirror, host_check, self._assembler.require_main)
+        signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
         self._webhooks = Sender(config, context.tokens, feed, lambda: identity.owner.gate)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
@@ -128,7 +116,7 @@ class Leader:
             self._takeover.lost_merges,
             self._standbys,
             lambda: self.bridge.notices if self.bridge else (),
-            host_check,
+            origin.host,
         )
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)
@@ -185,7 +173,7 @@ class Leader:
 
     def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
         config, tokens = context.config, context.tokens
-        copy_lfs = ForkLfs(context.mirror, tokens, git_credentials(config)).copy
+        copy_lfs = mode_of(config.repo).fork_lfs(context.mirror, tokens, git_credentials(config)).copy
         commits = CommitsForForge(context.mirror, context.merger, self._assembler, self._lander)
         service, rows = ServiceForForge(self.service), RowsForForge(context.store, term)
         return Bridge(config, tokens, context.session, service, commits, rows, copy_lfs)

@@ -15,9 +15,8 @@ from tollgate.coordinator.leadership.making_way import (
     peer_passes,
     works,
 )
+from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.host_check import HostCheck
-from tollgate.git.origin.origin import Origin
 
 TRIAL_PATH = "/internal/push-trial"
 # An origin that fails at random seldom fails only the leader's tries, when they alternate with so many.
@@ -61,4 +60,4 @@ async def _peer_may_push(context: CoordinatorContext, url: str) -> bool:
 
 async def try_as_standby(mirror: Mirror) -> None:
     mirror.pace.note_other_pusher()
-    await HostCheck(mirror, Origin(mirror)).check_key()
+    await mode_of(mirror.repo).origin(mirror).host.check_key()

@@ -40,17 +40,11 @@ class _Note(Struct, omit_defaults=True):
 class RestoreNotes:
     """Trouble with the file is only logged: without it, a restore asks an admin about the changes."""
 
-    def __init__(self, folder: Path, *, dry_run: bool) -> None:
-        self._path, self._dry_run = folder / FILE, dry_run
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / FILE
 
     def add(self, gate: str, state: State, records: Iterable[Record]) -> None:
-        notes = []
-        for record in records:
-            if isinstance(record, Restored):
-                notes.append(_Note(gate, skip=record))
-            elif self._dry_run and isinstance(record, Withdrawn):
-                notes.append(_Note(gate, ending_of(state, state.changes[record.change])))
-        if not notes:
+        if not (notes := [note for each in records if (note := self._note_of(gate, state, each))]):
             return
         try:
             with self._path.open("ab") as file:
@@ -78,8 +72,21 @@ class RestoreNotes:
                     notes.append(msgspec.json.decode(line, type=_Note))
         return [note for note in notes if note.gate == gate]
 
+    def _note_of(self, gate: str, state: State, record: Record) -> _Note | None:
+        return _Note(gate, skip=record) if isinstance(record, Restored) else None
+
     async def follow_as_standby(self, store: Store) -> NoReturn:
-        """Only a dry run needs this."""
+        """In a live gate, only the leader keeps notes."""
+        await asyncio.Future[NoReturn]()
+
+
+class DryRunNotes(RestoreNotes):
+    def _note_of(self, gate: str, state: State, record: Record) -> _Note | None:
+        if isinstance(record, Withdrawn):
+            return _Note(gate, ending_of(state, state.changes[record.change]))
+        return super()._note_of(gate, state, record)
+
+    async def follow_as_standby(self, store: Store) -> NoReturn:
         while True:
             try:
                 await self._follow(store)

@@ -25,6 +25,8 @@ GONE_COMMIT = "its commit is gone from the origin, where it had no pin: push it,
 
 
 class KeptCommits:
+    """A live gate only uses up what a dry run before it has left."""
+
     def __init__(self, store: Store, term: Term, state: State, mirror: Mirror, quota_bytes: int) -> None:
         self._store, self._term, self._state, self._mirror = store, term, state, mirror
         self._most_bytes = min(MOST_BYTES, MOST_SHARE * quota_bytes)
@@ -34,6 +36,36 @@ class KeptCommits:
         self._missing: list[int] = []
         self._is_cleared = False
 
+    async def require_room_for(self, commit: str) -> None:
+        """For a commit that the gate has made, before it is approved. A pin can hold any."""
+
+    async def gone(self, changes: Sequence[Change]) -> set[int]:
+        """Brings their commits into the mirror. Returns those that neither the origin nor the store has."""
+        mirror = self._mirror
+        refused = await mirror.fetch(each.commit for each in changes if not mirror.has(each.commit))
+        lost = [each for each in changes if each.commit in refused]
+        for change in lost:
+            if pack := (await self._store.get([_row(change.id)]))[0]:
+                await self._unpack(pack)
+        return {each.id for each in lost if not mirror.has(each.commit)}
+
+    async def _unpack(self, pack: bytes) -> None:
+        try:
+            await git(self._mirror.maintenance.fetched, "index-pack", "--stdin", "--strict", stdin=pack)
+        except GitFailed as error:
+            if is_disk_full(error):
+                raise
+            # It may rest on commits that main has lost.
+            log.warning("can't use the store's copy of a commit", error=str(error))
+
+    async def drop_all(self) -> None:
+        """Once every queued commit is pinned."""
+        if not self._is_cleared:
+            await self._store.delete(self._term, _row(0), _row(self._state.next_change))
+            self._is_cleared = True
+
+
+class DryRunCommits(KeptCommits):
     async def load(self) -> None:
         """At the start of a dry run's term."""
         queue = list(self._state.queue)
@@ -63,9 +95,13 @@ class KeptCommits:
             del self._missing[: len(ids)]
 
     async def require_room_for(self, commit: str) -> None:
-        """For a commit that the gate has made, before it is approved."""
-        if self._mirror.repo.dry_run and not await self._pack(commit, MOST_BYTES_EACH):
+        if not await self._pack(commit, MOST_BYTES_EACH):
             raise Conflict("this revert is too large for a dry run to keep: push it, and approve that commit")
+
+    async def drop_ended(self) -> None:
+        for id in self._sizes.keys() - self._state.queue:
+            await self._store.delete(self._term, _row(id), _row(id + 1))
+            del self._sizes[id]
 
     async def _pack(self, commit: str, most_bytes: float) -> bytes | None:
         if most_bytes <= 0:
@@ -79,36 +115,6 @@ class KeptCommits:
                 return pack.read_bytes() if pack.stat().st_size <= most_bytes else None
         except OSError as error:
             raise GitFailed(f"can't pack commit {commit}: {error}") from None
-
-    async def gone(self, changes: Sequence[Change]) -> set[int]:
-        """Brings their commits into the mirror. Returns those that neither the origin nor the store has."""
-        mirror = self._mirror
-        refused = await mirror.fetch(each.commit for each in changes if not mirror.has(each.commit))
-        lost = [each for each in changes if each.commit in refused]
-        for change in lost:
-            if pack := (await self._store.get([_row(change.id)]))[0]:
-                await self._unpack(pack)
-        return {each.id for each in lost if not mirror.has(each.commit)}
-
-    async def _unpack(self, pack: bytes) -> None:
-        try:
-            await git(self._mirror.maintenance.fetched, "index-pack", "--stdin", "--strict", stdin=pack)
-        except GitFailed as error:
-            if is_disk_full(error):
-                raise
-            # It may rest on commits that main has lost.
-            log.warning("can't use the store's copy of a commit", error=str(error))
-
-    async def drop_ended(self) -> None:
-        for id in self._sizes.keys() - self._state.queue:
-            await self._store.delete(self._term, _row(id), _row(id + 1))
-            del self._sizes[id]
-
-    async def drop_all(self) -> None:
-        """Once every queued commit is pinned."""
-        if not self._is_cleared:
-            await self._store.delete(self._term, _row(0), _row(self._state.next_change))
-            self._is_cleared = True
 
 
 def _row(id: int) -> str:

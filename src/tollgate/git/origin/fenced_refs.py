@@ -32,7 +32,7 @@ class FenceLost(Unavailable):
 class FencedRefs:
     """The caller lets one read or fenced push run at a time."""
 
-    def __init__(self, mirror: Mirror, owner: Callable[[], Owner]) -> None:
+    def __init__(self, mirror: Mirror, owner: Callable[[], Owner], replicas: type[Replicas]) -> None:
         self._mirror, self._objects, self._owner = mirror, mirror.objects, owner
         # The fence as last read or written. None whenever a push may have changed it unseen.
         self._seen: FenceCommit | None = None
@@ -41,7 +41,7 @@ class FencedRefs:
         self._own_fences: set[str | None] = set()
         # In those. Zero until the origin has taken one.
         self._own_epoch = 0
-        self._replicas = Replicas(mirror, self._is_set_back)
+        self._replicas = replicas(mirror, self._is_set_back)
         # The endings under the last of those that it was seen to have.
         self.newest_endings: str | None = None
         # As they were under the fence in `_seen`, with their commits in this generation of the mirror.

@@ -3,12 +3,11 @@
 import contextlib
 import re
 import secrets
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from tollgate.base.errors import Unavailable
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
-from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.push import PushRefused, push
 from tollgate.git.origin.replicas import until_shown
 
@@ -30,8 +29,8 @@ def with_remedy(refusal: PushRefused) -> str:
 
 
 class HostCheck:
-    def __init__(self, mirror: Mirror, origin: Origin) -> None:
-        self._mirror, self._objects, self._origin = mirror, mirror.objects, origin
+    def __init__(self, mirror: Mirror, read_main: Callable[[], Awaitable[Main]]) -> None:
+        self._mirror, self._objects, self._read_main = mirror, mirror.objects, read_main
 
     async def check(self) -> None:
         """Raises PushRefused unless the host takes and shows custom refs, atomic pushes, and ours to main."""
@@ -49,11 +48,10 @@ class HostCheck:
 
     async def check_key(self) -> None:
         """Raises unless the host takes a push of several packets from here, and would take a landing."""
-        if not self._mirror.repo.dry_run:
-            probe = self._objects.write_commit(None, [], f"{_PROBE}\n{secrets.token_hex(4000)}\n")
-            await push(self._mirror, [f"+{probe}:{_KEY_CHECK_REF}"])
-            with contextlib.suppress(PushRefused):
-                await push(self._mirror, [f":{_KEY_CHECK_REF}"])
+        probe = self._objects.write_commit(None, [], f"{_PROBE}\n{secrets.token_hex(4000)}\n")
+        await push(self._mirror, [f"+{probe}:{_KEY_CHECK_REF}"])
+        with contextlib.suppress(PushRefused):
+            await push(self._mirror, [f":{_KEY_CHECK_REF}"])
         await self.check_landing()
 
     async def _push_probe(self, refspec: str) -> None:
@@ -72,7 +70,7 @@ class HostCheck:
     async def check_landing(self) -> None:
         """The part of `check` that makes no ref, so that a crash can leave none behind."""
         repo = self._mirror.repo
-        if not repo.dry_run and (refusal := await self._try_landing()):
+        if refusal := await self._try_landing():
             advice = ""
             if _ABOUT_SIGNATURES.search(str(refusal)):
                 advice = (
@@ -107,13 +105,13 @@ class HostCheck:
                 await push(self._mirror, [f":{name}", f":{name}-b"])
             raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
         for _ in range(CHECK_TRIES):
-            main = await self._origin.read_main()
+            main = await self._read_main()
             child = await self._trial_commit(main, merging, self._objects.signed if signed else str)
             refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
             if not refusal or refusal.states <= usual.states:
                 return None
             # A landing that got in between explains any refusal.
-            if (await self._origin.read_main()).commit == main.commit:
+            if (await self._read_main()).commit == main.commit:
                 return refusal
         if merging or not signed:
             raise Unavailable(f"{self._mirror.repo.branch} moved during each trial of the host: try again")

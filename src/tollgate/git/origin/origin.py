@@ -13,11 +13,13 @@ from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
 from tollgate.git.origin.fence import Fence, Mark, Orders, Owner
 from tollgate.git.origin.fenced_refs import Fenced, FencedRefs, FenceLost
+from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.landing_commits import write_landing
 from tollgate.git.origin.landings import landings_since
 from tollgate.git.origin.pins import OtherKey, Pin
 from tollgate.git.origin.push import PushRefused
 from tollgate.git.origin.relinking import Vouch, relink
+from tollgate.git.origin.replicas import Replicas
 
 __all__ = [
     "Fence",
@@ -40,6 +42,9 @@ class MainMoved(PushRefused):
 
 
 class Origin:
+    takes_pushes = True
+    _replicas, _host_check = Replicas, HostCheck
+
     def __init__(self, mirror: Mirror, owner: Callable[[], Owner] = Owner) -> None:
         """`owner` says in whose name to write. A takeover may change the answer."""
         self._mirror = mirror
@@ -47,8 +52,9 @@ class Origin:
         self._owner = owner
         # Reads take it too, so that none returns an older main than a landing has.
         self._lock = asyncio.Lock()
-        self._refs = FencedRefs(mirror, owner)
+        self._refs = FencedRefs(mirror, owner, self._replicas)
         self.pins = self._refs.pins
+        self.host = self._host_check(mirror, self.read_main)
 
     @property
     def newest_endings(self) -> str | None:

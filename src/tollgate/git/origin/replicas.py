@@ -52,7 +52,7 @@ class Replicas:
         while True:
             main = await self._mirror.refresh(pins=pins)
             shown, self.lag = Tips(main.commit, self._mirror.ref(self._mirror.fence_ref)), False
-            if self._mirror.repo.dry_run or (shown == self._known and not self._has_pushed_unseen):
+            if self._believes(shown):
                 return self._know(shown)
             taken, is_late = await self._ask_primary(shown), time.monotonic() >= deadline
             if taken == shown:
@@ -80,6 +80,9 @@ class Replicas:
         if fence and not mirror.has(fence):
             raise Lagging("the origin's fence has moved, and is being read: try again")
         return fence
+
+    def _believes(self, shown: Tips) -> bool:
+        return shown == self._known and not self._has_pushed_unseen
 
     def _know(self, tips: Tips) -> Tips:
         self._known, self._has_pushed_unseen = tips, False

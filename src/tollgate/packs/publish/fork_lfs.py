@@ -44,15 +44,13 @@ class ForkLfs:
             except NoRepository:
                 # The origin has no LFS, so these only look like pointers.
                 return
-            if missing and self._mirror.repo.dry_run:
-                raise TollgateError(
-                    f"its LFS files are only in {fork}, and a dry run copies nothing to the origin"
-                )
             if missing:
-                source = self._server(addresses, addresses.repository((f"../../{fork}.git",)))
-                await self._move(sorted(missing), source, origin, fork)
+                await self._move(fork, sorted(missing), addresses, origin)
 
-    async def _move(self, pointers: list[Pointer], source: LfsServer, origin: LfsServer, fork: str) -> None:
+    async def _move(
+        self, fork: str, pointers: list[Pointer], addresses: Addresses, origin: LfsServer
+    ) -> None:
+        source = self._server(addresses, addresses.repository((f"../../{fork}.git",)))
         try:
             pointers = await source.held(pointers)
         except Refused:
