@@ -113,7 +113,7 @@ async def borrowing(leader, change):
     return await write_showing(objects, Moves(leader.mirror), main.commit, main.tree, [], borrowed, 1), main
 
 
-async def test_twins_show_in_a_patch_and_keep_their_lines(leader, host):
+async def test_near_copies_show_in_a_patch_and_keep_their_lines(leader, host):
     change = host.commit(host.first, {"README": "hello\nand more\n", "src/new.txt": ""})
     git_dir = leader.mirror.git_dir
     made, main = await borrowing(leader, change)
@@ -150,8 +150,8 @@ async def test_a_file_that_differs_already_keeps_its_status(leader, host, edits)
     ]
 
 
-async def test_a_large_files_twin_is_modified_too(leader, host, monkeypatch):
-    monkeypatch.setattr(selection, "MOST_TWIN_BYTES", 2)
+async def test_a_large_files_near_copy_is_modified_too(leader, host, monkeypatch):
+    monkeypatch.setattr(selection, "MOST_COPIED_BYTES", 2)
     change = host.commit(host.first, {"README": "edited\n"})
     made, main = await borrowing(leader, change)
     assert shown(leader, made, main.tree) == ["M README"]

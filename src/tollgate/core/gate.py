@@ -26,7 +26,7 @@ from tollgate.core.model import (
     Build,
     Ending,
     LabelLimit,
-    Landed,
+    LandedWork,
     Pause,
     Seat,
     ShardResult,
@@ -269,7 +269,7 @@ class Gate:
             self._ledger.write(r.Voided(self._ledger.now, candidate_id))
             self._ledger.cancel_void()
 
-    def landed_listed(self, now: float, change: int, landed: Sequence[Landed]) -> None:
+    def landed_listed(self, now: float, change: int, landed: Sequence[LandedWork]) -> None:
         """Oldest first. With none, the search for the change's partner ends."""
         self._partners.listed(change, landed)
 

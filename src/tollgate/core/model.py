@@ -136,7 +136,7 @@ class Change(Approval, kw_only=True):
     candidates: list[int] = field(default_factory=list)
 
 
-class Landed(Struct, frozen=True, gc=False):
+class LandedWork(Struct, frozen=True, gc=False):
     """A change in main's history, or a commit that was pushed from outside."""
 
     change: int | None

@@ -109,7 +109,7 @@ class Claims:
                 found[head] = found[head].joined({number}, {number})
         return {commit: replace(each, holders=each.holders | each.heads) for commit, each in found.items()}
 
-    async def unwitnessed(self, commits: Sequence[str]) -> list[str]:
+    async def maybe_unseen_heads(self, commits: Sequence[str]) -> list[str]:
         """Those that may have been the head of some pull request while the gate could not see."""
         spells, progress = [*await self.spells.all()], self._progress
         # This one ends without a trace, if their past is whole once it can be read.

@@ -69,7 +69,7 @@ class Entry:
         return replace(found, needs=tuple(sorted({*found.needs, *bringers.values()})))
 
     async def _question(self, pull: Pull, found: Beneath, asked_at: float) -> str:
-        commits = await self._claims.unwitnessed([each for each in found.covers if each != pull.head])
+        commits = await self._claims.maybe_unseen_heads([each for each in found.covers if each != pull.head])
         brought = await self._service.bringers(commits, None) if commits else {}
         commits = [each for each in commits if brought.get(each) not in found.needs]
         return await self._claims.spells.question(pull.number, commits, asked_at) if commits else ""

@@ -32,7 +32,7 @@ class LandedChange(Struct, frozen=True):
     key: str
 
 
-class Landed(Struct, frozen=True):
+class LandingCommit(Struct, frozen=True):
     commit: str
     tree: str
     build: int
@@ -52,15 +52,15 @@ def write_merge(objects: Objects, parent: str, step: LandingStep) -> str:
     return objects.write_commit(step.tree, parents, f"{text}\n\n{trailers(step)}")
 
 
-def parse_landed(commit: str, tree: str, message: str) -> Landed | None:
+def parse_landed(commit: str, tree: str, message: str) -> LandingCommit | None:
     """None for a commit that the gate did not make."""
     block = message.rpartition("\n\n")[2]
     changes = [LandedChange(int(number), oid, unquote(key)) for number, oid, key in _CHANGE.findall(block)]
     build, gate = _BUILD.search(block), "".join(_GATE.findall(block)[-1:])
-    return Landed(commit, tree, int(build[1]), tuple(changes), gate) if build and changes else None
+    return LandingCommit(commit, tree, int(build[1]), tuple(changes), gate) if build and changes else None
 
 
-async def read_landings(git: Run, commits: Collection[str], *walk: str) -> list[Landed]:
+async def read_landings(git: Run, commits: Collection[str], *walk: str) -> list[LandingCommit]:
     """Those of `commits` that have the gate's trailers. With options for a `walk`, also their ancestors."""
     if not commits:
         return []

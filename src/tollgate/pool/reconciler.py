@@ -139,7 +139,9 @@ class WorkerReconciler:
     def cut(self, cell: str, *, silent: bool = False) -> None:
         """A lease runs from a worker's last word, so the cell's silence counts against it."""
         grace = self._lease - silence_seconds(self._lease) * silent
-        for worker in [each for each in self.roster.workers.values() if each.cell == cell or each.hearsay]:
+        for worker in [
+            each for each in self.roster.workers.values() if each.cell == cell or each.reports_elsewhere
+        ]:
             self._detach(worker, cell, grace, blame=False)
 
     def tick(self, seconds: float, *, blind: bool = False) -> None:
@@ -150,8 +152,8 @@ class WorkerReconciler:
         for name, (deadline, blame) in list(self._absent_until.items()):
             if deadline <= now:
                 self._give_up_on(absent := self.roster.workers[name], blame, blind)
-                if absent.hearsay:
-                    self.heard(*absent.hearsay.popitem())
+                if absent.reports_elsewhere:
+                    self.heard(*absent.reports_elsewhere.popitem())
         for placement, deadline in list(self._unseen_until.items()):
             if blind and placement.stage is Stage.STARTED:
                 self._unseen_until[placement] = now + self._lease
@@ -285,7 +287,7 @@ class WorkerReconciler:
     # Workers that went away.
 
     def _detach(self, worker: Worker, cell: str, grace: float, *, blame: bool) -> None:
-        worker.hearsay.pop(cell, None)
+        worker.reports_elsewhere.pop(cell, None)
         if worker.cell != cell:
             return
         worker.cell, worker.is_moving = None, not blame and worker.report.held is not None
@@ -294,8 +296,8 @@ class WorkerReconciler:
         if placement and placement.stage is Stage.OFFERED and shard in placement.unseen:
             self._lose(placement, f"worker {worker.name} went away")
         self._settle([worker.name])
-        if worker.hearsay and not worker.is_moving:
-            self.heard(*worker.hearsay.popitem())
+        if worker.reports_elsewhere and not worker.is_moving:
+            self.heard(*worker.reports_elsewhere.popitem())
 
     def _give_up_on(self, worker: Worker, blame: bool, blind: bool) -> None:
         del self._absent_until[worker.name]

@@ -90,13 +90,13 @@ class Roster:
         is_taken = worker.is_moving or worker.cell not in (None, cell)
         if report.serial < worker.report.serial if same_boot else is_taken:
             if not same_boot:
-                worker.hearsay[cell] = report
+                worker.reports_elsewhere[cell] = report
             return None
         if _traits(report) != _traits(worker.report):
             self.forget(worker)
             return self._enrol(cell, report)
-        if worker.hearsay:
-            worker.hearsay.pop(cell, None)
+        if worker.reports_elsewhere:
+            worker.reports_elsewhere.pop(cell, None)
         worker.report, worker.cell, worker.awaited, worker.is_moving = report, cell, False, False
         return worker
 

@@ -58,7 +58,7 @@ class Scheduler:
         """Serves the queue in order, so that its front never starves. True: call again for more.
 
         Only builds with other needs go past one that has to wait, on workers that it can spare. A copy that
-        waits for another machine is passed over too, while its twin runs.
+        waits for another machine is passed over too, while the build that it repeats runs.
         """
         fairness, waits = self.fairness, False
         if not self._queued:

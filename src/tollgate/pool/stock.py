@@ -50,7 +50,7 @@ class Worker:
     # The cell through which `report` came. None: it is between cells, or dead.
     cell: str | None
     # What other cells say of it. One that was paused tells of the past for a moment.
-    hearsay: dict[str, Report] = field(default_factory=dict)
+    reports_elsewhere: dict[str, Report] = field(default_factory=dict)
     # A Start is on its way, so `report` is out of date.
     awaited: bool = False
     # Its cell went away under a shard, so no namesake takes its place while it looks for another.

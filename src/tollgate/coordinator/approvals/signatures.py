@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 
 from tollgate.base.errors import TollgateError
-from tollgate.git.mirror.inspection import Span
+from tollgate.git.mirror.inspection import CommitSpan
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.push import PushRefused
@@ -51,7 +51,7 @@ class SignatureRule:
 
     async def _refusals(self, commits: Sequence[str]) -> dict[str, TollgateError]:
         found = await self._mirror.spans(commits, self._main())
-        spans = {commit: span for commit, span in found.items() if isinstance(span, Span)}
+        spans = {commit: span for commit, span in found.items() if isinstance(span, CommitSpan)}
         sound, refused = [*spans], dict[str, PushRefused]()
         for first in range(0, len(sound), MOST_IN_A_TRIAL):
             refused |= await self._refused_among(sound[first : first + MOST_IN_A_TRIAL])
@@ -67,7 +67,7 @@ class SignatureRule:
             return {commits[0]: refusal}
         return await self._refused_among(commits[:half]) | await self._refused_among(commits[half:])
 
-    def _explain(self, span: Span, refusal: PushRefused) -> TollgateError:
+    def _explain(self, span: CommitSpan, refusal: PushRefused) -> TollgateError:
         read, branch = self._mirror.objects.read, self._mirror.repo.branch
         unsigned = next((each for each in span.covers if not has_signature(read(bytes.fromhex(each)))), None)
         problem = f"commit {unsigned[:12]} is not signed" if unsigned else f"in a trial {refusal}"

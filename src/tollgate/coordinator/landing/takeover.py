@@ -25,7 +25,7 @@ from tollgate.git.commits import LandedChange
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner
 from tollgate.git.origin.landings import Landings, landings_since
-from tollgate.git.origin.origin import Fenced, FenceLost, Landed, Origin
+from tollgate.git.origin.origin import Fenced, FenceLost, LandingCommit, Origin
 from tollgate.git.origin.pins import Pin
 from tollgate.git.origin.replicas import Lagging
 from tollgate.runtime.notifier import Notifier
@@ -253,7 +253,7 @@ class Takeover:
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
 
-    async def _landings(self) -> list[Landed]:
+    async def _landings(self) -> list[LandingCommit]:
         return (await self._all_landings()).own
 
     async def _all_landings(self) -> Landings:

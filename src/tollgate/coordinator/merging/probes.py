@@ -10,7 +10,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
-from tollgate.core.model import Build, Change, Landed, Probe
+from tollgate.core.model import Build, Change, LandedWork, Probe
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge.conflicts import OnRecord, first_parent_steps
 from tollgate.git.merge.merge_tree import Conflicted
@@ -54,7 +54,7 @@ class Probes:
 
     async def keep_listing(self) -> None:
         while True:
-            change, landed = await self._to_list.get(), list[Landed]()
+            change, landed = await self._to_list.get(), list[LandedWork]()
             try:
                 with self._engine.faults.contained(f"the search for the partner of change {change.id}"):
                     landed = await self._landed_since_fork(change)
@@ -62,15 +62,18 @@ class Probes:
                 log.warning("can't look for a partner", change=change.id, error=str(error))
             self._engine.submit(Gate.landed_listed, change.id, landed)
 
-    async def _landed_since_fork(self, change: Change) -> list[Landed]:
+    async def _landed_since_fork(self, change: Change) -> list[LandedWork]:
         await self._mirror.require([change.commit])
-        steps, found = await first_parent_steps(self._mirror, change.failed_on, change.commit), list[Landed]()
+        steps, found = (
+            await first_parent_steps(self._mirror, change.failed_on, change.commit),
+            list[LandedWork](),
+        )
         for count, (after, before) in enumerate(reversed(steps), start=1):
             landing = parse_landed(after, "", self._mirror.objects.message_of(after))
             if landing and len(await self._on_record(landing.changes)) == len(landing.changes):
-                found += (Landed(each.id, each.commit, before, after) for each in landing.changes)
+                found += (LandedWork(each.id, each.commit, before, after) for each in landing.changes)
             else:
-                found.append(Landed(None, after, before, after))
+                found.append(LandedWork(None, after, before, after))
             if count % COMMITS_PER_TURN == 0:
                 await asyncio.sleep(0)
         return found

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.state import State
-from tollgate.git.commits import Landed
+from tollgate.git.commits import LandingCommit
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner, fences_by_branch
 from tollgate.git.origin.origin import Origin
@@ -29,7 +29,7 @@ def next_change_of(fence: Fence, pins: Sequence[Pin]) -> int:
     return max([fence.mark.next_change, *(pin.approval.id + 1 for pin in pins)])
 
 
-def is_cherry_picked(mirror: Mirror, landed: Landed) -> bool:
+def is_cherry_picked(mirror: Mirror, landed: LandingCommit) -> bool:
     """A copy keeps the trailers, but not the gate as its committer, nor the change as a parent."""
     is_merge = landed.changes[-1].commit in mirror.objects.parents_of(landed.commit)
     return not (is_merge or mirror.objects.is_own(landed.commit))
@@ -98,7 +98,7 @@ class Lineage:
         )
 
     async def is_stale(
-        self, fence: Fence, pins: Sequence[Pin], backup: RestoreMark, landings: Sequence[Landed]
+        self, fence: Fence, pins: Sequence[Pin], backup: RestoreMark, landings: Sequence[LandingCommit]
     ) -> bool:
         """Whether the gate went on after these refs: they were set back, or the gate was in a dry run."""
         state = self._state
@@ -116,7 +116,9 @@ class Lineage:
             return True
         return await self._lacks_landing(fence, pins, landings)
 
-    async def _lacks_landing(self, fence: Fence, pins: Sequence[Pin], landings: Sequence[Landed]) -> bool:
+    async def _lacks_landing(
+        self, fence: Fence, pins: Sequence[Pin], landings: Sequence[LandingCommit]
+    ) -> bool:
         pinned = {(pin.approval.id, pin.approval.commit) for pin in pins}
         # A landing of a pinned change is the gate's own, even if main has been rewritten since.
         own = (
@@ -134,13 +136,13 @@ class Lineage:
                 return False
         return not await self._is_of_another_gate(last, fence.owner.gate)
 
-    async def made_here(self, landings: list[Landed]) -> list[Landed]:
+    async def made_here(self, landings: list[LandingCommit]) -> list[LandingCommit]:
         """Those that the record has or is landing, or that it may have lost in a restore."""
         state, ids = self._state, [each.changes[-1].id for each in landings]
         changes = {change.id: change for change in await self._archive.changes(ids)}
         under_way = {(step.build, step.tree) for step in state.landing.all_steps} if state.landing else set()
 
-        def is_own(landed: Landed) -> bool:
+        def is_own(landed: LandingCommit) -> bool:
             change = changes.get(landed.changes[-1].id)
             if change and change.state != "queued":
                 return change.merged_as == landed.commit
@@ -148,7 +150,7 @@ class Lineage:
 
         return list(filter(is_own, landings))
 
-    async def store_lacks(self, landings: Sequence[Landed]) -> bool:
+    async def store_lacks(self, landings: Sequence[LandingCommit]) -> bool:
         """Whether the last that this gate made is neither on record nor under way."""
         own = (each for each in reversed(landings) if not is_cherry_picked(self._mirror, each))
         under_way = self._state.landing.all_steps if self._state.landing else ()
@@ -162,7 +164,7 @@ class Lineage:
             return False
         return not await self._is_of_another_gate(last, self._identity.owner.gate)
 
-    async def _is_of_another_gate(self, landed: Landed, own: str) -> bool:
+    async def _is_of_another_gate(self, landed: LandingCommit, own: str) -> bool:
         """Someone may have brought main up to the branch of another gate."""
         others = (await fences_by_branch(self._mirror)).values()
         tips = [each.commits[-1] for each in others if each.commits and each.owner.gate != own]

@@ -13,7 +13,7 @@ from tollgate.core.diffs.bases import oldest_in_use
 from tollgate.core.diffs.debts import merged
 from tollgate.core.model import Approval, Base, Change, Ending, Span
 from tollgate.core.state import State
-from tollgate.git.commits import Landed
+from tollgate.git.commits import LandingCommit
 from tollgate.git.origin.fence import Orders
 
 
@@ -30,7 +30,7 @@ class LostDiffs:
         self._shown = merged(*(each.also for each in live), *(each.spans for each in state.debts.values()))
 
     def spans(
-        self, endings: Sequence[Ending], landings: Sequence[Landed], main: str, main_now: str
+        self, endings: Sequence[Ending], landings: Sequence[LandingCommit], main: str, main_now: str
     ) -> tuple[Span, ...]:
         """Once the queue is whole again. `main` is a commit from which to tell what a change touches."""
         state, landed = self._state, {each.commit for each in landings}

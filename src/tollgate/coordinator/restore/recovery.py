@@ -22,7 +22,7 @@ from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
-from tollgate.git.commits import Landed
+from tollgate.git.commits import LandingCommit
 from tollgate.git.mirror.lost import ends_of_lost
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.fence import Fence
@@ -46,11 +46,11 @@ class Trace(NamedTuple):
 
     fence: Fence = Fence()
     pins: Sequence[Pin] = ()
-    landings: Sequence[Landed] = ()
+    landings: Sequence[LandingCommit] = ()
     endings: Sequence[Ending] = ()
     refs: Literal["current", "stale", "gone"] = "current"
     # Landings that may be this gate's, or another's.
-    unnamed: Sequence[Landed] = ()
+    unnamed: Sequence[LandingCommit] = ()
 
 
 class Recovery:
@@ -187,7 +187,7 @@ class Recovery:
         own = self._state.changes.get(told.id)
         return own is not None and (own.commit, own.key) == (told.commit, told.key)
 
-    def _endings_of(self, landed: Landed) -> Iterable[Ending]:
+    def _endings_of(self, landed: LandingCommit) -> Iterable[Ending]:
         """For a landing whose own ending the origin lacks. The trailers name little more than the change."""
         now = self._now()
         for each in landed.changes:
@@ -290,7 +290,7 @@ def _beyond(ids: Iterable[int], next_id: int, gap: int) -> int:
     return max([next_id, *(id + 1 for id in ids if id < next_id + MOST_GAPS * gap)])
 
 
-def _pause_reason(queued: Sequence[int], unknown: Sequence[int], unnamed: Sequence[Landed]) -> str:
+def _pause_reason(queued: Sequence[int], unknown: Sequence[int], unnamed: Sequence[LandingCommit]) -> str:
     parts = ["the store was restored, or took over from another gate, and has caught up from the origin."]
     if queued:
         parts.append(f"These are queued: {listed(queued)}.")

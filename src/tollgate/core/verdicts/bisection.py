@@ -14,7 +14,7 @@ The passing side runs the partner's tests too, in case the job selects by diff.
 from collections.abc import Collection, Sequence
 from typing import Literal, NamedTuple
 
-from tollgate.core.model import Build, Landed
+from tollgate.core.model import Build, LandedWork
 
 # A round splits the remaining points this many times. The latest landings are the likeliest.
 PROBES_A_ROUND, RECENT_POINTS = 7, 8
@@ -51,7 +51,7 @@ class Bisection:
     def __init__(
         self,
         verdict: Build,
-        landed: Sequence[Landed],
+        landed: Sequence[LandedWork],
         probes: Sequence[tuple[Wanted, Build]],
         guesses: Collection[int],
     ) -> None:
@@ -135,7 +135,7 @@ def _splits(low: int, high: int, last: int) -> list[int]:
     return sorted({min(max(last + RECENT_POINTS - round(age), low + 1), high - 1) for age in ages})
 
 
-def _end_of_landing(landed: Sequence[Landed], point: int) -> int:
+def _end_of_landing(landed: Sequence[LandedWork], point: int) -> int:
     while point < len(landed) and landed[point].after == landed[point - 1].after:
         point += 1
     return point

@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 from tollgate.core import records as r
 from tollgate.core.effects import Assemble, ListLanded
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build, Change, Landed, Probe
+from tollgate.core.model import Build, Change, LandedWork, Probe
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
 from tollgate.core.verdicts.bisection import Bisection, Outcome, Wanted
@@ -30,7 +30,7 @@ MOST_RESULTS, MOST_LOST, MOST_PROBES = 60, 5, 200
 class _Search:
     change: Change
     # Oldest first. None until they have been listed.
-    landed: Sequence[Landed] | None = None
+    landed: Sequence[LandedWork] | None = None
     # The probes of this round that are under way, and those that wait for spare workers.
     live: list[Build] = field(default_factory=list)
     wanted: list[Wanted] = field(default_factory=list)
@@ -58,7 +58,7 @@ class PartnerSearch:
             self._ledger.effects.append(ListLanded(change.id))
             self._knew = None
 
-    def listed(self, change: int, landed: Sequence[Landed]) -> None:
+    def listed(self, change: int, landed: Sequence[LandedWork]) -> None:
         if search := self._searches.get(change):
             search.landed, self._knew = landed, None
 
@@ -111,7 +111,7 @@ class PartnerSearch:
         has_other_jobs = state.builds[change.build or 0].job != state.job
         return is_crowded_out or is_old or has_other_jobs
 
-    def _next_round(self, search: _Search, landed: Sequence[Landed]) -> None:
+    def _next_round(self, search: _Search, landed: Sequence[LandedWork]) -> None:
         state, change = self._state, search.change
         probes = _probes(state, change)
         results = [build for build in probes if build.state == "passed" or build.reason == "tests"]
@@ -137,7 +137,7 @@ class PartnerSearch:
             ledger.cancel(build, "the search for a partner has ended")
         ledger.write(r.Searched(ledger.now, change.id, finding or change.finding, change.passed_alone, True))
 
-    def _conclude(self, search: _Search, outcome: Outcome, landed: Sequence[Landed]) -> None:
+    def _conclude(self, search: _Search, outcome: Outcome, landed: Sequence[LandedWork]) -> None:
         """What the builds have shown replaces the policy's guess."""
         change, partner = search.change, landed[outcome.point - 1].change if outcome.point else None
         if outcome.kind != "unclear":
@@ -211,7 +211,7 @@ def _tested(state: State, build: Build) -> Wanted:
     return Wanted(probe.point, not build.only, probe.also_selects is not None)
 
 
-def _probe(landed: Sequence[Landed], wanted: Wanted) -> Probe:
+def _probe(landed: Sequence[LandedWork], wanted: Wanted) -> Probe:
     """Main never held a carried change without the rest of its landing, so those are merged again."""
     point = wanted.point
     also_selects = landed[point].commit if wanted.is_control else None
@@ -221,21 +221,21 @@ def _probe(landed: Sequence[Landed], wanted: Wanted) -> Probe:
     return Probe(point, landed[point].before, carried, also_selects)
 
 
-def _name(landed: Landed) -> str:
+def _name(landed: LandedWork) -> str:
     return f"change {landed.change}" if landed.change else f"commit {landed.commit[:12]}"
 
 
-def _why(landed: Sequence[Landed], point: int) -> str:
+def _why(landed: Sequence[LandedWork], point: int) -> str:
     where = f"with what landed up to {_name(landed[point - 1])}" if point else "alone"
     return f"It tests the failed commit {where}"
 
 
-def _since_its_fork(landed: Sequence[Landed]) -> str:
+def _since_its_fork(landed: Sequence[LandedWork]) -> str:
     what = f"the {len(landed):,} changes that" if len(landed) > 1 else "the change that"
     return f"{what} landed after it forked"
 
 
-def _finding(outcome: Outcome, landed: Sequence[Landed]) -> str:
+def _finding(outcome: Outcome, landed: Sequence[LandedWork]) -> str:
     build, control = (each.id if each else None for each in (outcome.build, outcome.control))
     match outcome.kind:
         case "fails_alone":

@@ -11,7 +11,7 @@ from posixpath import dirname
 
 from tollgate.core.model import Approval
 from tollgate.git.command import GitFailed
-from tollgate.git.commits import Landed, LandedChange, parse_landed
+from tollgate.git.commits import LandedChange, LandingCommit, parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merged, Merger
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -40,7 +40,7 @@ async def touching(mirror: Mirror, steps: Sequence[tuple[str, str]], paths: Coll
     return (await mirror.git("diff-tree", "--stdin", "-r", "-s", "--", *names, stdin=pairs)).decode().split()
 
 
-async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]) -> list[Landed]:
+async def landings(mirror: Mirror, main: str, since: str, paths: Collection[str]) -> list[LandingCommit]:
     """The gate's commits on `main` that touched any of `paths`, and that `since` lacks. Newest first."""
     # Not `git log` with paths: it leaves out a merge whose first parent `since` holds.
     touched = await touching(mirror, await first_parent_steps(mirror, main, since), paths)

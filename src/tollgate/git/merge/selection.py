@@ -23,8 +23,8 @@ from tollgate.runtime.turns import Turns
 
 RECENT_LANDINGS = 8
 PATHS_PER_TURN = 200
-# The twin of a larger file is empty.
-MOST_TWIN_BYTES = 2**20
+# The near copy of a larger file is empty.
+MOST_COPIED_BYTES = 2**20
 
 
 @dataclass
@@ -122,7 +122,7 @@ async def write_showing(
             if present.id:
                 # It must not seem to be undone, as a check of compatibility would then fail.
                 await reveal(
-                    changed.path, _twin(objects, present, changed) if as_file(changed.old).id else ABSENT
+                    changed.path, _near_copy(objects, present, changed) if as_file(changed.old).id else ABSENT
                 )
             elif not kept:
                 await reveal(changed.path, _as_deleted(changed))
@@ -246,11 +246,11 @@ async def write_hiding_deletions(
     return await _write_child(objects, base, edits, "all that a change leaves", at) if edits else base
 
 
-def _twin(objects: Objects, entry: Entry, changed: Difference) -> Entry:
+def _near_copy(objects: Objects, entry: Entry, changed: Difference) -> Entry:
     """The file but for its last line break. A job that reads the patch sees that, and no check minds it."""
     if not stat.S_ISREG(entry.mode):
         return _undone(entry, changed)
-    content = objects.read(entry.id) if objects.size_of(entry.id) <= MOST_TWIN_BYTES else b"\n"
+    content = objects.read(entry.id) if objects.size_of(entry.id) <= MOST_COPIED_BYTES else b"\n"
     return Entry(entry.mode, objects.write_blob(content[:-1] if content.endswith(b"\n") else content + b"\n"))
 
 

@@ -24,7 +24,7 @@ MOST_AT_ONCE = 1000
 DESCRIBED_AT_ONCE = 20
 
 
-class Span(Struct, frozen=True):
+class CommitSpan(Struct, frozen=True):
     """The commits between main and a commit, newest first, and those of main from which they fork."""
 
     covers: tuple[str, ...]
@@ -46,9 +46,9 @@ class Inspected(Struct, frozen=True):
 
 async def spans(
     git: Run, ancestry: Ancestry, commits: Sequence[str], main: str, branch: str
-) -> dict[str, Span | TollgateError]:
+) -> dict[str, CommitSpan | TollgateError]:
     """A `Conflict` for a commit that main contains."""
-    results: dict[str, Span | TollgateError] = {}
+    results: dict[str, CommitSpan | TollgateError] = {}
     parts = [commits[first : first + MOST_AT_ONCE] for first in range(0, len(commits), MOST_AT_ONCE)]
     while parts:
         part = parts.pop()
@@ -60,7 +60,7 @@ async def spans(
         else:
             order = {commit: place for place, commit in enumerate(graph)}
             results |= {commit: _span(graph, order, commit, branch) for commit in part}
-    if not all(isinstance(each, Span | Conflict) for each in results.values()):
+    if not all(isinstance(each, CommitSpan | Conflict) for each in results.values()):
         # Git passes over a commit of main that it can't read, and what lies behind it then seems new.
         await git("rev-list", "--quiet", main, "--")
     return results
@@ -68,7 +68,7 @@ async def spans(
 
 def _span(
     graph: dict[str, list[str]], order: dict[str, int], commit: str, branch: str
-) -> Span | TollgateError:
+) -> CommitSpan | TollgateError:
     inside, forks = _reach(graph, commit)
     if not inside:
         return Conflict(f"commit {commit} is already in {branch}")
@@ -78,11 +78,11 @@ def _span(
         )
     if not forks:
         return TollgateError(f"commit {commit} has no history in common with {branch}")
-    return Span(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
+    return CommitSpan(tuple(sorted(inside, key=order.__getitem__)), frozenset(forks))
 
 
 async def describe(
-    git: Run, squashes: Squashes, objects: Objects, found: Mapping[str, Span], main: str
+    git: Run, squashes: Squashes, objects: Objects, found: Mapping[str, CommitSpan], main: str
 ) -> dict[str, Inspected | TollgateError]:
     results: dict[str, Inspected | TollgateError] = {}
     sizes = await _sizes(git, {commit for span in found.values() for commit in span.covers})

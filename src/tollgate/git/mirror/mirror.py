@@ -20,7 +20,7 @@ from tollgate.git.command import GitFailed, environment, git, is_local_fault, lo
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.ancestry import Ancestry
 from tollgate.git.mirror.fetcher import Fetcher, Problems
-from tollgate.git.mirror.inspection import Inspected, Span, describe, spans
+from tollgate.git.mirror.inspection import CommitSpan, Inspected, describe, spans
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
 
@@ -217,7 +217,7 @@ class Mirror:
             await self.maintenance.repair()
             raise GitFailed(f"the mirror has lost the tree {tree}")
 
-    async def spans(self, commits: Sequence[str], main: Main) -> dict[str, Span | TollgateError]:
+    async def spans(self, commits: Sequence[str], main: Main) -> dict[str, CommitSpan | TollgateError]:
         """What lies between main and each, or why it can't be approved."""
         problems = await self.fetch(commits)
         sound = [commit for commit in dict.fromkeys(commits) if commit not in problems]
@@ -226,7 +226,7 @@ class Mirror:
     async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
         """What approving each would bring in, or why it can't be approved."""
         found = await self.spans(commits, main)
-        sound = {commit: span for commit, span in found.items() if isinstance(span, Span)}
+        sound = {commit: span for commit, span in found.items() if isinstance(span, CommitSpan)}
         described = await describe(self.git, self.squashes, self.objects, sound, main.history)
         return [
             each if isinstance(each := found[commit], TollgateError) else described[commit]

@@ -3,16 +3,16 @@
 from collections.abc import Container
 from typing import NamedTuple
 
-from tollgate.git.commits import Landed, LandedChange, read_landings
+from tollgate.git.commits import LandedChange, LandingCommit, read_landings
 from tollgate.git.mirror.mirror import Mirror
 
 
 class Landings(NamedTuple):
     """Each list has the oldest first."""
 
-    own: list[Landed]
+    own: list[LandingCommit]
     # Off main's line, as after someone's `git pull`, and from before trailers named their gate.
-    unnamed: list[Landed]
+    unnamed: list[LandingCommit]
 
 
 async def landings_since(

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from msgspec.structs import replace
 
 from tollgate.core.model import Approval, Change, Ending
-from tollgate.git.commits import Landed, LandingStep
+from tollgate.git.commits import LandingCommit, LandingStep
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
@@ -25,7 +25,7 @@ __all__ = [
     "Fence",
     "FenceLost",
     "Fenced",
-    "Landed",
+    "LandingCommit",
     "LandingStep",
     "MainMoved",
     "Mark",
@@ -265,7 +265,7 @@ class Origin:
         newest = (await self.read_fence()).endings
         return await read_endings(self._mirror.git, newest, lowest_id) if newest else []
 
-    async def landed_since(self, base: str | None, main: Main) -> list[Landed]:
+    async def landed_since(self, base: str | None, main: Main) -> list[LandingCommit]:
         return (await landings_since(self._mirror, self._owner().gate, base, main.commit)).own
 
     def _carrying(self, fence: Fence, endings: Sequence[Ending], orders: Orders | None) -> Fence:

@@ -2,7 +2,7 @@
 
 from collections.abc import Awaitable, Callable
 
-from tollgate.git.commits import Landed
+from tollgate.git.commits import LandingCommit
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.fence import FenceCommit, Mark
@@ -11,7 +11,7 @@ from tollgate.git.origin.landings import landings_since
 # A squash history that was deleted is made again from this many landings.
 MOST_RELINKED = 2000
 
-Vouch = Callable[[list[Landed]], Awaitable[list[Landed]]]
+Vouch = Callable[[list[LandingCommit]], Awaitable[list[LandingCommit]]]
 
 
 async def relink(

@@ -16,7 +16,7 @@ from tollgate.core.model import (
     Candidate,
     Change,
     LabelLimit,
-    Landed,
+    LandedWork,
     Landing,
     Seat,
     ShardResult,
@@ -309,16 +309,16 @@ class World:
         forced = bool(state.main) and origin.main != state.main and state.main not in origin.line
         self.gate.main_read(self.now, origin.main, origin.commits[origin.main], arrived, reached, forced)
 
-    def _landed_since_fork(self, change: Change) -> list[Landed]:
-        origin, found = self.origin, list[Landed]()
+    def _landed_since_fork(self, change: Change) -> list[LandedWork]:
+        origin, found = self.origin, list[LandedWork]()
         if not origin.forks_early or change.failed_on not in origin.line:
             return []
         for before, after in pairwise(origin.line[: origin.line.index(change.failed_on) + 1]):
             if ids := origin.changes_of.get(after):
-                found += (Landed(id, self.change(id).commit, before, after) for id in ids)
+                found += (LandedWork(id, self.change(id).commit, before, after) for id in ids)
             else:
                 found += (
-                    Landed(None, name, before, after)
+                    LandedWork(None, name, before, after)
                     for name in origin.content(after).minus(origin.content(before))
                 )
         return found
