@@ -53,4 +53,33 @@ The review proposed a kind of `Origin` that drops writes. That would be wrong. T
 that an old pin brings back after a restore. A dry run also makes one real push, to stop a landing from when the gate was live.
 
 The difference lies one level up. `landing/dry_run.py` has a kind of outbox and a kind of pins, and the leader chooses them once. The live `Outbox` and `QueuePins` lost all ten of their tests of the flag.
-It remains where a dry run has to decide something else: in the takeover, the lander's read of main, the restore, the checks of the host, the core's pause, the forge and the audit.
+
+We stopped there at first, and took the other tests for real decisions. Most were not: they only kept a write from the origin, so a new write was safe only if its author remembered the flag. The review's idea works once the origin *refuses* a write and does not drop it.
+
+| part | what its dry kind does |
+| --- | --- |
+| `DryRunOrigin` | It reads main under anyone's fence, believes any replica, and makes no trial of the host. It refuses landings, pins and branches. |
+| `DryRunTakeover` | It takes no fence, and only looks at a live gate's backup. |
+| `DryRunCommits`, `DryRunNotes` | They keep in the store and on disk what the origin would have kept. |
+| `DryRunLfs` | It refuses to copy a fork's files. |
+
+`leadership/modes.py` chooses all of them in one place. The setting was read 22 times in 19 files, and is now read 11 times in 10.
+The rest are about something other than the leader's origin, or can't import it: the core's pause and its simulator, the forge's silence, the mirror's test of its key, and commands that show the setting or store it.
+One object with a method for each difference was rejected, since it would need the private state of five classes. The cost of subclasses is the same coupling, and two hooks that do nothing in a live gate.
+
+## Names
+
+| name | it now means only | its other meanings became |
+| --- | --- | --- |
+| twin | A pull request with the same head | A file's near copy |
+| witness | A pass that a proof cites | `proven_machines`, which is still stored as `witnesses`, and `maybe_unseen_heads` |
+| `Landed` | The record | `LandingCommit` and `LandedWork` |
+| `Span` | A build's diff, but for a span of time in one route | `CommitSpan` |
+
+`Grounds`, `Hearsay`, `Spent` and `Making` are gone.
+
+## What only looks written twice
+
+- **How many failures are enough.** The proof, the policy and the rule on a CI's losses now share one chance, `BY_CHANCE`. The policy keeps its own count, since it adds up parts of a verdict from several tests, and the core must check it without trusting it.
+- **Telling an outage.** The core asks it of the last builds as they end, the history of one test's failures afterwards, and the pool of one machine against the rest. They share no input.
+- **Code for old programs.** What is left serves a step of the runbook. During an upgrade, a cell takes workers of 0.4.0, and `pause` and `resume` may meet its leader. After a roll-back, 0.4.0 reads the fence.

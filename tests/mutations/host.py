@@ -14,6 +14,10 @@ LISTED = {
         ("main does not go back unconfirmed", " or not await self._holds_known_main(shown)", ""),
         ("a replica confirms no pin", "if not mirror.has_lagged:", "if True:"),
     ],
+    ("git/origin/dry_run.py", "tests/git/test_landing.py"): [
+        ("a dry run's origin refuses a write", 'raise PushRefused("a dry run pushes nothing")', "pass"),
+        ("and tries no push", "check_key = check_landing = check", "pass"),
+    ],
     ("coordinator/landing/lost_merges.py", GOES_BACK): [
         ("a new leader notices lost endings", " or await self._lacks_endings(lost)", ""),
         ("a forced push is not undone", "if not (fence_was_set_back or", "if not (True or"),

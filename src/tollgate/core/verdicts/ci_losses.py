@@ -18,12 +18,11 @@ from tollgate.core.ci_runs import CI_MACHINE
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import Paused
 from tollgate.core.state import State
+from tollgate.core.verdicts.proof import BY_CHANCE
 
 # As on a pool's single machine. The first two are only retried.
 LEAST_LOSSES = 6
 ROUNDS = 4
-# A good tree may have at most this chance of so many losses.
-BY_CHANCE = 1e-5
 # A machine that has just gone bad shows only in the very last runs.
 RECENT_RUNS, KEPT_RUNS = 12, 100
 # Most retries of a hang get so many times the longest recent pass, with its wait in the CI's queue.

@@ -7,6 +7,7 @@ from tollgate.base.wording import listed, named_changes
 from tollgate.core.model import HUNG, Build, Candidate
 from tollgate.core.verdicts.ladder import is_a_defect
 from tollgate.core.verdicts.ladder_planner import Lead
+from tollgate.core.verdicts.proof import BY_CHANCE
 from tollgate.policy.scouted.blame import Blame, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
 from tollgate.policy.scouted.line import Entry, Line
@@ -15,8 +16,8 @@ from tollgate.policy.scouted.round import Round
 SHOWN = 3
 # Without a ladder, one failed build fails its change if blame is this sure, and rests on so many failures.
 CERTAIN, FEWEST_FAILURES = 0.998, 4
-# Otherwise it takes as many, or so many that flakes would do it this rarely, up to a limit.
-WRONGLY_FAILED, MOST_FAILURES = 1e-5, 15
+# Otherwise it takes as many, or so many that flakes would do it as rarely as the proof allows, up to a limit.
+MOST_FAILURES = 15
 TRIES_AT_ONCE = 5
 
 
@@ -68,8 +69,8 @@ def failures_wanted(round: Round, entry: Entry, candidate: Candidate) -> int:
         rates = {sign: _worst_flake_rate(round, entry, sign) for sign in signs}
         if any(not rates[sign] for sign in signs & proven):
             return 1.0
-        rate = max(min(rates.values(), default=0), WRONGLY_FAILED)
-        return 1 / min(max(math.log(WRONGLY_FAILED, rate), FEWEST_FAILURES), MOST_FAILURES)
+        rate = max(min(rates.values(), default=0), BY_CHANCE)
+        return 1 / min(max(math.log(BY_CHANCE, rate), FEWEST_FAILURES), MOST_FAILURES)
 
     lacking = math.ceil((1 - sum(map(weight, shown))) / weight(expected) - 1e-6)
     # At the front of a long queue, a second round of builds would hold everyone up.
