@@ -74,7 +74,7 @@ LISTED = {
         ("two short sentries end it", "any(map(all, pairwise(told)))", "False"),
     ],
     ("core/verdicts/short_trial.py", SHORT): [
-        ("a whole build fails that test", ' == "tests" and each.told_of(self._test)', ' == "tests"'),
+        ("a whole build fails that test", "self._failed if each.told_of(self._test)", "self._failed"),
         ("two whole builds fail it", "LEAST_FAILURES - len(told)", "0"),
         ("it fails often in its place", " or self.lacking_in_place() > 0", ""),
         ("one of them after a sentry's pass", "max(told, default=0) < passed_at", "0"),

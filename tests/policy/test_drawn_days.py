@@ -4,9 +4,10 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from tollgate.lab.sim import Simulation, sim_config
-from tollgate.lab.workloads.workload import read_workload
+from tollgate.lab.workloads.workload import Workload, read_workload
 
 
 @pytest.mark.parametrize(("name", "is_declared"), [("old-narrow-pass", False), ("cancelled-proof", True)])
@@ -28,7 +29,10 @@ def test_fifty_builds_whose_job_names_nothing_are_no_slower_than_in_release_0_4_
     assert Simulation(day, sim_config(day)).run().wait_p99 <= 130
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_a_job_that_names_a_failure_and_then_hangs_is_no_slower_than_in_release_0_4_0():
+@pytest.mark.parametrize("workers", [8, 45])
+@pytest.mark.parametrize("rerun_minutes", [None, 1])
+def test_a_job_that_names_a_failure_and_then_hangs_is_no_slower_than_in_release_0_4_0(workers, rerun_minutes):
     day = read_workload(Path(__file__).parent / "days" / "fail-then-hang.jsonl")
-    assert Simulation(day, sim_config(day, runs_all_tests=False)).run().wait_max <= 83
+    day = Workload(replace(day.header, workers=workers, rerun_minutes=rerun_minutes), day.events)
+    report = Simulation(day, sim_config(day, runs_all_tests=False)).run()
+    assert report.clean and report.wait_max <= 83

@@ -95,7 +95,17 @@ class LadderTrial:
         named = Counter(test for each in others for test in each.named_at)
         if self._is_hang and max(named.values(), default=0) < ALIKE:
             others = [each for each in others if not (each.named_at and each.silent_index)]
-        return is_a_defect(others, self._evidence.run) and not self._deciding()
+        return (is_a_defect(others, self._evidence.run) or self._hangs_instead()) and not self._deciding()
+
+    def _hangs_instead(self) -> bool:
+        """Whether shards go silent after the failed test, so that only a timeout could end one."""
+        own = self._state.builds_of(self._suspect)
+        # After a setback, a silence may be known to end in the failed test.
+        if self._is_hang or self._ladder.setbacks or any(b.reason == "tests" and self._told(b) for b in own):
+            return False
+        silent = (each for each in own if each.silent_index and each.named_at and not each.excused)
+        alike = (each for each in silent if self._told(each))
+        return sum(each.sign_of(HUNG)[1] == min(map(each.sign_of, self._causes))[1] for each in alike) > 1
 
     @property
     def is_outdated(self) -> bool:

@@ -38,8 +38,10 @@ def own_leads(state: State, suspect: Candidate) -> list[Lead]:
     was_mistaken = suspect.id in state.ladders and state.ladders[suspect.id].setback == "mistaken"
     failed = (ended if was_mistaken and len(ended) > 1 else failed)[-RECENT_FAILURES:]
     hung = [each for each in failed if each.told_of(HUNG) and each.reason != "tests"]
-    # Those that name nothing may have met an outage.
-    if len(hung) > sum(bool(each.named_at) for each in failed if each not in hung):
+    # Those that name nothing may have met an outage, and those that have not ended may yet hang.
+    on_the_way = {test for each in hung for test in each.named_at}
+    others = (each for each in failed if each.named_at and each not in hung)
+    if len(hung) > sum(bool(each.failure or each.named_at.keys() - on_the_way) for each in others):
         return [Lead(each, HUNG) for each in hung]
     tests = Counter(test for each in failed for test in each.named_at)
     named = sum(bool(each.named_at) for each in failed)

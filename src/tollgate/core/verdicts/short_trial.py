@@ -32,9 +32,8 @@ class ShortTrial:
         self.evidence = ShortEvidence(self._ladder, state.builds_of(self._ladder))
         self._test = self.evidence.test
         self._failed = proof.fit_to_blame(state, suspect, failed)
-        self._deciding = [
-            each for each in self._failed if each.reason == "tests" and each.told_of(self._test)
-        ]
+        # Even one that went on to hang: the short runs show that the job does not tolerate that failure.
+        self._deciding = [each for each in self._failed if each.told_of(self._test)]
 
     @property
     def has_passed(self) -> bool:
@@ -46,7 +45,7 @@ class ShortTrial:
         """Whether the chain builds keep failing in another way, as when a change has two defects."""
         if self._deciding and not self._lacking():
             return False
-        others = (each for each in self._failed if not each.told_of(self._test) or each.reason != "tests")
+        others = (each for each in self._failed if not each.told_of(self._test))
         later = [each for each in others if each.ended_index > self._ladder.opened_index]
         named = Counter(test for each in later for test in each.named_at)
         is_repeated = max(named.values(), default=0) > 1

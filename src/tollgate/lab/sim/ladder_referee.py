@@ -173,7 +173,7 @@ class LadderReferee:
         same = named == [ladder.cited[name] for name in ("first", "control", "second")]
         promise(3, same, f"the verdict on change {change} cites other builds than its ladder")
         if "short" in ladder.setup:
-            failed = deciding.reason == "tests" and ladder.told(deciding)
+            failed = ladder.told(deciding)
             promise(3, failed, f"build {deciding.id} did not fail its ladder's test")
             named = [at for each in own if each.kind == "chain" and (at := ladder.told(each))]
             fewest = UNSTEADY_IN_PLACE if any(map(ladder.told, ladder.sentries)) else FEWEST_IN_PLACE
