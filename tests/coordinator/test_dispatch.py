@@ -7,9 +7,10 @@ import pytest
 
 from tests.coordinator.rig import FakePool, until
 from tests.git.rig import LINES
-from tollgate.coordinator.merging import assembler
+from tollgate.coordinator.merging import assembler, dispatcher
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.rehearsal import Line
+from tollgate.core.gate import Gate
 from tollgate.core.policy import Idle
 from tollgate.git.command import GitFailed
 from tollgate.git.merge.conflicts import ConflictFinder
@@ -141,6 +142,30 @@ async def test_a_scout_that_loses_a_change_before_its_merge_is_cancelled(site, c
     go_on.set()
     await until(lambda: not scout.live)
     assert (scout.state, scout.note) == ("cancelled", chain.places[2].void)
+
+
+async def test_a_build_is_not_lost_while_the_mirror_cannot_show_its_base(site, chain, monkeypatch):
+    has, main, faults = Merger.has, chain.engine.state.main, [False] * 3
+    monkeypatch.setattr(dispatcher, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(
+        Merger, "has", lambda self, id: faults.pop() if faults and id == main else has(self, id)
+    )
+    builds = chain.start(0, 1, 2)
+    await until(lambda: all(build.state != "waiting" for build in builds))
+    assert not faults and {build.state for build in builds} == {"running"}
+
+
+async def test_a_merge_that_differs_during_a_landing_loses_no_build(site, chain, monkeypatch):
+    await running(chain.start(3))
+    merging, disown, ignored = site.current.leader._assembler, Gate._disown, [None] * 3
+    del merging._merged[chain.places[3].id]
+    monkeypatch.setattr(assembler, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(merging.coverage, "objection", mock.AsyncMock(return_value="it no longer merges"))
+    # As it does for as long as a push is under way.
+    monkeypatch.setattr(Gate, "_disown", lambda *given: ignored.pop() if ignored else disown(*given))
+    builds = chain.start(5, 6, 7)
+    await until(lambda: not any(build.live for build in builds))
+    assert {(build.state, build.note) for build in builds} == {("cancelled", chain.places[0].void)}
 
 
 async def test_the_merges_of_a_chain_that_was_cut_are_let_go(site, chain):

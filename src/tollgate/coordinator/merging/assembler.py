@@ -332,20 +332,23 @@ class Assembler:
     async def _serve(self, candidate_id: int, *, in_background: bool = False) -> None:
         # A cut abandons thousands in a row, and none of those waits for anything.
         await self._turns.take(in_background=in_background)
+        lanes = self._scout_lane if in_background else self._chain_lane
         try:
             with self._engine.faults.contained("the making of a tree"):
-                if not await self.tree_of(
-                    candidate_id, self._scout_lane if in_background else self._chain_lane
-                ):
-                    self.give_up(candidate_id)
+                if not (await self.tree_of(candidate_id, lanes) or self.give_up(candidate_id)):
+                    self._assemble_later(candidate_id)
+                    return
             for call in self._afterwards.pop(candidate_id, ()):
                 call()
             self.trouble = None
         except Fault:
-            asyncio.get_running_loop().call_later(RETRY_SECONDS, self.assemble, candidate_id)
+            self._assemble_later(candidate_id)
         except Unavailable as error:
             await self.back_off(error)
             self.assemble(candidate_id)
+
+    def _assemble_later(self, candidate_id: int) -> None:
+        asyncio.get_running_loop().call_later(RETRY_SECONDS, self.assemble, candidate_id)
 
     def _abandoned(self, candidate: Candidate) -> bool:
         """A cut also cancels builds whose candidates are not void. A new build asks for its merge anew."""
@@ -386,9 +389,14 @@ class Assembler:
             candidate = parent
         yield depth, tree, tree
 
-    def give_up(self, candidate_id: int) -> None:
+    def give_up(self, candidate_id: int) -> bool:
+        """Ends the builds that wait for a tree which was not made. False if it may yet land: try again."""
         if (candidate := self._state.candidates.get(candidate_id)) and self._is_awaited(candidate):
+            if not candidate.void:
+                log.warning("can't make a tree yet", candidate=candidate_id, change=candidate.change)
+                return False
             self._engine.submit(Gate.not_assembled, candidate_id)
+        return True
 
     async def back_off(self, error: Unavailable) -> None:
         self.trouble = f"can't prepare builds: {error}"

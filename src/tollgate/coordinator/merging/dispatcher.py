@@ -83,7 +83,8 @@ class Dispatcher:
             return None
         # A scout outlives the main that it is on, even one that was rewritten and is gone.
         if await assembler.tree_of(build.candidate) != dispatch.tree or not self._merger.has(build.base):
-            assembler.give_up(build.candidate)
+            if not assembler.give_up(build.candidate):
+                self._retry_later(dispatch)
         elif build.live:
             return ReadyBuild(dispatch, build, await assembler.bases_of(build, dispatch.tree))
         return None
