@@ -69,10 +69,8 @@ LISTED = {
         ),
         ("an unsteady test needs more runs", " and not any(lacking(state, suspect, failed, build))", ""),
     ],
-    "core/verdicts/doubt.py": [
-        ("tests that main fails are a pause", "return self.widest_failed in self.failing", "return False"),
-    ],
     "core/verdicts/apply_doubt.py": [
+        ("tests that main fails are a pause", "return doubt.widest_failed in doubt.failing", "return False"),
         ("a control's copy may yet pass", "else is_settled and", "else"),
         ("a control's copy has passed", "if controls.has_passed_copy(state, build):", "if False:"),
         ("an outage excuses failures", "build.excused = True", "pass"),
@@ -83,8 +81,8 @@ LISTED = {
         ),
     ],
     "core/verdicts/outages.py": [
-        ("a short outage excuses failures", ">= FAILURES_IN_A_ROW", "< 0"),
-        ("a flake excuses nothing", ">= FAILURES_IN_A_ROW", "> 0"),
+        ("a short outage excuses failures", ">= state.thresholds.outage_failures", "< 0"),
+        ("a flake excuses nothing", ">= state.thresholds.outage_failures", "> 0"),
     ],
     "core/diffs/bases.py": [
         ("a retry keeps the base", "*filter(None, failed), ", ""),

@@ -9,7 +9,7 @@ from tollgate.core import records as r
 from tollgate.core.policy import Idle
 from tollgate.core.requests import LandingUnderWay
 from tollgate.core.rules import RuleViolation
-from tollgate.core.verdicts.outages import FAILURES_IN_A_ROW
+from tollgate.core.thresholds import THRESHOLDS
 
 QUEUE = "AXYBWCV"
 
@@ -166,7 +166,7 @@ def test_a_verdict_waits_for_an_outage_that_the_landing_will_show():
     gate.accuses("ABC", "")
     gate.until(lambda: gate.planner.is_proven(gate.tree("ABC")))
     gate.is_down = lambda build: True
-    struck = [gate.starts(names) for names in ("A", *["ABC"] * FAILURES_IN_A_ROW)]
+    struck = [gate.starts(names) for names in ("A", *["ABC"] * THRESHOLDS.outage_failures)]
     gate.until(lambda: not any(each.live for each in struck))
     assert land(gate, carrier, struck[-1])
     gate.expect(merged="AB", queued="C")

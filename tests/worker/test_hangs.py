@@ -3,7 +3,8 @@
 import random
 
 from tollgate.base.config import Job
-from tollgate.core.verdicts.hangs import SILENCE_SPAN_PASSES, UNLEARNT, Passes, fixed_limit
+from tollgate.core.thresholds import THRESHOLDS
+from tollgate.core.verdicts.hangs import UNLEARNT, Passes, fixed_limit
 
 RUN = 2100
 JOB = Job(command="x")
@@ -16,7 +17,7 @@ def passes_of(count, stragglers=0.0, silent=False, seed=1):
         seconds = (
             RUN * chance.uniform(0.9, 1.1) * (chance.uniform(1.5, 3) if chance.random() < stragglers else 1)
         )
-        passes.add(seconds, seconds if silent else 0.05 * RUN)
+        passes.add(seconds, seconds if silent else 0.05 * RUN, THRESHOLDS)
     return passes
 
 
@@ -35,16 +36,16 @@ def test_a_job_that_prints_nothing_is_hung_only_well_past_its_longest_pass():
 
 def test_one_long_silence_is_remembered_for_long_but_not_for_ever():
     passes = passes_of(10)
-    passes.add(RUN, RUN / 2)
+    passes.add(RUN, RUN / 2, THRESHOLDS)
     for expected in (RUN / 2, 1):
-        for _ in range(SILENCE_SPAN_PASSES):
-            passes.add(RUN, 1)
+        for _ in range(THRESHOLDS.silence_span_passes):
+            passes.add(RUN, 1, THRESHOLDS)
         assert passes.longest_silence == expected
 
 
 def test_quick_passes_make_a_quiet_job_a_suspect_but_it_is_hung_only_after_an_hour():
     passes = Passes()
-    passes.add(1, 1)
+    passes.add(1, 1, THRESHOLDS)
     assert passes.limit.silent_at(0) < 10
     for limit in (passes.limit, UNLEARNT):
         assert limit.hung_at(JOB, last_output=0) == 3600

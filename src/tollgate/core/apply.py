@@ -1,4 +1,4 @@
-"""Every transition of the state. It decides nothing: replaying the record gives the same state."""
+"""Every transition of the state. It judges only by the record's `Thresholds`, so a replay agrees."""
 
 from collections.abc import Iterable, Sequence
 from itertools import filterfalse
@@ -26,10 +26,8 @@ from tollgate.core.model import (
 from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt, ci_losses
 from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR, Passes
+from tollgate.core.verdicts.hangs import Passes
 from tollgate.core.verdicts.ladder_model import Ladder
-
-REMEMBERED_TIMEOUTS = 100
 
 
 def apply(state: State, record: r.Record) -> None:
@@ -160,7 +158,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Elected():
             if state.format < 4 <= record.format:
                 apply_orders.begin_format_4(state)
-            state.epoch, state.format = record.epoch, record.format
+            state.epoch, state.format, state.thresholds = record.epoch, record.format, record.thresholds
             state.trend.elected_index = state.index
         case r.Recovered():
             _recover(state, record)
@@ -245,8 +243,9 @@ def _forget_needs(state: State, change: Change) -> None:
 
 
 def _lengthen_timeout(state: State, commit: str) -> None:
-    state.patience[commit] = min(state.patience.pop(commit, 1) * RETRY_TIMEOUT_FACTOR, MOST_TIMEOUT_FACTOR)
-    if len(state.patience) > REMEMBERED_TIMEOUTS:
+    longer = state.patience.pop(commit, 1) * state.thresholds.retry_timeout_factor
+    state.patience[commit] = min(longer, state.thresholds.most_timeout_factor)
+    if len(state.patience) > state.thresholds.remembered_timeouts:
         del state.patience[next(iter(state.patience))]
 
 
@@ -419,7 +418,7 @@ def _land(state: State, record: r.Landed) -> None:
         assert new_root is not None
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
             if not passed.landed:
-                state.loss_rate.learn(state.builds_of(passed), record.at)
+                state.loss_rate.learn(state.builds_of(passed), record.at, state.thresholds.recent_runs)
             passed.landed = True
             _upset_builds(state, passed)
             if passed is not new_root:
@@ -534,7 +533,8 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     else:
         # A job that tests only what changed has nothing to do on main.
         if result.silence is not None and build.kind != "main" and not build.is_short:
-            state.passes.setdefault(result.shard, Passes()).add(result.seconds, result.silence)
+            passes = state.passes.setdefault(result.shard, Passes())
+            passes.add(result.seconds, result.silence, state.thresholds)
         if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
             state.proven_at[machine] = max(state.proven_at[machine], build.started_index)
 
@@ -565,7 +565,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         state.proven_at.setdefault(record.aborted_on, 0)
     if build.ci and build.state == "passed":
         ci_losses.note_pass(state, build)
-    state.trend.add_build(build, record.at)
+    state.trend.add_build(build, record.at, state.thresholds)
     apply_bases.note_base(state, build)
     is_whole_pass = build.state == "passed" and not (build.only or build.focus)
     if is_whole_pass and (build.kind == "chain" or not build.is_of_ladder):

@@ -37,6 +37,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
+from tollgate.core.thresholds import THRESHOLDS
 from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
@@ -88,7 +89,7 @@ class Gate:
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
-        self._at(now).write(r.Elected(now, epoch, leader))
+        self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS))
         finish_records(self._ledger)
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
@@ -256,13 +257,13 @@ class Gate:
         ledger.cancel_void(look_at_all=candidate.branches > 0)
 
     def not_assembled(self, now: float, candidate_id: int) -> None:
-        """A scout's changes, or the main that it is on, may be gone before its merge. That is no loss."""
+        """Of a void candidate. A scout's changes, or the main that it is on, may be gone before its merge."""
         candidate, ledger = self.state.candidates[candidate_id], self._at(now)
         for build in self.state.builds_of(candidate):
-            if build.state == "waiting" and candidate.void and not candidate.probe:
+            if build.state == "waiting" and candidate.probe:
+                self.build_lost(now, build.id, "the commits of this probe could not be read", None)
+            elif build.state == "waiting" and candidate.void:
                 ledger.cancel(build, candidate.void)
-            elif build.state == "waiting":
-                self.build_lost(now, build.id, "its tree could not be made again", None)
 
     def _disown(self, candidate_id: int) -> None:
         if self.state.landing is None and candidate_id != self.state.root_id:

@@ -16,7 +16,6 @@ from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.hangs import MOST_TIMEOUT_FACTOR, RETRY_TIMEOUT_FACTOR
 from tollgate.core.verdicts.looks import Looks
 
 # A build that is lost this often is retried ever more slowly.
@@ -247,13 +246,14 @@ class Ledger:
     def _timeout_factor(self, build: Build) -> int:
         """Main gets longer than a change, so that its pass can show that the suite has grown slower."""
         state, candidate = self.state, self.state.candidates[build.candidate]
+        each_try = state.thresholds.retry_timeout_factor
         factor: int
         if build.kind == "main":
-            factor = RETRY_TIMEOUT_FACTOR ** (1 + max(state.doubt.failing.values(), default=0))
+            factor = each_try ** (1 + max(state.doubt.failing.values(), default=0))
         else:
             excused = sum(controls.was_only_slow(state, other) for other in state.builds_of(candidate))
-            factor = candidate.patience * RETRY_TIMEOUT_FACTOR**excused
-        return min(factor, MOST_TIMEOUT_FACTOR)
+            factor = candidate.patience * each_try**excused
+        return min(factor, state.thresholds.most_timeout_factor)
 
 
 def _workers_wanted(build: Build) -> int:

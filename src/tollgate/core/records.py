@@ -24,6 +24,7 @@ from tollgate.core.model import (
     Span,
     Symptom,
 )
+from tollgate.core.thresholds import Thresholds
 from tollgate.core.verdicts.ladder_model import Cited, Setback, Setup, Witness
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
@@ -45,6 +46,7 @@ class Elected(Fact, frozen=True):
     epoch: int
     leader: str
     format: int = FORMAT
+    thresholds: Thresholds = Thresholds()
 
 
 class Configured(Fact, frozen=True):

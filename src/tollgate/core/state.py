@@ -26,6 +26,7 @@ from tollgate.core.model import (
     shows,
 )
 from tollgate.core.records import FORMAT
+from tollgate.core.thresholds import Thresholds
 from tollgate.core.trend import Trend
 from tollgate.core.verdicts.doubt import Doubt
 from tollgate.core.verdicts.hangs import Passes
@@ -42,6 +43,7 @@ class State(Struct, kw_only=True, dict=True):
     # Of the last record applied.
     index: int = 0
     epoch: int = 0
+    thresholds: Thresholds = Thresholds()
     next_change: int = 1
     next_candidate: int = 1
     next_build: int = 1

@@ -9,12 +9,12 @@ from functools import cached_property
 from msgspec import Struct, field
 
 from tollgate.core.model import Build, Change
+from tollgate.core.thresholds import Thresholds
 
 MOST_PERIODS = 200
 LONGEST_PERIOD_SECONDS = 512
-RUN_TIME_WEIGHT = 0.1
-# Of so many passes, these shares are quicker than a short run, and than a long one.
-KEPT_RUNS, SHORT_RUN_SHARE, LONG_RUN_SHARE = 100, 0.05, 0.98
+# Of the recent passes, these shares are quicker than a short run, and than a long one.
+SHORT_RUN_SHARE, LONG_RUN_SHARE = 0.05, 0.98
 
 
 class Period(Struct, gc=False):
@@ -152,7 +152,7 @@ class Trend(Struct, dict=True):
             period.queued = None if period.queued is None else period.queued + still_queued
         return periods
 
-    def add_build(self, build: Build, at: float) -> None:
+    def add_build(self, build: Build, at: float, thresholds: Thresholds) -> None:
         if build.started_at is None:
             return
         seconds, held = max(0.0, at - build.started_at), worker_seconds(build)
@@ -165,9 +165,9 @@ class Trend(Struct, dict=True):
         self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted, scout_seconds=scouted))
         if build.state == "passed" and not build.only:
             usual = self.run_seconds or seconds
-            self.run_seconds = usual + RUN_TIME_WEIGHT * (seconds - usual)
+            self.run_seconds = usual + thresholds.run_time_weight * (seconds - usual)
             if build.kind != "main":
-                self.recent_runs = [*self.recent_runs, seconds][-KEPT_RUNS:]
+                self.recent_runs = [*self.recent_runs, seconds][-thresholds.recent_runs :]
                 self._sorted_runs = sorted(self.recent_runs)
 
     def _add(self, part: Period) -> None:

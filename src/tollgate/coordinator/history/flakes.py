@@ -14,7 +14,7 @@ import msgspec
 
 from tollgate.api.schemas import Flake
 from tollgate.coordinator.history import outages
-from tollgate.core.verdicts.doubt import RED_AFTER_FAILURES
+from tollgate.core.thresholds import THRESHOLDS
 
 # A build that was cancelled this soon after a failure ahead of it is taken to be that failure's cost.
 FALLOUT_SECONDS = 1.0
@@ -104,7 +104,7 @@ RUNS_BETWEEN = "SELECT count(*) FROM builds WHERE id >= ? AND id < ? AND state I
 def flaky_tests(db: sqlite3.Connection, limit: int) -> list[Flake]:
     """The proven ones first, and then the worst first."""
     db.execute("PRAGMA temp_store = MEMORY")
-    db.execute(FLAKED, {"red": RED_AFTER_FAILURES})
+    db.execute(FLAKED, {"red": THRESHOLDS.red_after_failures})
     struck = json.dumps([*outages.struck_builds(_failures(db))])
     db.row_factory = sqlite3.Row
     rows = db.execute(FLAKES, {"fallout": FALLOUT_SECONDS, "struck": struck, "limit": limit}).fetchall()

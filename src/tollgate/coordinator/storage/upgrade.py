@@ -7,7 +7,7 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.apply import note_needs
 from tollgate.core.diffs import apply_debts
 from tollgate.core.diffs.apply_bases import bind, note_base
-from tollgate.core.diffs.apply_debts import REMEMBERED_FAILURES, keep_failed_with
+from tollgate.core.diffs.apply_debts import keep_failed_with
 from tollgate.core.diffs.bases import oldest_in_use
 from tollgate.core.model import HUNG, Build, Change, Debt, Pause, Span
 from tollgate.core.state import State
@@ -153,7 +153,7 @@ async def recall_failures(state: State, archive: Archive) -> None:
     for first in range(0, len(ids), IDS_AT_ONCE):
         changes = await archive.changes(ids[first : first + IDS_AT_ONCE])
         unmerged += (each for each in changes if each.state in ("failed", "withdrawn") and each.builds)
-        if sum(each.state == "failed" for each in unmerged) >= REMEMBERED_FAILURES:
+        if sum(each.state == "failed" for each in unmerged) >= state.thresholds.remembered_failures:
             break
     known = dict[int, Change]()
     for change in sorted(unmerged, key=lambda each: each.ended_at or 0):

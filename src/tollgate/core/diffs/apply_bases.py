@@ -5,9 +5,6 @@ from tollgate.core.model import Base, Build, Candidate, Change, SlowLanding, Spa
 from tollgate.core.records import Configured
 from tollgate.core.state import State
 
-# A straggler or a slow machine takes up to about three times as long as usual.
-SLOW_FACTOR = 4
-
 
 def configured(state: State, record: Configured) -> None:
     state.runs_all_tests = record.runs_all_tests
@@ -106,7 +103,7 @@ def landed(state: State, passed: Build, onto: str) -> None:
     """
     usual = max(state.trend.median_run_seconds, state.landed_seconds)
     state.landed_seconds = seconds = passed.seconds
-    if seconds > SLOW_FACTOR * usual and not state.runs_all_tests:
+    if seconds > state.thresholds.slow_factor * usual and not state.runs_all_tests:
         on_top = (build for each in state.subtree(state.root) for build in state.chain_builds(each))
         if not any(build.state == "passed" and build.seconds < seconds / 2 for build in on_top):
             state.slow_landing = SlowLanding(Base(state.root.depth, state.main), seconds, onto)

@@ -6,7 +6,6 @@ from tollgate.core.diffs import debts
 from tollgate.core.model import Build, Candidate, Change, Debt, Span
 from tollgate.core.state import State
 
-REMEMBERED_FAILURES = 200
 # In place of a departed change's id.
 LEFT_IN_LOST_RECORDS = 0
 
@@ -139,7 +138,7 @@ def failed_with(state: State, change: Change) -> list[Span] | None:
 def keep_failed_with(state: State, commit: str, spans: Sequence[Span]) -> None:
     if spans and not state.runs_all_tests:
         state.failed_with[commit] = debts.merged(spans)
-    if len(state.failed_with) > REMEMBERED_FAILURES:
+    if len(state.failed_with) > state.thresholds.remembered_failures:
         del state.failed_with[next(iter(state.failed_with))]
 
 

@@ -7,8 +7,6 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages
 from tollgate.core.verdicts.doubt import Doubt
 
-KEPT_GOOD_RUNS, KEPT_FLAKY_TESTS = 100, 500
-
 
 def main_tested(state: State, build: Build) -> None:
     """A build of today's main has ended."""
@@ -24,11 +22,19 @@ def main_tested(state: State, build: Build) -> None:
         each.live and each.subject == build.subject and each.planned_at >= build.planned_at
         for each in controls.of_main(state)
     )
-    if not doubt.is_grave:
+    if not _is_grave(state):
         _recover(state, build.started_index)
     elif (build.state == "failed") if doubt.is_red else is_settled and _is_of_interest(state, build):
         doubt.is_red = True
         _excuse(state, started_before=state.index)
+
+
+def _is_grave(state: State) -> bool:
+    """Whether neither a flake nor a want in a made diff, such as that of a news file, explains the doubt."""
+    doubt = state.doubt
+    if doubt.failing.keys() - {MAIN}:
+        return doubt.widest_failed in doubt.failing
+    return doubt.failing.get(MAIN, 0) >= state.thresholds.red_after_failures
 
 
 def _is_of_interest(state: State, build: Build) -> bool:
@@ -69,7 +75,7 @@ def _passed(state: State, build: Build) -> None:
 
 def change_left(state: State, change: int) -> None:
     state.doubt.failing.pop(change, None)
-    if not state.doubt.is_grave:
+    if not _is_grave(state):
         _recover(state, state.index)
 
 
@@ -123,10 +129,10 @@ def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
 
 
 def note_good_run(state: State, failed_test: str | None) -> None:
-    state.good_runs = [*state.good_runs[1 - KEPT_GOOD_RUNS :], failed_test]
+    state.good_runs = [*state.good_runs[1 - state.thresholds.recent_runs :], failed_test]
     if failed_test:
         state.flaky_tests[failed_test] = state.flaky_tests.pop(failed_test, 0) + 1
-        if len(state.flaky_tests) > KEPT_FLAKY_TESTS:
+        if len(state.flaky_tests) > state.thresholds.remembered_flaky_tests:
             del state.flaky_tests[next(iter(state.flaky_tests))]
 
 

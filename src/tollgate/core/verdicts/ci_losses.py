@@ -24,7 +24,7 @@ from tollgate.core.verdicts.proof import BY_CHANCE
 LEAST_LOSSES = 6
 ROUNDS = 4
 # A machine that has just gone bad shows only in the very last runs.
-RECENT_RUNS, KEPT_RUNS = 12, 100
+RECENT_RUNS = 12
 # Most retries of a hang get so many times the longest recent pass, with its wait in the CI's queue.
 HANG_FACTOR, LEAST_HANG_SECONDS = 2, 600.0
 
@@ -34,7 +34,7 @@ def note_pass(state: State, passed: Build) -> None:
     others = [each for each in state.builds_of(state.candidates[passed.candidate]) if each is not passed]
     since = max((each.ended_index for each in others if each.state == "passed"), default=0)
     lost = [True for each in others if each.aborted_on and each.ended_index > since]
-    state.ci_lost_good = [*state.ci_lost_good, *lost, False][-KEPT_RUNS:]
+    state.ci_lost_good = [*state.ci_lost_good, *lost, False][-state.thresholds.recent_runs :]
 
 
 def _is_beyond_chance(state: State, losses: int) -> bool:

@@ -10,7 +10,6 @@ from enum import IntEnum
 
 from tollgate.core.model import EVERYTHING, Build, Candidate, Change
 from tollgate.core.state import State
-from tollgate.core.verdicts.hangs import is_excused
 
 
 class Width(IntEnum):
@@ -120,7 +119,7 @@ def was_only_slow(state: State, build: Build) -> bool:
     ]
     if passes := state.passes.get(failure.shard):
         silences.append(passes.longest_silence)
-    return is_excused(failure.silence, max(silences, default=0.0))
+    return failure.silence <= state.thresholds.excused_silence_factor * max(silences, default=0.0)
 
 
 def runs_tests(control: Build) -> bool:

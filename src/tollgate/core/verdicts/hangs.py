@@ -11,25 +11,18 @@ import math
 from msgspec import Struct, field
 
 from tollgate.base.config import HANG_AFTER_SECONDS, Job
+from tollgate.core.thresholds import Thresholds
 
 # No job runs longer than this, unless its own settings allow more.
 FIXED_LIMIT_SECONDS = 2 * HANG_AFTER_SECONDS
 # A hung shard has been silent for at least this share of `hang_after_seconds`.
 SILENT_SHARE = 1 / 6
-RECENT_PASSES = 100
 # The longest tenth of passes are left out as stragglers. They still print, so they need no allowance.
 LENGTH_QUANTILE = 0.9
 LENGTH_FACTOR = 1.2
-# Silence is all that tells a hang from a slow job, so the longest is kept, for one or two such spans.
-SILENCE_SPAN_PASSES = 500
 SILENCE_FACTOR = 1.5
 SILENCE_MARGIN_SHARE = 0.1
 SILENCE_MARGIN_SECONDS = 5.0
-# A timeout is excused once a pass has been nearly as silent.
-EXCUSED_FACTOR = 1.2
-# A suite may really have grown slower. So each further try at main, or at an approved commit, gets longer.
-RETRY_TIMEOUT_FACTOR = 4
-MOST_TIMEOUT_FACTOR = 1024
 # A running shard is not sent a new limit that is this close to its own.
 TOLERANCE = 0.1
 
@@ -68,11 +61,6 @@ def fixed_limit(job: Job) -> float:
     return job.timeout_seconds or max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
 
 
-def is_excused(silence: float, passed_silence: float) -> bool:
-    """Whether a shard stopped after `silence` might have passed, as one with `passed_silence` did."""
-    return silence <= EXCUSED_FACTOR * passed_silence
-
-
 class Passes(Struct, gc=False):
     """What the recent passes of one shard were like."""
 
@@ -82,11 +70,11 @@ class Passes(Struct, gc=False):
     silence: float = 0.0
     earlier_silence: float = 0.0
 
-    def add(self, seconds: float, silence: float) -> None:
+    def add(self, seconds: float, silence: float, thresholds: Thresholds) -> None:
         self.lengths.append(round(seconds, 2))
-        del self.lengths[:-RECENT_PASSES]
+        del self.lengths[: -thresholds.recent_runs]
         self.count += 1
-        if self.count % SILENCE_SPAN_PASSES == 0:
+        if self.count % thresholds.silence_span_passes == 0:
             self.silence, self.earlier_silence = 0.0, self.silence
         self.silence = max(self.silence, silence)
 

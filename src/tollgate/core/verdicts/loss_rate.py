@@ -10,8 +10,6 @@ from msgspec import Struct
 
 from tollgate.core.model import Build
 
-# A build's weight fades over about so many later ones.
-RECENT_BUILDS = 100
 # No pool is taken to lose a smaller share of its runs, since preemptions may have only just begun.
 # A fifth of the workers an hour costs 37% of the 35-minute runs on four workers.
 LEAST_SHARE_LOST = 0.4
@@ -35,8 +33,9 @@ class LossRate(Struct, gc=False):
     losses: float = 0.0
     seconds: float = 0.0
 
-    def learn(self, builds: Iterable[Build], now: float) -> None:
-        kept = 1 - 1 / RECENT_BUILDS
+    def learn(self, builds: Iterable[Build], now: float, recent_runs: int) -> None:
+        """A build's weight fades over about `recent_runs` later ones."""
+        kept = 1 - 1 / recent_runs
         for build in builds:
             if build.started_at is not None and not build.only:
                 self.losses = self.losses * kept + len(build.died_on)

@@ -9,24 +9,19 @@ from collections.abc import Iterable
 from tollgate.core.model import Build
 from tollgate.core.state import State
 
-# So many builds in a row hardly ever flake alike.
-FAILURES_IN_A_ROW = 6
-# Builds meet an outage at about the same point of their run. One that got this much further did not.
-FURTHER_FACTOR = 1.25
-MOST_NEIGHBOURS = 5000
-
 
 def struck_with(state: State, flake: Build) -> list[Build]:
     """The builds of the outage to which this failure of a good tree was due. None if it was a mere flake."""
-    before = _failed_alike(state, flake, range(flake.id - 1, max(0, flake.id - MOST_NEIGHBOURS), -1))
-    after = _failed_alike(state, flake, range(flake.id, min(state.next_build, flake.id + MOST_NEIGHBOURS)))
-    return [*before, *after] if len(before) + len(after) >= FAILURES_IN_A_ROW else []
+    reach = state.thresholds.outage_neighbours
+    before = _failed_alike(state, flake, range(flake.id - 1, max(0, flake.id - reach), -1))
+    after = _failed_alike(state, flake, range(flake.id, min(state.next_build, flake.id + reach)))
+    return [*before, *after] if len(before) + len(after) >= state.thresholds.outage_failures else []
 
 
 def _failed_alike(state: State, flake: Build, ids: Iterable[int]) -> list[Build]:
     """Up to the first build that shows that the test system worked."""
     assert flake.failure
-    found, seconds = [], flake.failure.seconds
+    found, seconds, further = [], flake.failure.seconds, state.thresholds.outage_further_factor
     for build in filter(None, map(state.builds.get, ids)):
         if build.is_of_ladder:
             continue
@@ -34,6 +29,6 @@ def _failed_alike(state: State, flake: Build, ids: Iterable[int]) -> list[Build]
             found.append(build)
             continue
         # A pass that was much quicker had other tests to run.
-        if build.seconds > (seconds / 2 if build.state == "passed" else FURTHER_FACTOR * seconds):
+        if build.seconds > (seconds / 2 if build.state == "passed" else further * seconds):
             break
     return found

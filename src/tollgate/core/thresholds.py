@@ -1,0 +1,39 @@
+"""The numbers by which `apply` judges. Each term records its own, so no edit alters an old log's replay."""
+
+from msgspec import Struct
+
+
+class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
+    """The defaults are what a term without them used, as in formats 1 to 4. Tune `THRESHOLDS` instead."""
+
+    # A landing is slow beyond this. A straggler or a slow machine takes up to three times as long as usual.
+    slow_factor: float = 4.0
+    # Of bare main. One may be a flake.
+    red_after_failures: int = 2
+
+    # A timeout is excused once a pass has been nearly as silent.
+    excused_silence_factor: float = 1.2
+    # A suite may really have grown slower. So each further try at main or an approved commit gets longer.
+    retry_timeout_factor: int = 4
+    most_timeout_factor: int = 1024
+    # Silence is all that tells a hang from a slow job, so the longest is kept, for one or two such spans.
+    silence_span_passes: int = 500
+
+    # So many builds in a row hardly ever flake alike.
+    outage_failures: int = 6
+    # Builds meet an outage at about the same point of their run. One that got this much further did not.
+    outage_further_factor: float = 1.25
+    outage_neighbours: int = 5000
+
+    # Run times, and the rates of flakes and losses, are learnt from so many.
+    recent_runs: int = 100
+    # Of the latest pass, in the usual run time.
+    run_time_weight: float = 0.1
+    remembered_flaky_tests: int = 500
+    # Of commits that have left the queue, and may be approved again.
+    remembered_timeouts: int = 100
+    remembered_failures: int = 200
+
+
+# Those of each new term.
+THRESHOLDS = Thresholds()

@@ -1,0 +1,97 @@
+"""An edited number must not change what an old log replays to."""
+
+import importlib
+import pkgutil
+from collections import defaultdict
+from types import CodeType, FunctionType, ModuleType
+
+from msgspec.structs import asdict
+
+import tollgate.core
+from tollgate.core import gate as gate_module
+from tollgate.core.apply import apply
+from tollgate.core.records import Fact, record_decoder
+from tollgate.core.state import State
+from tollgate.core.thresholds import Thresholds
+
+# Ids, and the sizes of what is stored or charted. To alter one takes a new format.
+OF_THE_FORMAT = {
+    "BUILD_ID_GAP": 1_000_000,
+    "LEFT_IN_LOST_RECORDS": 0,
+    "LONGEST_PERIOD_SECONDS": 512,
+    "LONG_RUN_SHARE": 0.98,
+    "MAIN": 0,
+    "MOST_FORCED_OFF": 300,
+    "MOST_OFF_MAIN": 5000,
+    "MOST_PERIODS": 200,
+    "MOST_SPANS": 1000,
+}
+WITHOUT_EFFECT = {"HELD_KEPT_EVERY", "inf"}
+
+
+def methods_of_stored_types():
+    found = defaultdict(list)
+    for module in pkgutil.walk_packages(tollgate.core.__path__, "tollgate.core."):
+        for each in vars(importlib.import_module(module.name)).values():
+            if isinstance(each, type) and (hasattr(each, "__struct_fields__") or issubclass(each, tuple)):
+                for name, member in vars(each).items():
+                    found[name] += (getattr(member, inner, member) for inner in ("fget", "func", "__func__"))
+    return found
+
+
+def names_in(code):
+    return set(code.co_names).union(*(names_in(each) for each in code.co_consts if type(each) is CodeType))
+
+
+def numbers_within_reach(function):
+    """The named ones. A call of a method is taken for a call of each that has its name."""
+    methods, pending, seen, numbers = methods_of_stored_types(), [function], set(), {}
+    while pending:
+        if type(each := pending.pop()) is FunctionType and each not in seen and "tollgate" in each.__module__:
+            seen.add(each)
+            names, scope = names_in(each.__code__), each.__globals__
+            scopes = [scope, *(vars(scope[name]) for name in names if type(scope.get(name)) is ModuleType)]
+            values = [(name, where[name]) for where in scopes for name in names & where.keys()]
+            numbers |= {name: value for name, value in values if type(value) in (int, float)}
+            pending += [value for _, value in values] + [method for name in names for method in methods[name]]
+    return numbers
+
+
+def test_apply_takes_every_tunable_number_from_the_record():
+    numbers = numbers_within_reach(apply)
+    assert {name: numbers[name] for name in numbers.keys() - WITHOUT_EFFECT} == OF_THE_FORMAT
+
+
+def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
+    elected = record_decoder.decode(b'{"type": "elected", "at": 0, "epoch": 1, "leader": "a", "format": 4}')
+    assert elected.thresholds == State().thresholds
+    assert asdict(elected.thresholds) == {
+        "slow_factor": 4,
+        "red_after_failures": 2,
+        "excused_silence_factor": 1.2,
+        "retry_timeout_factor": 4,
+        "most_timeout_factor": 1024,
+        "silence_span_passes": 500,
+        "outage_failures": 6,
+        "outage_further_factor": 1.25,
+        "outage_neighbours": 5000,
+        "recent_runs": 100,
+        "run_time_weight": 0.1,
+        "remembered_flaky_tests": 500,
+        "remembered_timeouts": 100,
+        "remembered_failures": 200,
+    }
+
+
+def test_a_log_replays_by_the_numbers_of_its_own_term(begin, monkeypatch):
+    with monkeypatch.context() as another_release:
+        another_release.setattr(gate_module, "THRESHOLDS", Thresholds(red_after_failures=1))
+        gate = begin()
+    gate.planner.start(gate.world.state.root, "main", 0, "")
+    gate.settle()
+    gate.fails("")
+    replayed = State()
+    for record in gate.records(Fact):
+        apply(replayed, record)
+    assert replayed.health == gate.world.state.health == "red"
+    gate.play()
