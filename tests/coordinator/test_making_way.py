@@ -245,3 +245,16 @@ async def test_an_idle_leader_that_renews_no_lease_says_that_the_store_is_gone(p
         return True
 
     assert await race(node._lead(Term(1, "a", "unused")), watch())
+
+
+async def test_even_the_first_leader_leaves_a_gap_after_the_pushes_before_it(pair):
+    async def take():
+        raise StoreUnavailable("the term need go no further")
+
+    pair.mirror.pace, node = PushRateLimit(1), Election(pair, "a")
+    node._follower = SimpleNamespace(take=take)
+    with pytest.raises(StoreUnavailable):
+        await node._serve(Term(1, "a", "unused"))
+    with pytest.raises(TimeoutError):
+        async with asyncio.timeout(0):
+            await pair.mirror.pace.until_free()

@@ -172,8 +172,8 @@ class Election:
         self._renewed_at = time.monotonic()
 
     async def _serve(self, term: Term) -> None:
-        if term.epoch > 1:
-            self._context.mirror.pace.note_other_pusher()
+        # Even before the first term, `up` or `check` has just tried the host.
+        self._context.mirror.pace.note_other_pusher()
         self.why_leaderless = f"the new leader, {self.name}, is reading the queue from the store"
         try:
             state = await self._follower.take()
