@@ -35,12 +35,40 @@ A push may now hold 54 pull requests on GitHub, which is three queries at once. 
 
 The outside script has 12 pull requests, quota to spare and no pace. Nothing waits for a beat there, and it gives 10.2 points in place of 10.8. Its REST calls rose from 7.8 to 9.0, which was not explained.
 
-**The aim of 4 is missed at low rates.** With nobody to share with, the checks alone take four queries: a reading and a listing before the queue, and both again before the push. The ending takes a fifth.
+**The aim of 4 is missed below about 550 an hour**, where a later run gave 4.1. [The reasons](#why-not-4-at-350-an-hour) follow.
 
 **Points are no longer what binds.** REST calls do, near 850 pull requests an hour on the smallest quota. They are writes of check runs, and reads of each branch's log of pushes, and neither can be batched.
 The 500 created items an hour bind sooner, if GitHub counts check runs among them. So 4,000 an hour needs an Enterprise Server without limits.
 
+## Why not 4 at 350 an hour
+
+At that rate, pull requests come as often as pushes are allowed, so they have hardly anybody to share with. A traced run of 23 pull requests took 5.5 points each:
+
+| queries | each | why they are made |
+| --- | --- | --- |
+| A listing and a reading before each push | 1.5 | A promise rests on them. |
+| Readings of the heads that a listing shows to be new | 1.4 | They tell whose a commit is. |
+| Looks, at one a beat | 1.5 | They queue and report. |
+| Listings of the sync, and before queuing | 1.0 | They make up for lost webhooks. |
+| The branch's settings | 0.1 | |
+
+With a query for each purpose, the roofline is the first two rows, a look to queue and a look to report: 4.9 unshared, and less only as far as people wait for each other. Two ways to share more were built, and are kept in `experiments/`. Each had one run.
+
+| option | points each | from the last approval to its report |
+| --- | --- | --- |
+| As it is | 5.5 | 30 s |
+| The sync counts its period from anyone's last listing | 4.9 | 28 s |
+| A beat of 15 s | 4.6 | 41 s |
+| Both | 4.5 | 20 s |
+
+Those times are of one pull request, and depend on where it falls in the beat. A query that holds both the listing and the readings might pass 4. It was not built: the checks need each reading to be no older than its listing, and we know of no promise of that within one query.
+
+Neither option was kept, because **a saved point would only be spent again**. The gate waits for the beat only while it is ahead of an even use of 45% of the quota, and otherwise answers at once. With quota to spare, the same run took 9.8 points each and 14 s.
+So on the smallest quota it settles near 2,250 points an hour, which is 6.4 each at this rate. A run of ten minutes that began on that line gave 6.8. The aim stood for a gate that runs out of points, and this one leaves half of them unused.
+
 ## What failed
+
+One of those runs made a seventh push within a minute, which the stand-in refused. A trace of another start showed the likely cause: the first leader pushed 4.8 s after the last push of `up`'s check of the host. Only later leaders had left a gap. Now the first does too, which costs a new gate on GitHub ten seconds once.
 
 In the first run at 1,000 an hour, one pull request of 67 was never queued, and a run at 3,000 did not end. The likely cause, which a test reproduces: a required check passed between the first reading and its ruling.
 The webhook found no ruling, and so asked for no look, and retries stop while the quota is short. That gap was there before, and a shared query widens it. The next listing now asks for another look. Both later runs ended.
