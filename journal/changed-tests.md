@@ -310,10 +310,6 @@ No test of a whole queue has a looser limit on waits, or on which changes fail, 
 | Renamed insides of the policy, two expected failures that now pass, rigs, stand-ins and added cases. | The assertions are the same, or more. |
 | Other reworded or replaced mutations. | Nineteen were run, and a test noticed each. The rest were only read. |
 
-## Moved after the review
-
-`test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone` is now the last of its file, with no other change. It deletes a branch, after which Gitea answers 500 for that pull request's commits. The gate takes that as a blind spell. The next test shared the gate, made its commit within that spell, and was asked to confirm it, so it failed in two full runs. Nobody else has reviewed this move.
-
 ## Shared proofs, ladders from 40 builds, and several gates
 
 An independent, model-run reviewer, who wrote none of them, read the changes to existing tests, the audit, the referees and the model of verdicts from c28f03d to 9e6f226.
@@ -352,8 +348,27 @@ No check of lost data or of an untested landing is weaker. The old forms of eigh
 
 The reviewer's own edits have had no review. Two expected failures of [replayed results](same-job.md#a-second-replay) now ask that main fails with the remedy, where they asked that it sees the outage, and a second replay is no longer a pass.
 
-## Not yet reviewed
+## A ladder's failover, the fake CI, and replayed results
 
-- `test_a_ladder_outlives_a_landing_and_its_leader` asked that the new leader planned the second failure. A rung that fails outright now counts as that failure, and the old leader may have planned it. The test now asks that it was planned after the control, and that the new leader completed the proof. The audit still checks the ladder.
-- The fake CI in `tests/ci/rig.py` accepts a 404 for a report, if the gate then deletes that branch.
-- `tests/simulation/slow_origin.py` also kills the leader after its storm, since its seeds no longer reached one landmark.
+An independent, model-run reviewer, who wrote none of them, read these edits, from 26011f5 to 6715077. No check of lost data or of an untested landing is weaker.
+
+### Restored
+
+- The fake CI in `tests/ci/rig.py` had come to accept a 404 for any report, if the gate then deleted that branch. Every test uses that loop, so a gate that forgot a build, and made another, would have passed. It now accepts one only in the test of a restore, and only for a branch that was there when the restore ended.
+- `test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone` had moved to the end of its file, with the same assertions, because it blinds the gate that the next story shares. That was as strict, but not steady, since runners take stories from each other in any order. It now has a gate of its own.
+
+### Looser
+
+| Change | Judgment |
+| --- | --- |
+| `test_a_ladder_outlives_a_landing_and_its_leader` no longer asks that the new leader planned the second failure. | It follows the rule that a rung which fails outright is that failure. The test still asks for the same ladder, the old leader's control, a later failure, and a sentry and a proof from the new leader. The audit asks for witnesses if that failure began before the control passed. The test no longer shows that a new leader's own rung can be cited. |
+| `tests/simulation/slow_origin.py` also kills the leader after its storm. | It has more faults, with the same seeds, the same draws in the storm, and the same limits. But its landmark, a death among a push's records, may now be met after the storm alone, under any policy. So the test would not notice a storm that no longer reaches it. |
+
+### As strict
+
+| Change | Judgment |
+| --- | --- |
+| `test_result_caches.py` and `large_tools.py`: two expected failures now ask that main fails with the remedy. | Stricter. The shared check now asks that main's build fails, where it only read the output. Each has a new case that follows the remedy and sees the outage. The Gradle cases were read, and not run. |
+| `forge_of` in `test_gitea_ways.py` gives its forge a made-up standing. | No assertion changed. In these tests the standing only leaves the gate's own comments out of a pull request's list of comments, and no gate writes any. |
+
+The reviewer's two edits have had no review.

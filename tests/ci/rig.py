@@ -40,6 +40,8 @@ class FakeCi:
     def __init__(self, site: Site) -> None:
         self.site, self.host = site, site.host
         self.judge: Judge = honest
+        # Those whose builds a restore may have lost. The gate must know every other that it has pushed.
+        self.restored_over: list[Pushed] = []
         site.config = replace(site.config, jobs=(), ci=Ci(checks=("test",), max_builds=2))
 
     def branches(self) -> list[Pushed]:
@@ -93,7 +95,8 @@ class FakeCi:
                         try:
                             await self.report(pushed, state, name)
                         except NotFound:
-                            # A restore lost its build, so the gate must be about to delete it.
+                            if pushed not in self.restored_over:
+                                raise
                             await until(lambda pushed=pushed: pushed not in self.branches())
 
     async def finish(self, *changes: int) -> list[str]:

@@ -107,6 +107,7 @@ async def test_a_restored_gate_builds_again_what_has_lost_its_branch(site, ci):
     await site.approve(site.host.change("b"))
     await ci.next(first)
     await catch_up_from(site, backup)
+    ci.restored_over = ci.branches()
     await resume(site, confirm="1-2")
     assert await ci.finish(1, 2) == ["merged", "merged"]
     assert (await site.change(1)).build != first.build

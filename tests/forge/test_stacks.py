@@ -605,8 +605,11 @@ def test_one_that_landed_inside_another_is_not_closed_once_that_is_reverted(gith
     assert pull.state() == "open"
 
 
-# Keep it last. Gitea can't list that layer's commits, so the shared gate doubts any that are made just then.
-def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(team):
+def test_a_layer_that_is_aimed_at_another_counts_even_once_that_branch_is_gone(new_team):
+    """Gitea can't list that layer's commits, so a shared gate would doubt the next story's."""
+    team = new_team
+    team.start(connected=True)
+    team.gate.hold()
     base = team.project.branch("layer-base")
     layer = team.open("layer", on=base, base="layer-base")
     top = team.open("on-layer", on=layer.commit)
