@@ -8,9 +8,9 @@ import msgspec
 import pytest
 
 from tests.forge.github import model
-from tollgate.base.config import parse_config
+from tollgate.base.config import GitHub, Security, parse_config
 from tollgate.forge.batches import SharedReads
-from tollgate.forge.github import wire
+from tollgate.forge.github import app, wire
 from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.forge import GitHubForge
 from tollgate.forge.github.limits import BUSY_BURST_SECONDS, Limits
@@ -198,3 +198,15 @@ async def test_a_check_that_passes_during_the_first_look_calls_for_another(team,
     forge._news.in_webhook(msgspec.convert(passed, wire.Delivery))
     assert (await forge.ruling(pull, set())).pending
     assert [(await forge.updated(time.time() + 60)).news for _ in range(2)] == [[pull.number], []]
+
+
+def test_the_apps_key_is_parsed_once_a_minute_and_again_when_it_is_rotated(tmp_path, monkeypatch):
+    parsed = []
+    monkeypatch.setattr(app, "get_jwt", lambda private_key, **_: parsed.append(private_key))
+    settings = GitHub(url="http://127.0.0.1", repo=model.REPO, app_id=model.APP_ID)
+    own = app.App(settings, Security(tokens_dir=str(tmp_path)))
+    for now, key in ((0, "old"), (59, "old"), (60, "old"), (61, "new")):
+        monkeypatch.setattr(time, "time", lambda now=now: now)
+        (tmp_path / "github.pem").write_text(key)
+        own.proof()
+    assert parsed == ["old", "old", "new"]

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import lru_cache
 from pathlib import Path
 
 import jwt
@@ -21,6 +22,12 @@ RENEW_AT = 0.5
 RETRY_SECONDS = 60
 
 
+@lru_cache(maxsize=1)
+def _sign(app_id: int, key: str, _minute: int) -> str:
+    """Once a minute, since checking an RSA key holds the leader's loop for about 50 ms."""
+    return get_jwt(app_id=str(app_id), private_key=key, expiration=540)
+
+
 class App:
     def __init__(self, settings: GitHub, security: Security) -> None:
         self._settings, self._security = settings, security
@@ -33,7 +40,7 @@ class App:
         path = Path(self._security.tokens_dir, KEY_FILE)
         try:
             key = path.read_text(encoding="utf-8-sig")
-            return get_jwt(app_id=str(self._settings.app_id), private_key=key, expiration=540)
+            return _sign(self._settings.app_id, key, int(time.time() / 60))
         except OSError as error:
             raise ForgeError(f"{path}: {error.strerror}. Put the GitHub App's private key there") from None
         except (ValueError, TypeError, AttributeError, jwt.PyJWTError):
