@@ -1,6 +1,7 @@
 """One role in the foreground. Each command imports only its own role."""
 
 import asyncio
+import os
 import socket
 from collections.abc import Callable
 from functools import partial
@@ -51,6 +52,8 @@ def coordinator(config_file: Path, name: str, folder: Path) -> None:
 
     With [[gates]], it runs a process for each gate, and SIGHUP makes it read the configuration again.
     """
+    # Or importing numpy starts a thread for each core, and each spins for a tenth of a second.
+    os.environ["OPENBLAS_NUM_THREADS"] = "1"
     from tollgate.coordinator.main import run_coordinator
     from tollgate.installation.main import run_gates
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import errno
+import io
 import os
 import signal
 import subprocess
@@ -68,11 +69,16 @@ def found_its_port_taken(node: Node) -> bool:
 
 def birth(pid: int) -> str:
     """The boot and the clock tick at which the process began. No later owner of the pid has the same."""
+    return f"{BOOT}:{int(fields[19])}" if (fields := _stat(pid)) else ""
+
+
+def _stat(pid: int) -> list[bytes]:
+    """The kernel's fields after the name, or none if the process has gone."""
     try:
-        fields = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        with io.FileIO(f"/proc/{pid}/stat") as file:
+            return file.read(4096).rpartition(b")")[2].split()
     except OSError:
-        return ""
-    return f"{BOOT}:{int(fields[19])}"
+        return []
 
 
 def find(node: Node) -> psutil.Process | None:
@@ -172,11 +178,15 @@ def with_descendants(roots: Sequence[psutil.Process]) -> list[psutil.Process]:
     if not family:
         return []
     known = {process.pid for process in family}
-    children: dict[int, list[psutil.Process]] = {}
+    children: dict[int, list[tuple[int, bytes]]] = {}
     for pid in set(psutil.pids()) - known:
-        with contextlib.suppress(*GONE, psutil.AccessDenied):
-            process = psutil.Process(pid)
-            children.setdefault(process.ppid(), []).append(process)
-    for process in family:
-        family.extend(children.pop(process.pid, ()))
+        if fields := _stat(pid):
+            children.setdefault(int(fields[1]), []).append((pid, fields[19]))
+    for parent in family:
+        for pid, began in children.pop(parent.pid, ()):
+            with contextlib.suppress(*GONE, psutil.AccessDenied):
+                child = psutil.Process(pid)
+                # The id may have gone to another process since the pass.
+                if _stat(pid)[19:20] == [began]:
+                    family.append(child)
     return family
