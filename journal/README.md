@@ -147,6 +147,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [checking-the-promises](checking-the-promises.md): Three kinds of test for the promises
 - [chaotic-tests](chaotic-tests.md): Which policy tests passed only by their seed's luck
 - [races-in-ci](races-in-ci.md): Nine failures on a commit that had passed
+- [suite-time](suite-time.md): Where the test suite spends its time, and what shortened it
 - [changed-tests](changed-tests.md): An outside check of the tests that the fixes of 0.4.0 changed
 - [clean-installs](clean-installs.md): The README's commands and two kinds of install, as an ordinary user on Python 3.11 and 3.15
 - [contradictions](contradictions.md): Fifteen places where the documents disagreed

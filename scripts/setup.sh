@@ -16,16 +16,20 @@ find_python() {
     return 1
 }
 
+make_venv() {
+    local python
+    [[ -x .venv/bin/pip ]] && return
+    python=$(find_python)
+    "$python" -m venv .venv
+}
+
 # install_package [EXTRA]: does nothing if the dependencies have not changed since the last time.
 install_package() {
-    local stamp=".venv/.installed-${1:-base}" wanted python
+    local stamp=".venv/.installed-${1:-base}" wanted
     wanted="$PWD $(cat pyproject.toml constraints.txt | cksum)"
     [[ -f $stamp && $(<"$stamp") == "$wanted" ]] && return
     echo "Installing Tollgate and its dependencies into .venv" >&2
-    if [[ ! -x .venv/bin/pip ]]; then
-        python=$(find_python)
-        "$python" -m venv .venv
-    fi
+    make_venv
     .venv/bin/python -m pip install --quiet --disable-pip-version-check \
         --constraint constraints.txt --editable ".${1:+[$1]}"
     echo "$wanted" >"$stamp"
@@ -103,7 +107,20 @@ install_bubblewrap() {
     }
 }
 
-install_test_tools() {
+install_pypi_tools() {
+    have buildbot || from_pypi buildbot buildbot{,-worker,-www}==4.3.0 buildbot-gitea==1.8.0 ||
+        missing buildbot "the test with Buildbot is skipped"
+    have oidc-provider-mock || from_pypi oidc-provider-mock oidc-provider-mock==0.3.4 authlib==1.6.5 ||
+        missing oidc-provider-mock "the tests of sign-in are skipped"
+}
+
+install_npm_tools() {
+    unpack_github_schemas || missing npm "the GitHub tests are skipped"
+    have turbo || from_npm turbo turbo@2.11.20 || missing turbo "the test of Turborepo's cache is skipped"
+}
+
+# One at a time, since apt and conda each lock their own files.
+install_system_tools() {
     install_bubblewrap
     have "${TOLLGATE_ETCD:-etcd}" || unpack_from_debian etcd etcd-server || from_conda_forge etcd 'etcd>=3.4.20' || {
         echo "Can't install etcd here. Put etcd 3.4.20 or later on PATH." >&2
@@ -111,19 +128,13 @@ install_test_tools() {
     }
     have chromium || install_from_debian chromium || missing chromium "the browser tests are skipped"
     have gitea || from_conda_forge gitea 'gitea=1.25' || missing "Gitea 1.25" "the Gitea tests are skipped"
-    have buildbot || from_pypi buildbot buildbot{,-worker,-www}==4.3.0 buildbot-gitea==1.8.0 ||
-        missing buildbot "the test with Buildbot is skipped"
-    have oidc-provider-mock || from_pypi oidc-provider-mock oidc-provider-mock==0.3.4 authlib==1.6.5 ||
-        missing oidc-provider-mock "the tests of sign-in are skipped"
     have act || from_conda_forge act 'act=0.2' || missing act "the test of the Actions workflow is skipped"
-    unpack_github_schemas || missing npm "the GitHub tests are skipped"
     have ip || install_from_debian iproute2 || missing iproute2 "the tests that cut the network can't run"
     local tool
     for tool in ssh:openssh-client cc:build-essential make:make curl:curl ninja:ninja-build pkill:procps; do
         have "${tool%:*}" || install_from_debian "${tool#*:}" || missing "${tool%:*}" "the tests that use it can't run"
     done
     have go || from_conda_forge go 'go-nocgo=1.26' || missing go "the tests of cached results are skipped"
-    have turbo || from_npm turbo turbo@2.11.20 || missing turbo "the test of Turborepo's cache is skipped"
     have promtool || unpack_from_debian promtool prometheus || missing promtool "the test of the alerts is skipped"
     have git-lfs || unpack_from_debian git-lfs git-lfs || from_conda_forge git-lfs git-lfs ||
         missing git-lfs "the test of a job's own git-lfs is skipped"

@@ -1,7 +1,9 @@
 import atexit
+import itertools
 import os
 import shutil
 import tempfile
+from collections import deque
 from pathlib import Path
 
 import pytest
@@ -11,10 +13,67 @@ from tollgate.local import ports
 # Gates are remembered there for as long as their tokens exist, and each slows the start of every job.
 STATE = os.environ["XDG_STATE_HOME"] = tempfile.mkdtemp(prefix="tollgate-state-")
 atexit.register(shutil.rmtree, STATE, ignore_errors=True)
+# For each of the thousands of processes that tests start. See journal/suite-time.md.
+os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# Importing aiohttp parses this bundle twice. OpenSSL still finds each authority in the system's folder.
+os.environ["SSL_CERT_FILE"] = os.devnull
 # Some tests change the temporary folder, or run pytest as another account. A second cursor would skip the
 # ports in use, and so arrive at those that the first hands out next.
 PORT_CURSOR = Path(os.environ.setdefault("TESTS_PORT_CURSOR", str(ports.cursor_file())))
 ports.cursor_file = lambda: PORT_CURSOR
+
+# These hold tests of a minute or so, and those of ten seconds or so. A missing name only costs time.
+LONGEST = (
+    "tests/benchmarks/test_smallest_runs.py",
+    *(f"tests/cluster/test_{name}.py" for name in ("checkouts", "installation", "progress")),
+    *(
+        f"tests/forge/test_{name}.py"
+        for name in ("actions", "clearance", "independent_check", "random_stacks")
+    ),
+    "tests/lab/test_bench.py",
+    "tests/simulation/test_slow_origin.py",
+)
+LONG = (
+    *(f"tests/{name}/" for name in ("cluster", "forge", "lab", "policy", "pool", "simulation")),
+    "tests/worker/test_like_a_clone.py",
+)
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    """Each runner begins with an equal part of the long tests, so that the run ends on short ones.
+
+    Runners get equal numbers of tests, in order, and take from the end of the longest list once they are
+    idle. Side by side, the long tests would go to a few runners, and be shared out last.
+    """
+    runners = getattr(config, "workerinput", {}).get("workercount", 1)
+    if runners == 1:
+        return
+    longest, alone, sharing, short = [], [], [], []
+    for item in items:
+        if not item.nodeid.startswith(LONGEST + LONG):
+            short.append(item)
+        elif shares_a_fixture(item):
+            sharing.append(item)
+        else:
+            (longest if item.nodeid.startswith(LONGEST) else alone).append(item)
+    dealt, others = [], iter(short)
+    for runner in range(runners):
+        first, end = (len(sharing) * each // runners for each in (runner, runner + 1))
+        groups = deque([*([each] for each in alone[runner::runners]), sharing[first:end]])
+        # Each starts in another folder, so that tests that compute run beside tests that wait.
+        groups.rotate(len(groups) * runner // runners)
+        own = [*longest[runner::runners], *itertools.chain(*groups)]
+        share = (len(items) - len(dealt)) // (runners - runner)
+        dealt += [*own, *itertools.islice(others, max(0, share - len(own)))]
+    dealt += others
+    assert len(dealt) == len(items) and set(dealt) == set(items)
+    items[:] = dealt
+
+
+def shares_a_fixture(item):
+    """Such neighbours stay together, or each would start a gate of its own."""
+    return any(found[-1].scope == "module" for found in item._fixtureinfo.name2fixturedefs.values())
 
 
 @pytest.fixture(autouse=True)

@@ -1,7 +1,6 @@
 """`team` and `new_team` play a story on real Gitea, and again on the stand-in for GitHub."""
 
 import contextlib
-import itertools
 import shutil
 import time
 
@@ -14,32 +13,9 @@ from tests.forge.github.team import GitHubTeam
 from tests.forge.stack_world import World
 
 FORGES = ("gitea", "github")
-OWN_TEAMS = {"new_team", "gitea_team", "github_team"}
 # For a story that tries only the shared code. The stand-in is the quicker.
 on_one_forge = pytest.mark.parametrize("connected", ["github"], indirect=True)
 SPOILT_ITS_GATE = pytest.StashKey[bool]()
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(config, items):
-    """Each runner begins with an equal part of the stories, which are few and slow.
-
-    Runners get equal numbers of tests, in order, and take from the end of the longest list once they are
-    idle. Side by side, the stories would all go to one runner, and be shared out last.
-    """
-    runners = getattr(config, "workerinput", {}).get("workercount", 1)
-    alone = [each for each in items if OWN_TEAMS & {*each.fixturenames}]
-    # Neighbours share a gate, so they stay together.
-    sharing = [each for each in items if "connected" in each.fixturenames and each not in alone]
-    stories = {*alone, *sharing}
-    others = iter([each for each in items if each not in stories])
-    dealt = []
-    for runner in range(runners):
-        share = (len(items) - len(dealt)) // (runners - runner)
-        first, end = (len(sharing) * each // runners for each in (runner, runner + 1))
-        own = alone[runner::runners] + sharing[first:end]
-        dealt += [*own, *itertools.islice(others, max(0, share - len(own)))]
-    items[:] = [*dealt, *others]
 
 
 @pytest.hookimpl(wrapper=True)
@@ -82,7 +58,10 @@ def gitea():
 def team_on(forge, request, folder):
     """Its gate is not started."""
     if forge == "gitea":
-        return contextlib.closing(GiteaTeam(request.getfixturevalue("gitea"), folder))
+        team = GiteaTeam(request.getfixturevalue("gitea"), folder)
+        # Here and not in `GiteaTeam`, since the benchmarks must time Gitea as it comes.
+        team.server.skip_idle_hook(team.repo)
+        return contextlib.closing(team)
     if not (schemas.FOLDER / "complete").exists():
         pytest.skip("GitHub's schemas are not unpacked: run scripts/test")
     return contextlib.closing(GitHubTeam(folder))

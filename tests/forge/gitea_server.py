@@ -123,6 +123,12 @@ class GiteaServer:
         with contextlib.closing(sqlite3.connect(self._folder / "data" / "gitea.db", timeout=30)) as db, db:
             db.execute(statement)
 
+    def skip_idle_hook(self, repo: str) -> None:
+        """Its update hook starts the whole program for each ref, and then looks only at refs/pull/."""
+        hook = self._folder / f"data/gitea-repositories/{repo}.git/hooks/update.d/gitea"
+        shebang, rest = hook.read_text().split("\n", 1)
+        hook.write_text(f"{shebang}\n[[ $1 == refs/pull/* ]] || exit 0\n{rest}")
+
     def _answers(self) -> bool:
         assert self._process and self._process.poll() is None, self.log
         with contextlib.suppress(OSError):
