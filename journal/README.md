@@ -20,6 +20,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [ladder](ladder.md): A proof that overlaps its runs, in large pools
 - [cost-of-a-proof](cost-of-a-proof.md): What ladders share, their slowest cases, and the smallest pool that has them
 - [short-runs](short-runs.md): A proof by runs of the one failed test, in any pool
+- [small-pools](small-pools.md): Hangs and short runs in a small pool
 - [stuck-tests](stuck-tests.md): An earlier sign of a hang, and ladders under outages
 - [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change
 - [hangs](hangs.md): Learning when a job is hung

@@ -76,7 +76,7 @@ A job that names no tests keeps the limit of 100. On six days of 50 builds with 
 A hang's two timeouts had to begin 0.2 run apart, so that an outage which stuck both would strike two sentries. Now the sentries come twice as often, and 0.05 run is enough while none has gone silent. The verdict comes 62 minutes after the ladder opens, and not 70. The model failed none of 33,500 suspects with a quiet rebuild and one outage.
 
 That hour still starts again when a change ahead is withdrawn. A verdict needs timeouts on the exact prefix, and a shard is stopped only after the job's limit. So an earlier ladder could save just the two minutes.
-A pool under 40 builds still takes two hours and a run. A shard that outlasts its siblings was again not built as a sign. Runs vary by a tenth, so it could show at 1.15 runs at best, and silence shows at 1.2.
+A pool under 40 builds then still took [two hours and a run](small-pools.md). A shard that outlasts its siblings was again not built as a sign. Runs vary by a tenth, so it could show at 1.15 runs at best, and silence shows at 1.2.
 
 ## Results
 

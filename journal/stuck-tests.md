@@ -18,7 +18,7 @@ The pytest plugin prints such a line only when the age has grown by a tenth, fro
 ## What lost
 
 - **A shard that outlasts its siblings** was not built. It could show only after a run, which is at most a fifth of a run before the silence. Stragglers would raise it far more often than hangs.
-- **A small pool's control from the first silence.** The proof in turn waits for a first timeout, so a hang takes two hours and a run. Starting the control at the silence saves most of an hour, but misses [the bar](wrong-verdicts.md), probably since fewer builds get a chance to pass. It is kept in `experiments/silence-in-turn.patch`. A small pool gains only the earlier suspicion.
+- **A small pool's control from the first silence.** The proof in turn waits for a first timeout, so a hang takes two hours and a run. Starting the control at the silence saves most of an hour, but misses [the bar](wrong-verdicts.md), probably since fewer builds get a chance to pass. It is kept in `experiments/silence-in-turn.patch`. [A stricter form](small-pools.md#a-hangs-proof-begins-at-its-silence) was taken later.
 
 | Wrong verdicts in a million, from 3,800 to 13,000 suspects | In turn | From the silence |
 | --- | --- | --- |

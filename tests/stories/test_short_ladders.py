@@ -247,6 +247,16 @@ def test_a_change_that_breaks_a_flaky_test_holds_a_small_pool_for_six_runs_at_mo
     assert endings["c35"].at - max(endings["c34"].at, changes[34].at) <= 6 * traffic.RUN
 
 
+@pytest.mark.parametrize(("workers", "share", "ladders"), [(8, 0.3, 1), (8, 0.1, 2), (16, 0.3, 2)])
+def test_a_crowded_pool_goes_back_to_runs_in_turn_if_short_ones_cost_more(workers, share, ladders):
+    changes = traffic.changes(12, 1, {n: traffic.defect(0.5, test=f"t{n}") for n in (3, 9)})
+    play = traffic.Play(changes, workers=workers, shards=1, rerun_minutes=share * traffic.RUN / 60)
+    records = []
+    play.sim.on_record = records.append
+    play.to_the_end()
+    assert (play.failed, sum(isinstance(each, r.Proved) for each in records)) == ([3, 9], ladders)
+
+
 def first(events, type, **fields):
     return next(each for each in events if each["type"] == type and fields.items() <= each.items())
 

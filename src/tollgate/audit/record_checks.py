@@ -1,12 +1,12 @@
 """Checks of each decision in the record against what the record said before it."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Container, Iterable, Sequence
 from itertools import islice
 
 from tollgate.audit.ci_checks import is_of_ci, lost_between_passes
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
-from tollgate.audit.history import Build, History, ended_by, later_parts
+from tollgate.audit.history import HUNG, Build, History, ended_by, later_parts
 from tollgate.audit.ladders import check_ladder
 from tollgate.base.errors import TollgateError
 
@@ -359,6 +359,25 @@ class _Checker:
         self._require(
             "control", in_turn, f"{what}, but not after a failure and a pass, and before another pass"
         )
+        if in_turn and control.started and first.told.keys() == {HUNG}:
+            ended_at = first.endings[0]["index"] if first.endings else event["index"]
+            if ended_at > control.started["index"]:
+                self._after_silence(event, build, control, what)
+
+    def _after_silence(self, event: Event, build: Build, control: Build, what: str) -> None:
+        def after(passed: Build, builds: Iterable[Build]) -> list[Build]:
+            return [
+                each for each in builds if each.started and each.started["index"] > passed.endings[0]["index"]
+            ]
+
+        later = after(control, self._history.builds.values())
+        own = [each for each in later if each.candidate is build.candidate and HUNG in each.told]
+        timeouts = sum(end["reason"] == "timeout" for each in own for end in each.endings[:1])
+        passes = [
+            each for each in later if each.planned["subject"] == event["change"] and each.state == "passed"
+        ]
+        is_ample = min(timeouts, len(passes)) > 1 and any(after(each, own) for each in passes)
+        self._require("control", is_ample, f"{what}, but too little followed a control for a mere silence")
 
     def _unbuildable(self, aborts: list[Event], what: str) -> None:
         passed_on = self._history.passed_on

@@ -207,7 +207,8 @@ class Planner:
             needs = self._climb(candidate, failed, base, priority, leads)
         else:
             in_a_hurry = self.controls.holds_up(candidate) > HURRY_FROM
-            needs = Trial(state, candidate, failed, base, self.now).needs(in_a_hurry=in_a_hurry)
+            trial = Trial(state, candidate, failed, base, self.now)
+            needs = trial.needs(in_a_hurry=in_a_hurry, capacity=self.capacity)
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
         if needs.controls_first and self.ladders.serves(candidate):
             # Its deciding builds must begin after the controls, which may have been put off.

@@ -7,6 +7,10 @@
 
 One outage can't strike both failures and spare the control between them. The last control shows that no
 second one is still going on. Only the order of records counts, and no clock.
+
+A hang's first failure may count from when it went silent, so that its timeouts overlap. Builds that are so
+close are likelier to share bad luck, so that takes more of them, in one more turn.
+See journal/small-pools.md.
 """
 
 import math
@@ -32,6 +36,8 @@ SHARE_OF_A_FLAKE = 0.1
 # Of a test that has both passed and failed in the suspect's short runs.
 SHARE_IF_MIXED = 0.2
 TESTS_OF_A_BUILD = 2
+# So many timeouts, and as many passes without the suspect, must follow a control that began at a silence.
+AFTER_A_SILENCE = 2
 
 
 class Sign(NamedTuple):
@@ -40,10 +46,12 @@ class Sign(NamedTuple):
     build: Build
     # The record that told of it.
     told_at: int
-    # The deciding build must fail this test too. None: any failure will do.
+    # The deciding build must fail this test too, or with `HUNG` time out. None: any failure will do.
     test: str | None
 
     def is_repeated_by(self, build: Build) -> bool:
+        if self.test == HUNG:
+            return build.reason == "timeout"
         return self.test is None or self.test in failed_tests(build)
 
 
@@ -84,6 +92,22 @@ def signs(state: State, suspect: Candidate) -> list[Sign]:
     return found
 
 
+def silences(state: State, suspect: Candidate) -> list[Sign]:
+    """Of its chain builds that stayed silent until they were stopped, or still may."""
+    own = _tries(state, suspect)
+    last_stopped = max((each.started_index for each in own if each.reason == "timeout"), default=0)
+
+    def lasts(build: Build) -> bool:
+        if not (failure := build.failure):
+            return build.live and build.started_index > last_stopped
+        # One that printed again was a quiet rebuild, and got stuck only later.
+        seconds, shard = build.sign_of(HUNG)
+        is_unbroken = shard == failure.shard and failure.seconds - (failure.silence or 0) <= seconds
+        return failure.outcome == "timeout" and is_unbroken and not controls.was_only_slow(state, build)
+
+    return [Sign(each, each.silent_index, HUNG) for each in own if each.silent_index and lasts(each)]
+
+
 class _Prefix:
     """A candidate, whose ancestors are looked at only once, and only as far as needed."""
 
@@ -122,6 +146,23 @@ def followed(state: State, suspect: Candidate, found: Sequence[Sign]) -> Iterato
 def repeats(sign: Sign, control: Build, failure: Build) -> bool:
     is_between = control.state == "passed" and control.ended_index < failure.started_index
     return is_between and sign.is_repeated_by(failure)
+
+
+def lacking_after(state: State, suspect: Candidate, sign: Sign, control: Build) -> tuple[int, int, int]:
+    """If the sign is a silence: how many more timeouts, passes, and silences after such a pass."""
+    if sign.test != HUNG:
+        return 0, 0, 0
+    later = (each for each in controls.of(state, suspect) if each.started_index > control.ended_index)
+    passed_at = [each.ended_index for each in later if each.state == "passed"]
+    own = [each for each in _tries(state, suspect) if not controls.was_only_slow(state, each)]
+    timeouts = sum(repeats(sign, control, each) for each in own)
+    last_silent = max((each.started_index for each in own if each.silent_index), default=0)
+    has_third_turn = min(passed_at, default=last_silent) < last_silent
+    return max(0, AFTER_A_SILENCE - timeouts), max(0, AFTER_A_SILENCE - len(passed_at)), not has_third_turn
+
+
+def _tries(state: State, suspect: Candidate) -> list[Build]:
+    return fit_to_blame(state, suspect, [each for each in state.chain_builds(suspect) if not each.excused])
 
 
 def lacking(state: State, suspect: Candidate, failed: Sequence[Build], deciding: Build) -> tuple[int, int]:
@@ -218,7 +259,9 @@ def find(state: State, suspect: Candidate, failed: Sequence[Build]) -> Proof | N
         last = next((each for each in later if bases.selects_all_of(state, each, build)), None)
         if last is None:
             continue
-        pairs = _clearest_first(state, suspect) if pairs is None else pairs
+        if pairs is None:
+            found = _clearest_first(state, suspect)
+            pairs = [pair for pair in found if not any(lacking_after(state, suspect, *pair))]
         pair = next((pair for pair in pairs if repeats(*pair, build)), None)
         if pair and not any(lacking(state, suspect, failed, build)):
             return Proof(pair[0].build.id, pair[1].id, build, last.id)
@@ -227,7 +270,7 @@ def find(state: State, suspect: Candidate, failed: Sequence[Build]) -> Proof | N
 
 def _clearest_first(state: State, suspect: Candidate) -> list[tuple[Sign, Build]]:
     """Those on the suspect's exact prefix."""
-    pairs = followed(state, suspect, signs(state, suspect))
+    pairs = followed(state, suspect, signs(state, suspect) + silences(state, suspect))
     return sorted(
         pairs, key=lambda pair: (pair[1].candidate != suspect.parent, pair[0].build.candidate != suspect.id)
     )

@@ -29,6 +29,8 @@ class ShortPlanner:
         self._shards, self._focusing = shards, focusing
         # When short runs were last too slow, and for how many whole runs they then rest.
         self._slow_at, self._rest = 0.0, 0
+        # When they last cost a crowded pool more than runs in turn would have.
+        self._costly_at = -math.inf
 
     def setup(
         self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base, *, thorough: bool
@@ -41,6 +43,8 @@ class ShortPlanner:
             shard = lead.build.sign_of(lead.cause)[1]
             if shard in self._focusing and (firsts := first_failures([lead])):
                 is_unsteady = suspect.id in state.ladders or lead.cause in state.flaky_tests
+                if self._are_costly and not is_unsteady:
+                    return None
                 terms = short_ladder.terms(
                     self._pauses.machines,
                     proof.share_of_flakes(state, lead.cause, lead.cause),
@@ -53,6 +57,12 @@ class ShortPlanner:
                     base=base, also=also, only=(shard,), firsts=firsts, priority=priority, short=terms
                 )
         return None
+
+    @property
+    def _are_costly(self) -> bool:
+        """Then they serve only for unsteady tests, which would take many whole runs."""
+        since, run = self._ledger.now - self._costly_at, self._state.trend.median_run_seconds
+        return 0 <= since < LONGEST_REST * run and self._pauses.workers < short_rounds.CROWDED_BELOW
 
     def _likeliest_first(self, suspect: Candidate, leads: Sequence[Lead], *, thorough: bool) -> list[Lead]:
         state, before = self._state, self._state.ladders.get(suspect.id)
@@ -78,6 +88,10 @@ class ShortPlanner:
         state, now, run = self._state, self._ledger.now, self._state.trend.median_run_seconds
         trial = ShortTrial(state, suspect, rules.failures(state, suspect, self._pauses.machines))
         evidence, ladder = trial.evidence, trial.evidence.ladder
+        length = min((each.seconds for each in evidence.passes), default=0.0)
+        if length and run:
+            is_costly = length > short_rounds.COSTLIEST_SHARE * self._shards * run
+            self._costly_at = now if is_costly else -math.inf
         if isinstance(outcome := "passed" if trial.has_passed else evidence.outcome(), str):
             return outcome
         if (too_slow_at := short_rounds.too_slow_at(evidence, run)) <= now:
@@ -91,7 +105,7 @@ class ShortPlanner:
             return "dropped"
         if outcome and not ladder.cited:
             self._ledger.write(r.Proved(now, suspect.id, outcome))
-            if 0 < short_rounds.LONGEST_SHARE * run < min(each.seconds for each in evidence.passes):
+            if 0 < short_rounds.LONGEST_SHARE * run < length:
                 self._note_slow(ladder)
             else:
                 self._rest = 0

@@ -15,6 +15,9 @@ from tollgate.core.verdicts.short_ladder import THOROUGH_IN_PLACE, TURNS, ShortE
 STRAGGLES = 1.5
 # Once a short run takes this share of a whole one, whole runs give the verdict sooner.
 LONGEST_SHARE = 0.35
+# Under so many workers, they and the runs in place keep the queue waiting. Then this share of a whole build's
+# work is the limit.
+CROWDED_BELOW, COSTLIEST_SHARE = 16, 0.15
 # A checkout or a busy machine may cost this much.
 LEAST_PATIENCE_SECONDS = 30.0
 GOLDEN_RATIO = 1.618

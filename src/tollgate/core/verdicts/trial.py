@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.diffs import bases, debts
-from tollgate.core.model import ALL_FILES, Base, Build, Candidate, Span, shows
+from tollgate.core.model import ALL_FILES, HUNG, Base, Build, Candidate, Span, shows
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.proof import Sign
@@ -16,6 +16,8 @@ MOST_AT_ONCE = 14
 PROMPT_TRIES = 2
 # Once so many last controls have ended too early, the next one waits for the deciding build's end.
 EARLY_TRIES = 2
+# A pool of so many builds has room for five that hang, a control, and the rest of the queue.
+OVERLAPS_HANGS_FROM = 8
 
 
 class Needs(NamedTuple):
@@ -48,7 +50,7 @@ class Trial:
             if not controls.is_long_shot(state, each) and (self._is_quick(each) or not each.live)
         ]
 
-    def needs(self, *, in_a_hurry: bool) -> Needs:
+    def needs(self, *, in_a_hurry: bool, capacity: int) -> Needs:
         """In a hurry, the last control may start before the deciding build, so as to end just after it."""
         state, suspect = self._state, self._suspect
         is_running = any(each.live for each in state.chain_builds(suspect))
@@ -58,14 +60,18 @@ class Trial:
         if ALL_FILES in self._also and ALL_FILES not in debts.to_land(state, suspect):
             # Main goes first.
             return Needs(0, self._serving(self._base.depth, self._also), 1, self._now, self._base)
-        signs = [each for each in proof.signs(state, suspect) if self._can_be_covered(each.build)]
+        signs = proof.signs(state, suspect)
+        if capacity >= OVERLAPS_HANGS_FROM and not any(each.test for each in signs):
+            signs += proof.silences(state, suspect)
+        signs = [each for each in signs if self._can_be_covered(each.build)]
         pairs = [
             pair
             for pair in proof.followed(state, suspect, signs)
             if not controls.is_long_shot(state, pair[1])
         ]
+        ample = [pair for pair in pairs if not any(proof.lacking_after(state, suspect, *pair))]
         for build in self._failed:
-            if any(proof.repeats(*pair, build) for pair in pairs) and self._can_be_covered(build):
+            if any(proof.repeats(*pair, build) for pair in ample) and self._can_be_covered(build):
                 return Needs() if proof.find(state, suspect, self._failed) else self._after(build)
         pairs = [pair for pair in pairs if not self._is_refuted(*pair)]
         if passed := [pair for pair in pairs if pair[1].state == "passed"]:
@@ -106,6 +112,8 @@ class Trial:
         if not later and self._is_in_doubt():
             return Needs(0, self._serving(self._base.depth, self._also), 1, self._now, self._base)
         starts_at = min((min(each.started_at or self._now, self._now) for each in later), default=self._now)
+        if sign.test == HUNG:
+            return self._after_silence(sign, control, later, starts_at)
         rounds = {
             each.planned_at for each in self._controls if each.state == "passed" and each.id > control.id
         }
@@ -114,6 +122,23 @@ class Trial:
         needs = self._last_control(sign, starts_at, control.seconds)
         failures, passes = self._lacking_if_repeated(sign)
         return needs._replace(builds=max(0, failures - len(later)), controls=max(passes, 1))
+
+    def _after_silence(self, sign: Sign, control: Build, running: list[Build], starts_at: float) -> Needs:
+        """A control starts beside the deciding builds. Once it has passed, one more build must go silent."""
+        timeouts, passes, silences = proof.lacking_after(self._state, self._suspect, sign, control)
+        later = [each for each in self._controls if not 0 < each.started_index < control.ended_index]
+        # If nothing is lacking, the timeouts do not count yet, as when all were on one machine.
+        wanted = timeouts or not (passes or silences)
+        builds, serving = max(0, wanted - len(running)), sum(each.live for each in later)
+        passed_at = min((each.ended_index for each in later if each.state == "passed"), default=0)
+        if silences and passed_at and all(0 < each.started_index < passed_at for each in running):
+            builds = max(builds, 1)
+        if not (timeouts and (passed_at or serving)):
+            return Needs(builds, serving, min(passes, 1), self._now, self._base)
+        if not sign.build.failure:
+            # Only the first timeout tells when the last control is due.
+            return Needs(builds)
+        return self._last_control(sign, starts_at, control.seconds)._replace(builds=builds)
 
     def _lacking_if_repeated(self, sign: Sign) -> tuple[int, int]:
         """After a few like failures, all that an unsteady test calls for starts with the deciding build."""

@@ -552,12 +552,23 @@ class Referee:
             for test, at in first.failed.items()
             if test in build.failed and (test or first.path is build.path)
         ]
+        alike += [first.silent] * self._hangs_twice_more(first, control, build)
         in_turn = alike and min(alike) < control.started and control.ended < build.started
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
         promise(3, last.ended > build.ended, f"an outage may be going on since build {last.id}")
         promise(3, last.path is build.path.before, f"build {last.id} is not main without change {change}")
         self._check_pass_without(change, control, first)
         self._check_pass_without(change, last, build)
+
+    def _hangs_twice_more(self, first: Attempt, control: Attempt, build: Attempt) -> bool:
+        """Then a first timeout counts from its silence."""
+        if not (first.reason == build.reason == "timeout" and first.path is build.path):
+            return False
+        later = [each for each in self.builds.values() if each.started > control.ended]
+        own = [each for each in later if each.path is build.path and each.silent]
+        passes = [each.ended for each in later if each.subject == build.path.last and each.state == "passed"]
+        is_ample = min(sum(each.reason == "timeout" for each in own), len(passes)) > 1
+        return is_ample and any(each.started > min(passes) for each in own)
 
     def _check_pass_without(self, change: int, passed: Attempt, failed: Attempt) -> None:
         is_own = all(span.get("reached") or (span.get("of_main") and span["old"]) for span in failed.also)
