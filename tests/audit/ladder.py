@@ -31,6 +31,7 @@ class Ladder:
     sentries: tuple[str, ...] = ("passed",)
     shared_sentries: tuple[str, ...] = ()
     passes_once: bool = False
+    whole_sentries: int = 0
     timeouts: int = 2
     second_is_own: bool = True
     is_in_turn: bool = True
@@ -135,6 +136,8 @@ class Ladder:
             self.end(self.start(**without, purpose="sentry", only=[0], landed_since=1), state)
         for state in self.shared_sentries:
             self.end(self.start(kind="main", purpose="sentry"), state)
+        for _ in range(self.whole_sentries):
+            self.end(self.start(**without, purpose="sentry", landed_since=1))
         if self.passes_once:
             self.end(self.start(**rung))
         self.cited = {"first": first, "control": control, "second": second}

@@ -16,6 +16,7 @@ HONEST = [
     {"has_witnesses": True, "control_is_of_the_chain": True},
     {"has_witnesses": True, "early_is_of_main": True, "late_is_the_control": True},
     {"failed_controls": 1, "failures": 16},
+    {"passes_once": True, "whole_sentries": 12},
     {"sentries": ("failed", "passed", "failed"), "failures": 20},
 ]
 DOCTORED = [
@@ -34,6 +35,7 @@ DOCTORED = [
     ({"sentries": ("failed", "failed"), "failures": 20}, "two sentries in a row"),
     ({"sentries": ("failed", "lost", "cancelled"), "failures": 20}, "two sentries in a row"),
     ({"passes_once": True}, "it passed in its ladder"),
+    ({"passes_once": True, "whole_sentries": 11}, "it passed in its ladder"),
     ({"cause": HUNG, "timeouts": 1}, "two timeouts"),
     ({"cause": HUNG, "second_after": 4}, "two timeouts"),
     ({"cause": HUNG, "second_after": 19, "sentries": ("cancelled",), "failures": 16}, "two timeouts"),

@@ -196,6 +196,10 @@ def test_proof_cost():
     assert "LadderOpened" in run("proof_cost", "smoke", "--seeds=1", "--trace=3", "--jobs=1")
 
 
+def test_unsteady_changes():
+    assert "| ladder | " in run("unsteady_changes", "--case=ladder", "--days=1", "--jobs=1")
+
+
 def test_wrong_verdicts():
     assert run("wrong_verdicts", "--worlds=^flapping$", "--suspects=3", "--jobs=1").count("/3") == 3
 

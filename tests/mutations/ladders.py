@@ -28,7 +28,7 @@ LISTED = {
             "self._state.runs_all_tests and evidence.run",
             "evidence.run",
         ),
-        ("a doubtful prefix gets its own sentries", "evidence.failures_needed == FAILURES and ", ""),
+        ("a doubtful prefix gets its own sentries", "evidence.doubt or ", ""),
     ],
     ("core/verdicts/apply_doubt.py", SHARED): [
         ("a red main excuses what fails as it does", " or any(map(ladder.told_by, tests))", ""),
@@ -41,7 +41,8 @@ LISTED = {
             "filter(ladder.told_by, self.with_it)",
             "e for e in self.with_it if e.binds",
         ),
-        ("one pass ends a ladder", 'any(each.state == "passed" for each in self.with_it)', "False"),
+        ("enough passes end a ladder", "if self.is_cleared:", "if False:"),
+        ("a pass calls for passes without the suspect", " and not self.lacking_without()", ""),
         ("two sentries end a ladder", "told(one) and told(other)", "False"),
         ("the second failure follows a control", "control.ended_index < second.started_index", "True"),
         ("silence alone is no hang", "not self._has_hung_twice(control)", "False"),

@@ -123,9 +123,22 @@ def test_outages_that_fail_sentries_too_do_not_make_it_mistaken(gate):
     assert ending(gate, ladder) == "proved"
 
 
-def test_one_pass_ends_it(gate):
+@pytest.mark.parametrize("declared", [False, True])
+def test_one_pass_calls_for_thirteen_whole_passes_without_the_suspect(begin, declared):
+    gate = begin(runs_all_tests=declared)
     ladder = gate.accuses("B")
     gate.is_lucky = lambda build: build.id == ladder.builds[0]
+    assert ending(gate, ladder) == "proved"
+    without = [each for each in gate.world.state.builds.values() if each.subject and not each.only]
+    assert sum(each.state == "passed" for each in without) > FAILURES
+    assert reject(gate).second_failure
+
+
+def test_passes_and_failed_controls_that_match_its_failures_end_it(gate):
+    ladder = gate.accuses("B")
+    for control in seen(gate).controls[:2]:
+        fails_as_b(gate, control)
+    gate.is_lucky = lambda build: build.id in ladder.builds[: FAILURES - 2 * MORE_PER_FAILED_CONTROL]
     assert ending(gate, ladder) == "passed"
 
 

@@ -76,9 +76,22 @@ def test_outages_at_any_time_fail_nobody(begin, named, spells):
         gate.expect(merged="ABCD")
 
 
-def test_a_change_that_passes_one_run_in_five_lands(gate):
-    gate.is_lucky = lambda build: build.attempt % 5 == 0 or gate.change("B").state == "merged"
+def test_a_change_that_passes_one_run_in_five_fails_as_it_would_in_turn(gate):
+    gate.is_lucky = lambda build: build.purpose == "ladder" and build.attempt % 5 == 0
     gate.approve("B", effect="breaks")
+    gate.finish()
+    gate.expect(failed="B")
+
+
+def passes_only_in_later_rungs(gate):
+    gate.is_lucky = lambda build: (
+        (build.purpose == "ladder" and build.attempt >= 9) or gate.change("B").state == "merged"
+    )
+    gate.approve("B", effect="breaks")
+
+
+def test_a_change_whose_rungs_pass_as_often_as_they_fail_lands(gate):
+    passes_only_in_later_rungs(gate)
     gate.finish()
     gate.expect(merged="B")
     assert "passed" in gate.setbacks("B")
@@ -258,8 +271,7 @@ def test_a_ladder_does_not_starve_a_pool_that_has_shrunk_to_one_build(gate):
 
 @pytest.mark.parametrize("workers", [SMALL, 4 * SHARDS, SHARDS])
 def test_a_pool_that_shrinks_does_not_forget_that_a_rung_has_passed(gate, workers):
-    gate.is_lucky = lambda build: build.attempt % 9 == 0 or gate.change("B").state == "merged"
-    gate.approve("B", effect="breaks")
+    passes_only_in_later_rungs(gate)
     gate.until(lambda: "passed" in gate.setbacks("B"))
     gate.has_workers(workers)
     gate.finish(runs=40)

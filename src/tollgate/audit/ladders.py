@@ -119,8 +119,6 @@ class _Check:
         later = takewhile(lambda each: _planned(each) > self._opened, reversed(self._history.shared_sentries))
         shared = [each for each in later if _planned(each) < ladder.proved_index]
         self._no_two_in_a_row(sorted(sentries + shared, key=_planned) if shared else [])
-        passes = (each.endings[0]["index"] for each in ladder.with_it if each.state == "passed")
-        self._require(min(passes, default=math.inf) > ladder.proved_index, "it passed in its ladder")
         alike = (
             each
             for each in ladder.without
@@ -131,6 +129,20 @@ class _Check:
             sum(map(self._shows, ladder.with_it)) >= needed, f"it did not fail {needed} times alike"
         )
         self._watched_by(sentries)
+        self._passes_outweighed(needed)
+
+    def _passes_outweighed(self, failures_needed: int) -> None:
+        ladder, proved = self._ladder, self._ladder.proved_index
+        passed = (each for each in ladder.with_it if each.state == "passed")
+        if not (passes := [each for each in passed if each.endings[0]["index"] < proved]):
+            return
+        needed = failures_needed + len(passes)
+        steady = sum(
+            self._opened < _began(each)[0] < _passed_at(each) < proved and self._is_control(each, passes[0])
+            for each in self._history.builds.values()
+        )
+        is_outweighed = needed <= steady and needed < 2 * FAILURES and not any(map(self._shows, passes))
+        self._require(is_outweighed, "it passed in its ladder")
 
     def _repeat(self, first: Build, control: Build, second: Build) -> None:
         own = (each for each in self._setup["firsts"] if each["build"] == first.planned["build"])

@@ -4,7 +4,7 @@ A ladder is the proof of a large pool. Many builds overlap, where `proof` runs t
 
     first failure     ──x                             any build that held the suspect
     controls               ├──────────── pass         its exact prefix
-    with the suspect       ├──x ├──x ├──x ├──x        its exact tree: twelve fail, and none passes
+    with the suspect       ├──x ├──x ├──x ├──x        its exact tree: twelve fail
     sentries                    ├──────────────       controls that need not end: no two in a row fail
                                      ├─────────
 
@@ -18,6 +18,9 @@ reach the test system at different times, so it takes all of these, each begun b
 - the control, which shows that the prefix is sound. It is the late witness too, if the early one was of main.
 
 Sentries show an outage that began after the controls had got through. journal/ladder.md has the reasons.
+
+Among so many runs, a test that mostly fails is likely to pass once. So a pass does not clear the suspect by
+itself. It takes as many whole passes without the suspect, to show that the test is steady there.
 """
 
 from collections import Counter
@@ -52,6 +55,7 @@ class Evidence:
         self.with_it = [each for each in builds if each.purpose == "ladder"]
         self.sentries = [each for each in builds if each.purpose == "sentry"]
         self.failures = list(filter(ladder.told_by, self.with_it))
+        self.passes = [each for each in self.with_it if each.state == "passed"]
         self.passed_controls = [each for each in controls if each.state == "passed"]
         # Those that have passed, or still may.
         self.hopeful_controls = [each for each in controls if each.state == "passed" or each.may_pass]
@@ -62,13 +66,33 @@ class Evidence:
         return FAILURES + MORE_PER_FAILED_CONTROL * failed
 
     @property
+    def doubt(self) -> int:
+        """What speaks for the suspect, in failures."""
+        return len(self.passes) + self.failures_needed - FAILURES
+
+    def lacking_without(self, *, hoping: bool = False) -> int:
+        """How many more passes of its prefix it takes. One shard, or bare main, may lack the test."""
+        if not self.passes:
+            return 0
+        whole = (*self.controls, *(each for each in self.sentries if each.subject and not each.only))
+        good = (each for each in whole if each.state == "passed" or (hoping and each.may_pass))
+        return max(0, FAILURES + self.doubt - sum(1 for _ in good))
+
+    @property
+    def is_cleared(self) -> bool:
+        """A pass that showed the failure too was only quiet, or its job tolerates that test."""
+        if not self.passes:
+            return False
+        return self.doubt >= min(len(self.failures), FAILURES) or any(map(self.ladder.told_by, self.passes))
+
+    @property
     def shown_after(self) -> list[float]:
         """The seconds that each failure took."""
         return [min(map(each.sign_of, self.ladder.causes))[0] for each in self.failures]
 
     def outcome(self) -> Cited | Setback | None:
         """None while it is open."""
-        if any(each.state == "passed" for each in self.with_it):
+        if self.is_cleared:
             return "passed"
         told = self.ladder.told_by
         sentries = [each for each in self.sentries if each.state != "lost" or told(each)]
@@ -76,7 +100,8 @@ class Evidence:
         own = (each for each in sentries if each.subject)
         if any(told(one) and told(other) for one, other in (*pairwise(sentries), *pairwise(own))):
             return "sentries_failed"
-        if len(self.failures) >= self.failures_needed and (cited := self._order()):
+        is_beyond_chance = len(self.failures) >= self.failures_needed and not self.lacking_without()
+        if is_beyond_chance and (cited := self._order()):
             return cited
         # After a setback, a silence may be known to end in the failed test.
         may_hang = not self.ladder.setbacks
@@ -120,7 +145,7 @@ class Evidence:
         # The two must be of a kind, so that they keep time with each other.
         early = early_witness(self.ladder)
         late = Witness.of(control) if early and early.of_main else late_witness(self.ladder)
-        if not (early and late) or self._has_overtaken_first(early):
+        if not (early and late) or self.passes or self._has_overtaken_first(early):
             return ()
         is_later = max(early.ended_index, late.started_index, control.started_index) < second.started_index
         is_apart = (second.started_at or 0) >= (control.started_at or 0) + MARGIN * early.seconds

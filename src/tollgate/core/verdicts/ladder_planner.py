@@ -229,7 +229,7 @@ class LadderPlanner:
             planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, setup.base)
             width = min(map(controls.width, evidence.hopeful_controls), default=Width.NOTHING)
             sentry = as_control(planned, suspect.change, setup.also, width)
-            ledger.begin(replace(sentry, purpose="sentry", only=setup.only))
+            ledger.begin(replace(sentry, purpose="sentry", only=() if evidence.passes else setup.only))
         for _ in range(due.with_it):
             why = "It shows whether this change is broken"
             planned = ledger.planned(suspect, kind, self._shards, setup.priority, why, setup.base)
@@ -238,7 +238,7 @@ class LadderPlanner:
     def _shares_sentries(self, evidence: Evidence) -> bool:
         """If that is cheaper, and nothing has cast doubt on its prefix or its test."""
         ladder, is_on_ci = evidence.ladder, any(each.ci for each in evidence.with_it)
-        is_plain = evidence.failures_needed == FAILURES and not (ladder.setbacks or HUNG in ladder.causes)
+        is_plain = not (evidence.doubt or ladder.setbacks or HUNG in ladder.causes)
         if is_on_ci or not (self._state.runs_all_tests and evidence.run and is_plain):
             return False
         setups = (each.setup for each in self._open.values() if each.is_climbing)
@@ -246,8 +246,10 @@ class LadderPlanner:
 
     def _form(self, suspect: Candidate, evidence: Evidence) -> tuple[BuildKind, tuple[int, ...]]:
         """After a setback they are chain builds, so that each new try is also a chance to land."""
-        if (ladder := evidence.ladder).setbacks or self._shards == 1:
+        if (ladder := evidence.ladder).setbacks:
             return "chain", ()
+        if self._shards == 1:
+            return "scout", ()
         return "scout", ladder.setup.only or failing_shard(self._state, suspect, evidence)
 
     def _live(self, ladder: Ladder, *, shared: bool = False) -> list[Build]:

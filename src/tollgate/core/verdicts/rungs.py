@@ -35,6 +35,8 @@ LATE = 0.5
 SPARES = 2
 # The quickest of so many serves as the second failure.
 SECONDS_IF_SHUFFLED = 8
+# Of one rung, once the suspect has both failed and passed.
+MOST_SENTRIES = 3
 
 
 class Starts(NamedTuple):
@@ -55,8 +57,8 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
         share * max(run, BLIND_FACTOR * longest if is_blind else longest, fails_after), LEAST_STEP_SECONDS
     )
     at_first = _at_first(fails_after, run) if has_witnesses and not is_hang else LEAST_AT_FIRST
-    # Once a build without the suspect has failed alike, haste would only crowd more failures into an outage.
-    may_hurry = evidence.failures_needed == FAILURES and not ladder.setbacks
+    # Once there is doubt, haste would only crowd more failures into an outage.
+    may_hurry = not (evidence.doubt or ladder.setbacks)
     is_late, is_shuffled = fails_after > LATE * run > 0, may_hurry and _is_shuffled(evidence)
     # A control that flakes alike calls for more failures, and late ones would take another run.
     reserve = MORE_PER_FAILED_CONTROL * (may_flake and is_late)
@@ -74,7 +76,8 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
         rung_at = now if not seconds and rung_at < math.inf else rung_at
     rung_at = rung_at if count else math.inf
     wake_at = min(at for at in (now + step, rung_at, sentry_at, second_from) if at > now)
-    return Starts(count * (rung_at <= now), int(sentry_at <= now), wake_at)
+    sentries = max(1, min(evidence.lacking_without(hoping=True), MOST_SENTRIES))
+    return Starts(count * (rung_at <= now), sentries * (sentry_at <= now), wake_at)
 
 
 def _lacking(evidence: Evidence, at_first: int, reserve: int, *, is_shuffled: bool) -> int:

@@ -85,7 +85,6 @@ class LadderReferee:
 
     def proved(self, path: Path, cited: Json, *, runs_all_tests: bool) -> None:
         ladder, what = self._ladders[path], f"the ladder of change {path.last}"
-        promise(3, all(each.state != "passed" for each in ladder.with_it), f"{what} has a pass")
         own = ladder.sentries
         if "short" not in ladder.setup:
             shared = (each for each in self._shared if each.planned > ladder.opened)
@@ -102,6 +101,7 @@ class LadderReferee:
 
     def _check_short(self, ladder: _Ladder, cited: Json, what: str) -> None:
         terms, test = ladder.setup["short"], ladder.setup["firsts"][0]["cause"]
+        promise(3, all(each.state != "passed" for each in ladder.with_it), f"{what} has a pass")
         failures = [each for each in ladder.with_it if each.reason == "tests" and test in each.failed]
         passes = [each for each in ladder.sentries if each.state == "passed" and test in each.confirmed]
         flakes = sum(test in each.failed for each in ladder.sentries)
@@ -122,6 +122,12 @@ class LadderReferee:
         )
         enough = len(failures) >= FAILURES + MORE_PER_FAILED_SENTRY * len(flakes)
         promise(3, enough, f"chance may explain {what}")
+        if passes := [each for each in ladder.with_it if each.state == "passed"]:
+            doubt = len(passes) + MORE_PER_FAILED_SENTRY * len(flakes)
+            ahead = (each for each in self._builds.values() if each.path is path.before and each.is_whole)
+            steady = sum(each.state == "passed" and each.started > ladder.opened for each in ahead)
+            is_outweighed = doubt < FAILURES <= steady - doubt and not any(map(ladder.told, passes))
+            promise(3, is_outweighed, f"{what} has a pass")
         first, control, second = (self._builds[cited[name]] for name in ("first", "control", "second"))
         causes = [each["cause"] for each in ladder.setup["firsts"] if each["build"] == first.id]
         promise(3, second in failures and any(told(second, each) for each in causes), f"{what} has no repeat")

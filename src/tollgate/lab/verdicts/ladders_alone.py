@@ -131,7 +131,7 @@ class LaddersAlone:
     def _start_due(self, evidence: Evidence) -> float:
         due = starts(evidence, self._now, has_witnesses=self._setting.declared, may_flake=not self._cause)
         for _ in range(due.sentries):
-            self._start("without", "sentry", is_whole=self._setbacks > 0)
+            self._start("without", "sentry", is_whole=bool(self._setbacks or evidence.passes))
         for _ in range(due.with_it):
             self._start("with", "ladder", is_whole=self._setbacks > 0)
         return due.wake_at
@@ -146,7 +146,8 @@ class LaddersAlone:
             base="",
             base_depth=0,
             job="",
-            shards=1,
+            shards=2,
+            only=() if is_whole else (0,),
             purpose=purpose,
             subject=subject,
             planned_at=now,
