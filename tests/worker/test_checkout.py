@@ -58,8 +58,10 @@ async def test_the_next_checkout_rewrites_only_what_differs(machine, monkeypatch
         "cd ..; mv checkout moved; ln -s moved checkout",
     ],
 )
-@pytest.mark.parametrize("settled", [False, True])
-async def test_nothing_that_a_job_did_reaches_the_next(machine, mess, settled):
+@pytest.mark.parametrize(("settled", "hashed"), [(False, False), (True, False), (False, True)])
+async def test_nothing_that_a_job_did_reaches_the_next(machine, monkeypatch, mess, settled, hashed):
+    if hashed:
+        monkeypatch.setattr(worktree, "times_show_edits", lambda _: False)
     machine.host.first = machine.host.commit(machine.host.first, {"deep/er/file": "in both trees"})
     commit = machine.host.change("a")
     await machine.build(commit)

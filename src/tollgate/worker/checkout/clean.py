@@ -47,9 +47,9 @@ class Folder:
     verified: bytes = b""
 
     def doubt(self, path: str) -> None:
-        """Has the next sweep list that directory."""
+        """Has the next sweep list that file's directory."""
         folder: Folder | None = self
-        for name in filter(None, path.split("/")):
+        for name in path.split("/")[:-1]:
             folder = folder and folder.folders.get(name)
         if folder:
             folder.stamp = None
@@ -144,19 +144,27 @@ class Plan:
 
 
 class Sweep:
-    """`handed_over_ns` is when the last job got the checkout. `permissions` are those of a new directory."""
+    """`handed_over_ns` is when the last job got the checkout. `permissions` are those of a new directory.
 
-    def __init__(self, trees: Trees, handed_over_ns: int, permissions: Permissions) -> None:
+    The files in `touched` go whatever their times say.
+    """
+
+    def __init__(
+        self, trees: Trees, handed_over_ns: int, permissions: Permissions, touched: set[str]
+    ) -> None:
         self.removed_any = False
         self._trees = trees
         self._handed_over_ns = handed_over_ns
         self._permissions = permissions
+        self._touched = touched
 
     def run(self, workdir: Path, root: Folder) -> None:
         remove(workdir / ".git")
-        run_recursive(self._sweep(str(workdir), None, root))
+        for path in self._touched:
+            root.doubt(path)
+        run_recursive(self._sweep(str(workdir), None, root, ""))
 
-    def _sweep(self, name: str, parent: int | None, folder: Folder) -> Recursive[None]:
+    def _sweep(self, name: str, parent: int | None, folder: Folder, path: str) -> Recursive[None]:
         found = os.lstat(name, dir_fd=parent)
         if folder.stamp != (found.st_ino, found.st_ctime_ns):
             folder.stamp = None
@@ -167,12 +175,12 @@ class Sweep:
         try:
             if not folder.stamp:
                 self._permissions.restore(descriptor)
-            for below in folder.folders if folder.stamp else self._clear(descriptor, folder):
-                yield self._sweep(below, descriptor, folder.folders[below])
+            for below in folder.folders if folder.stamp else self._clear(descriptor, folder, path):
+                yield self._sweep(below, descriptor, folder.folders[below], f"{path}{below}/")
         finally:
             os.close(descriptor)
 
-    def _clear(self, descriptor: int, folder: Folder) -> list[str]:
+    def _clear(self, descriptor: int, folder: Folder, path: str) -> list[str]:
         """Returns the directories that stay."""
         if not folder.id:
             # The superproject's git would read it.
@@ -184,10 +192,13 @@ class Sweep:
             is_folder = entry.is_dir(follow_symlinks=False)
             if is_folder and entry.name in folder.folders:
                 kept.append(entry.name)
-            elif is_folder or entry.name not in files or self._touched(entry):
+            elif is_folder or entry.name not in files or self._was_touched(entry, path):
                 remove(Path(entry.name), descriptor)
                 self.removed_any = True
         return kept
 
-    def _touched(self, entry: os.DirEntry[str]) -> bool:
-        return entry.stat(follow_symlinks=False).st_ctime_ns >= self._handed_over_ns
+    def _was_touched(self, entry: os.DirEntry[str], folder: str) -> bool:
+        return (
+            folder + entry.name in self._touched
+            or entry.stat(follow_symlinks=False).st_ctime_ns >= self._handed_over_ns
+        )

@@ -24,7 +24,7 @@ from tollgate.worker.checkout.index_slices import ENTRY, Run, Slice
 FILES_PER_PROCESS = 20_000
 MOST_PROCESSES = 8
 _VERSION_2, _HEADER_BYTES = b"DIRC\0\0\0\2", 12
-# What it takes git to hash files again, and `touched_folders` to look at one.
+# What it takes git to hash files again, and `touched` to look at one.
 _NS_PER_FILE, _NS_PER_BYTE, _NS_PER_LOOK = 10_000, 2, 5000
 # Read once, since another release may be installed over this one while it runs.
 _PROGRAM = Path(index_slices.__file__).read_text()
@@ -36,7 +36,7 @@ class Dated(NamedTuple):
     folders: dict[str, int]
     # How long git would take to compare all the files' contents.
     hashing_ns: int
-    # How long `touched_folders` would take over them all.
+    # How long `touched` would take to look at them all.
     looking_ns: int
 
 
@@ -48,11 +48,14 @@ class IndexedFiles:
         self._root = root
         self._lock = lock
 
-    def touched_folders(self, second: int) -> set[str]:
-        """Those with a file that got its times in that `second`, and has been changed in any way since."""
+    def touched(self, second: int | None) -> set[str]:
+        """Those that got their times in that `second`, and have been changed in any way since.
+
+        With None, any that has been changed, by its content too. That includes LFS files and converted ones.
+        """
         with self._opened() as (index, _):
-            found = self._in_slices(index, index_slices.touched_folders, second)
-        return {os.fsdecode(folder) for folders in found for folder in folders}
+            found = self._in_slices(index, index_slices.touched, second)
+        return {os.fsdecode(path) for paths in found for path in paths}
 
     def set_times(self, start_ns: int, end_ns: int, late: set[str]) -> Dated:
         """Spreads them evenly, with `late` after the others. The index then has the new times too."""

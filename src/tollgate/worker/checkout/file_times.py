@@ -1,4 +1,4 @@
-"""Finds out whether a file system's times show every edit. Reusing a checkout relies on that."""
+"""Finds out whether a file system's times show every edit. If not, each checkout hashes all files."""
 
 import mmap
 import os

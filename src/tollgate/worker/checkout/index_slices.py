@@ -3,9 +3,11 @@
 Python needs a process for each core, so this is also a script, and imports only the standard library.
 """
 
+import hashlib
 import marshal
 import os
 import re
+import stat
 import struct
 import sys
 from collections.abc import Container
@@ -15,10 +17,11 @@ from itertools import groupby
 ENTRY = rb".{56}(?:.{7}[^\0])*+.{8}"
 _ENTRIES = re.compile(ENTRY, re.S)
 # It begins with the ctime and the mtime, each in seconds and nanoseconds.
-_TIME, _SIZE, _PATH = struct.Struct("!II"), slice(36, 40), 62
+_TIME, _SIZE, _BLOB, _PATH = struct.Struct("!II"), slice(36, 40), slice(40, 60), 62
 SECOND = 10**9
 # Files that get their times within one tick of the kernel's clock share a ctime, so few need asking for it.
 BATCH = 32
+READ_BYTES = 2**20
 
 # Its first byte, its end, and the number of its first entry.
 Slice = tuple[int, int, int]
@@ -26,19 +29,38 @@ Slice = tuple[int, int, int]
 Run = tuple[bytes, int, int]
 
 
-def touched_folders(root: int, index: int, part: Slice, second: int) -> set[bytes]:
-    """Those with a file whose ctime, as the index has it, is in that `second` and is no longer true."""
-    folders, in_doubt = set(), second.to_bytes(4)
+def touched(root: int, index: int, part: Slice, second: int | None) -> list[bytes]:
+    """The files that got their times in that `second`, and whose ctime is no longer the index's.
+
+    Without a `second` it looks at all of them, and also lists those that differ from their blobs.
+    """
+    paths, in_doubt = [], second.to_bytes(4) if second else b""
     for entry in _read(index, part):
         if entry.startswith(in_doubt):
             path = entry[_PATH:].rstrip(b"\0")
             try:
-                found = os.lstat(path, dir_fd=root).st_ctime_ns
+                found = os.lstat(path, dir_fd=root)
+                is_same = divmod(found.st_ctime_ns, SECOND) == _TIME.unpack_from(entry)
+                if is_same and not second and stat.S_ISREG(found.st_mode):
+                    is_same = read_blob(path, root, found.st_size)[0] == entry[_BLOB]
             except OSError:
-                found = 0
-            if divmod(found, SECOND) != _TIME.unpack_from(entry):
-                folders.add(path.rpartition(b"/")[0])
-    return folders
+                is_same = False
+            if not is_same:
+                paths.append(path)
+    return paths
+
+
+def read_blob(path: str | bytes, parent: int, size: int) -> tuple[bytes, bytes]:
+    """The id that git would give the file, and its last chunk."""
+    digest, chunk = hashlib.sha1(b"blob %d\0" % size), b""
+    file = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=parent)
+    try:
+        while size and (chunk := os.read(file, min(size, READ_BYTES))):
+            digest.update(chunk)
+            size -= len(chunk)
+    finally:
+        os.close(file)
+    return digest.digest(), chunk
 
 
 def set_times(

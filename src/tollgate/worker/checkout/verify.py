@@ -7,7 +7,6 @@ a file is hashed if it is newer than the last hand-over, or if its entry is not 
 """
 
 import contextlib
-import hashlib
 import os
 import stat
 from array import array
@@ -18,9 +17,9 @@ from tollgate.git.reader import WrongContent, object_id
 from tollgate.git.trees import EXECUTABLE, Entry
 from tollgate.packs.declarations import POINTER_BYTES
 from tollgate.worker.checkout.clean import Folder
+from tollgate.worker.checkout.index_slices import read_blob
 from tollgate.worker.checkout.recursion import Recursive
 
-READ_BYTES = 2**20
 PATHS_AT_ONCE = 200
 
 
@@ -100,14 +99,7 @@ class Verification:
     def _hash(self, path: str, name: str, parent: int, found: os.stat_result) -> bytes:
         if stat.S_ISLNK(found.st_mode):
             return object_id(b"blob", os.readlink(os.fsencode(name), dir_fd=parent))
-        digest, left = hashlib.sha1(b"blob %d\0" % found.st_size), found.st_size
-        file = os.open(name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK, dir_fd=parent)
-        try:
-            while left and (chunk := os.read(file, min(left, READ_BYTES))):
-                digest.update(chunk)
-                left -= len(chunk)
-                if found.st_size < POINTER_BYTES and b"oid sha256:" in chunk:
-                    self.pointers[path + name] = chunk
-        finally:
-            os.close(file)
-        return digest.digest()
+        id, content = read_blob(name, parent, found.st_size)
+        if found.st_size < POINTER_BYTES and b"oid sha256:" in content:
+            self.pointers[path + name] = content
+        return id

@@ -28,7 +28,6 @@ from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
-from tollgate.worker.checkout.file_times import times_show_edits
 from tollgate.worker.checkout.leftovers import clear, holds_mount, remove
 from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
 from tollgate.worker.checkout.threads import to_the_end
@@ -171,7 +170,7 @@ class Workspace:
         """Returns False once it has mended something, so that another try may succeed."""
         settings = supply.ticket.checkout
         reused = bool(self._memory.root) and self._settings == settings and not holds_mount(self.checkout)
-        reused = reused and not places.lower and await to_the_end(partial(times_show_edits, self.folder))
+        reused = reused and not places.lower
         if not reused:
             await to_the_end(self.erase)
         contents = Contents(self.cache, supply, places)

@@ -18,6 +18,7 @@ from tollgate.git.trees import Entry
 from tollgate.packs.requests import Pointer
 from tollgate.worker.checkout.clean import Folder, Permissions, Plan, Sweep
 from tollgate.worker.checkout.clone_times import IndexedFiles
+from tollgate.worker.checkout.file_times import times_show_edits
 from tollgate.worker.checkout.index_slices import SECOND
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
@@ -150,7 +151,7 @@ class WorkTree:
         self.index.with_suffix(".lock").unlink(missing_ok=True)
         self.give_away(self.git_dir)
         with opened(str(self.git_dir)) as new_folder:
-            sweep = Sweep(trees, memory.handed_over_ns, Permissions.of(new_folder))
+            permissions = Permissions.of(new_folder)
         folder = (plan := Plan(trees)).of(memory.root, tree)
         # Half a sweep leaves nothing to go by.
         memory.root = None
@@ -158,14 +159,25 @@ class WorkTree:
         if plan.attributes_changed or memory.index != self._index_stamp():
             self.index.unlink(missing_ok=True)
             memory.tree = None
-        if memory.doubted_second and self.index.exists():
-            for path in IndexedFiles(self.index, root, self._lock).touched_folders(memory.doubted_second):
-                folder.doubt(path)
-            # The sweep removes what was touched, so git need not hash the rest.
-            self._renew_index()
+        sweep = Sweep(trees, memory.handed_over_ns, permissions, self._missed_by_git(root))
         sweep.run(self.path, folder)
         memory.root = folder
         return folder, sweep.removed_any
+
+    def _missed_by_git(self, root: int) -> set[str]:
+        """The files that a job has changed, of those where git could not tell."""
+        if not self.index.exists():
+            return set()
+        files, second = IndexedFiles(self.index, root, self._lock), self.memory.doubted_second
+        if not times_show_edits(self.index.parent):
+            touched = files.touched(None)
+        elif second:
+            touched = files.touched(second)
+        else:
+            return set()
+        # The sweep removes these, so git need not hash the rest.
+        self._renew_index()
+        return touched
 
     def _renew_index(self) -> None:
         os.utime(self.index, follow_symlinks=False)
