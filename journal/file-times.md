@@ -68,3 +68,39 @@ Not tried: sparing git its own look at every file, which would save about 1 s of
 - A build folder outside the checkout that goes by times is now rebuilt by every job, as on a hosted CI.
 - A rule whose target sorts just before its source, such as `configure: configure.ac`, now always runs. In a clone it runs by chance.
 - The times span under a second where a large clone's span many, so a tool that compares whole seconds sees more ties.
+
+## The roofline
+
+Each file needs one look, to find what the last job did, and one call to date it. `experiments/dating_floor.c` makes only those calls. For 500,000 files on ext4 they took 0.8 and 1.5 to 1.7 s of CPU, so the floor is about 2.4 s.
+That is 0.8 s on three cores, before git has touched its index, which takes one core 0.34 s. So 1 s needs many cores. In the same minutes, a whole checkout took 4.8 s of CPU, and 3.1 s on three cores:
+
+| step | s | CPU, s |
+| --- | --- | --- |
+| Sweeping the folders | 0.14 | 0.14 |
+| `git checkout`, which includes the look | 0.68 | 1.16 |
+| Verifying what it wrote | 0.14 | 0.14 |
+| Dating the files | 1.30 | 3.08 |
+| Dating the folders | 0.19 | 0.19 |
+| The rest, mostly the wait for the next second | 0.7 | 0.1 |
+
+The default is therefore at twice its floor. These attempts to get nearer failed:
+
+| attempt | result |
+| --- | --- |
+| Look at the files in the worker, and have git only edit its index | Python's look takes 1.44 s of CPU, and one edit of the index 0.32 s. Git does both in 1.2 to 1.6 s. |
+| Date each file by its name in an open folder, and edit the index in place | 3.2 to 3.5 s of CPU against 3.0 to 4.0, in four alternating runs on a busy machine. |
+| Wait for the next second only if under half of this one is left | 4.00 s against 4.05, and 7.2 s of CPU against 6.7, since the next checkout must look at more files. |
+| A native module for the dating | Not built. It could save 1.4 of the 4.8 s, and would make every install need a compiler or a wheel for its platform. |
+
+## On tmpfs
+
+There, [an edit through a mapping changes no time](bugs/070-mapped-edit-stays.md), so every build used to write all its files again.
+
+| option | why not, or why |
+| --- | --- |
+| Hash only the files whose atime has moved, as mapping one does | On paper. A program that opens with `O_NOATIME` would get past it, and that is a wrong answer. |
+| Watch each folder with inotify | On paper. Thirty-two workers would take 800,000 watches from the quota that their jobs share. |
+| **Hash every file, in the processes that already visit the index** | Chosen. It trusts no time. A file that differs from its blob is deleted and written again, so LFS files and converted line endings need no rule of their own, and gain nothing. |
+
+At 500,000 small files on three cores of a busy machine, a later checkout went from 44.9 s of CPU (42.9 to 53.7) to 10.0 (9.2 to 10.7), and from 38 s to 4.5. The first of those shared its cores with other trials for part of its run.
+The look and the hashing take 4.9 s of that CPU, and grow with the files' bytes.

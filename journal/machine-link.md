@@ -46,6 +46,17 @@ So the target was met in the study's shape, and missed by half in the default on
 
 Scaled from eight machines, the workers of 30,000 nodes went from 1.15 to 0.66 cores. Sixty cells add 0.3 to 0.4, most of it whatever the number of their machines. So the sum is about 1.0, which is at the target and not safely under it.
 
+A later try for a margin found that sum too hopeful. With 16 machines on a cell, as 30,000 nodes on 62 cells would have, a cell took 9 to 11 ms each second, and each machine 0.7 ms, whether it had 2 nodes or 30. That scales to 1.3 cores, on a busy host.
+
+| Attempt | A cell, ms a second | A machine, ms a second | For 30,000 |
+| --- | --- | --- | --- |
+| Answer a peer's beat at once if one's own is nearly due (`answered-beats.patch`), with 4 machines | 3.8, against 3.3 | 0.63, against 0.63 | No gain |
+| All timers on the clock's whole seconds | 3.4 | 0.41 | 0.6 cores, which is not to be believed |
+| The timers of each process in step, at a phase of its own (`timers-in-step.patch`), twice | 6.8 and 7.2 | 0.71 | 1.1 cores |
+
+The second woke all the processes of this one host together, so they probably warmed each other's caches, as separate machines can't. Most of its gain went once each had its own phase.
+The third was not kept: it still misses, and it moves the timing of every link's beats to save 0.2 cores in a thousand machines. A real margin needs idle machines to beat less often, which changes the protocol and how soon a dead one is noticed.
+
 A first run showed 0.39 cores in the cells. The benchmark's leader had no listener, so each cell took itself for ailing, and asked its 19 peers at each beat.
 
 `python benchmarks/fleet.py churn` runs the leader's pool on 20 real cells, over 1,000 links with 20 stand-in workers each, with 4,500 builds running. It has no core, store or merges.

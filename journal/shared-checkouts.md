@@ -18,6 +18,21 @@ A job must see [a clone's file times](file-times.md): every file newer than the 
 
 Only the overlay was measured. The others were ruled out by argument. Nor can a job's command show that sharing is safe, since any test may run Make.
 
+### A second try
+
+A clone guarantees three things: no file is older than one before it in the order of the paths, none is from the future, and all are newer than anything that was there before. A layer can give the first two, if a changed file gets a time between its neighbours'. These ideas aimed at the third, all on paper:
+
+| Option | Why it fails |
+| --- | --- |
+| Date a layer anew, and share it among the jobs that start next | It serves each worker once, and only those whose last job had ended by then. That helps a storm. Jobs that end one by one need a layer each. |
+| Give a new time to each file that any job has had in another version | Kept output is then rebuilt rightly. But the order within the tree depends on the machine's past again, which is [bug 109](bugs/109-file-times.md). |
+| An EROFS image of the inodes alone for each job, over one store of contents, as composefs does | It would give exact times with no call for each file. But only the machine's own root can mount one, and it fails the next test. |
+
+Times are not the only difference. The differential test's commands for times, and two for links, were run on a shared checkout. Three differed from the clone: the search for files older than the last job's output, and `ln` in each direction between the checkout and a folder outside it.
+Linux links and renames only within one mount, and [good jobs have failed for that](bugs/083-isolation-fails-good-jobs.md) before. So no design that mounts the checkout can be the default, whatever its times.
+
+Without a mount, each job needs real inodes, and on ext4 and tmpfs real blocks. The roofline for 32 default checkouts is thus 32 times the disk of one, which is what they take. Both paths stay: one is right for every job, and the other is the only one that fits a very large tree.
+
 ## Design
 
 Bazel, Go and most test runners go by content, and they are what very large repositories use. So sharing is a declaration, `checkout.shared`, like `runs_all_tests`.
@@ -47,7 +62,7 @@ The index is edited twice: `update-index`, and then `checkout-index`. At 500,000
 | 500,000 | 1 | yes | 40 | 0.69 | 0.66 | 2,271 | 2.2 to 2.8 |
 | 500,000, on tmpfs | 1 | yes | 35 | 0.84 | 0.82 | 2,163 | 2.1 to 2.3 |
 
-Without sharing, [a reused checkout of 500,000 files](file-times.md#cost) takes 2.2 s, and its first `git status` 0.9 s. On tmpfs it is still written anew for each job.
+Without sharing, [a reused checkout of 500,000 files](file-times.md#cost) takes 2.2 s, and its first `git status` 0.9 s. On tmpfs it is also [hashed](file-times.md#on-tmpfs) for each job.
 
 Later runs, on three cores at a load of 55 to 80, agree. The benchmark had meanwhile come to leave the layer out of its count of the disk, which is mended.
 
