@@ -300,7 +300,7 @@ LISTED = {
             "if folder.stamp != (found.st_ino, found.st_ctime_ns):",
             "if not folder.stamp:",
         ),
-        ("a touched file goes", " or self._touched(entry)", ""),
+        ("a touched file goes", " or self._was_touched(entry, path)", ""),
         ("a stray goes", " or entry.name not in files", ""),
         ("a link is no directory", "entry.is_dir(follow_symlinks=False)", "entry.is_dir()"),
         ("a directory's mode is restored", "os.fchmod(descriptor, self.mode)", "pass"),
