@@ -164,6 +164,8 @@ async def test_an_edit_through_a_mapping_does_not_reach_the_next_job(machine, tm
         with (other.workdir / "data/limit").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
             assert page[:] == b"100"
             page[:] = b"999"
+        # Within the second of a checkout, git would compare the contents itself.
+        await next_second()
         with (other.workdir / "README").open() as kept:
             await other.build()
             assert os.fstat(kept.fileno()).st_nlink == 1
