@@ -74,6 +74,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [restores](restores.md): What a restore may believe
 - [checking-old-data](checking-old-data.md): How we know that 0.4.0's data means what it meant
 - [format-5](format-5.md): What 0.5.0 stores, and how older data opens
+- [thresholds](thresholds.md): Keeping an edited number from changing what an old log replays to
 - [endings](endings.md): Keeping every verdict on the origin
 - [mirror](mirror.md): The coordinator's copy of the repository
 - [reading-objects](reading-objects.md): Reading the mirror without crashing on damage

@@ -82,3 +82,12 @@ The sampler is now part of the benchmark, in `benchmarks/turn_meter`. It times t
 | 386a7485, at 60 approvals a second on 3,000 workers | 20 | 1.6, collecting garbage | Stopped at 7,039 approvals, after nearly five minutes. The next longest turns, of 0.3 to 0.4 s, were piled-up requests and garbage. |
 
 So the aim is not shown to be met. We did not find out whether the later runs stuck for want of cores, or by a change to the code.
+
+Two more single runs had the whole cluster on four shared cores.
+
+| Code and load | Turns over 0.1 s | Longest | Outcome |
+| --- | --- | --- | --- |
+| cd71098f, 100 approvals a second | 15 | 0.161 | Finished with 9,877 queued. Three of the five longest were a standby that forwarded a crowd of requests, and one collected garbage. The driver showed 2,835 queued for about 40 s while 2,000 more were acknowledged, since it gives a status only 2 s. |
+| A draft that lets 40 requests go on in each pass, and collects garbage sooner, at 150 a second | 1 | 0.100 | The driver saw no acknowledgement after 2,364, until its own connections timed out. The leader kept its term and logged no warning. |
+
+The stall is not explained. The driver is the suspect: it keeps every late approval open, 7,600 by the end, on one loop, and each connects anew after 3 s without a connection. Neither side was inspected during the stall, so the gate is not cleared.

@@ -99,3 +99,9 @@ By minute 86 of a cut of `target` with 3,051 approvals, c28f03da had 49 MB in ea
 | | 79b0e5db | 0.39, 0.35, 0.37 | 0.69, 0.69, 0.68 | 76, 79, 78 |
 | Declares nothing | c28f03da | 2.44, 1.78, 1.34 | 1.53, 1.62, 1.63 | 112, 109, 111 |
 | | e8bb96d2 | 1.21, 1.14, 0.90 | 0.85, 0.87, 0.85 | 108, 107, 107 |
+
+## Why a storm's bases wait
+
+On four saturated cores, a day's 1,800 bases took 3.6 s of the leader's thread, a third of it for controls. In a second run they spent over 20 s in `Turns`, and about 1 s waiting for git: a base stands in line with all other long work after each 5 ms.
+A draft let bases and the chain's merges skip that line, with turns of 20 ms, and made one base for controls that are alike. Those waits fell to under 3 s, and the p99 from merge to start from 10.2 and 10.3 s to 4.9 s in one run. But the p99 of an acknowledgement rose from about 4 s to 7.6 s.
+A pause that all such work shares should mend that, and was not timed. The slowest builds were then all on the chain. The draft was not taken, and the aim is still missed.

@@ -14,4 +14,4 @@ Two neighbours were looked at too.
 - A sweep assumed that any merge under way is held within 20 s. A run of merges that a sweep's announcement has overtaken is now made again.
 - Coordinators of that run had reached 4 GB after seven terms. With 4,000 queued and the leader frozen eight times, they now level off at 230 to 300 MB.
 
-The builds that were lost as "its tree could not be made again" are known to include scouts whose change was withdrawn and archived before their merge. Those are now cancelled. The loss was not seen in any later run here, with the old code or the new, so another cause is not ruled out.
+The builds that were lost as "its tree could not be made again" are known to include scouts whose change was withdrawn and archived before their merge. Those are now cancelled. [Two other causes](new-tree-given-up-too-soon.md) were found later.
