@@ -69,7 +69,8 @@ def failures_wanted(round: Round, entry: Entry, candidate: Candidate) -> int:
         rates = {sign: _worst_flake_rate(round, entry, sign) for sign in signs}
         if any(not rates[sign] for sign in signs & proven):
             return 1.0
-        rate = max(min(rates.values(), default=0), BY_CHANCE)
+        usual = round.job.flake_rate(UNNAMED) if signs == {UNNAMED} else 0
+        rate = max(min(rates.values(), default=0), usual, BY_CHANCE)
         return 1 / min(max(math.log(BY_CHANCE, rate), FEWEST_FAILURES), MOST_FAILURES)
 
     lacking = math.ceil((1 - sum(map(weight, shown))) / weight(expected) - 1e-6)
@@ -84,10 +85,13 @@ def failures_wanted(round: Round, entry: Entry, candidate: Candidate) -> int:
 def _worst_flake_rate(round: Round, entry: Entry, sign: str) -> float:
     """A test that has flaked may now fail far more often. Builds without the suspect limit that.
 
-    It is 0 for a test that is not known to flake.
+    It is 0 for a test that is not known to flake. Every job that names nothing flakes sooner or later, so
+    there it is the core that counts recent flakes.
     """
+    if sign == UNNAMED:
+        return 0.0
     failed, runs = round.evidence.without(entry.column, sign)
-    if not (round.job.has_flaked(sign) or (sign and failed > 1)):
+    if not (round.job.has_flaked(sign) or failed > 1):
         return 0.0
     return min(max(round.job.flake_rate(sign), (failed + SHOWN) / (runs + 1)), 0.5)
 
