@@ -22,6 +22,8 @@ from tollgate.core.verdicts.watch import AS_A_WITNESS, Watch
 
 # A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
 SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
+# Nor any, until this share of the pool is in use. One ladder alone may hold a third of a small one.
+BUSY_FROM = 0.75
 # In runs: each ladder of a tree puts the next off by so much more, up to a limit.
 REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 # One that has come to nothing after so many builds never will.
@@ -75,6 +77,8 @@ class LadderPlanner:
         holdings = self._holdings()
         ahead = sum(held for depth, held in holdings if depth < suspect.depth)
         total = sum(held for _, held in holdings)
+        if max(total, self._ledger.workers_wanted) < BUSY_FROM * self._pauses.workers:
+            return True
         return ahead < SHARE_AHEAD * self._pauses.workers and total < SHARE_IN_ALL * self._pauses.workers
 
     def _holdings(self) -> list[tuple[int, int]]:
