@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.pools import Day
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.workload import Workload, read_workload
 
@@ -21,6 +22,19 @@ def test_the_clock_never_stands_still(name, is_declared):
     simulation = Simulation(day, sim_config(day, runs_all_tests=is_declared))
     simulation.on_record = note
     assert simulation.run().clean
+
+
+@pytest.mark.parametrize(
+    ("day", "minutes"),
+    [
+        pytest.param(Day(False, 4, 0.05, 0.08, 1), 130, id="a nameless flake calls for no more failures"),
+        pytest.param(Day(True, 50, 0.4, 0.08, 2), 180, id="an idle pool proves several verdicts at once"),
+        pytest.param(Day(True, 32, 0.4, 0.2, 1), 260, id="many breaks are not taken for one sweeping one"),
+    ],
+)
+def test_the_slowest_wait_of_a_plain_day(day, minutes):
+    workload = day.workload()
+    assert Simulation(workload, sim_config(workload)).run().wait_p99 <= minutes
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")

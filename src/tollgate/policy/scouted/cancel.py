@@ -56,9 +56,9 @@ def cut(round: Round, condemned: dict[int, float]) -> Generator[int, None, list[
                 planner.cancel(build, f"change {build.subject} is no longer expected to fail")
             continue
         # In turn, a control's pass on one prefix may serve a verdict on another.
-        if not build.live or (
-            is_control and (not planner.affords_ladders or build.candidate == state.root.id)
-        ):
+        is_in_turn = is_control and not (planner.needs_ladder(own) if own else planner.affords_ladders)
+        is_kept = is_in_turn or not planner.affords_ladders or build.candidate == state.root.id
+        if not build.live or (is_control and is_kept):
             continue
         before = (1 << entry.column - evidence.first) - 1
         ahead = evidence.tree(state.candidates[build.candidate]) & before

@@ -75,6 +75,8 @@ class Evidence:
         self.began = np.zeros(0)
         # It was built where its changes stand, and not on main alone.
         self.placed = np.zeros(0, np.bool_)
+        # It passed, but on too narrow a diff to excuse a failure of its changes.
+        self.hollow = np.zeros(0, np.bool_)
         # By shard, the seconds that it ran: NaN while it runs, and infinite if it ran every test.
         self.reach = np.zeros((0, shards))
         # One bit for each column from `first` on, here and in the numbers below.
@@ -189,7 +191,7 @@ class Evidence:
     def without(self, column: int, sign: str) -> tuple[int, int]:
         """Of the builds that lack this change: how many showed the sign, and how many could have."""
         failed = np.array([each.row for each in self.by_sign.get(sign, ())], np.intp)
-        ended = np.flatnonzero((self.tops != FREE) & (self.reach.min(axis=1) == math.inf))
+        ended = np.flatnonzero((self.tops != FREE) & ~self.hollow & (self.reach.min(axis=1) == math.inf))
         lacks = ~self.held_by(np.array([column]), np.arange(len(self.tops)))[0]
         counts = [int(lacks[rows].sum()) for rows in (failed, np.union1d(failed, ended))]
         return counts[0], counts[1]
@@ -219,9 +221,10 @@ class Evidence:
         is_brief = not (build.live or failures) and max(reach) <= TOO_SHORT * job.run * (
             build.kind != "scout"
         )
-        if is_hollow or is_brief:
+        if is_brief:
             self._drop(row)
             return []
+        self.hollow[row] = is_hollow
         self.reach[row], self.began[row] = reach, math.inf if build.began_at is None else build.began_at
         return self._replace_failures(row, failures) if failures or row in self.failures else []
 
@@ -263,7 +266,8 @@ class Evidence:
         self._free += reversed(range(size, size + more))
         self.tops = np.pad(self.tops, (0, more), constant_values=FREE)
         self.heads, self.began = np.pad(self.heads, (0, more)), np.pad(self.began, (0, more))
-        self.placed, self.reach = np.pad(self.placed, (0, more)), np.pad(self.reach, ((0, more), (0, 0)))
+        self.placed, self.hollow = np.pad(self.placed, (0, more)), np.pad(self.hollow, (0, more))
+        self.reach = np.pad(self.reach, ((0, more), (0, 0)))
 
     def _replace_failures(self, row: int, failures: list[Failure]) -> list[Failure]:
         known = {each.key: each for each in self.failures.pop(row, ())}
@@ -290,7 +294,7 @@ class Evidence:
 
     def sound(self, columns: range) -> Iterator[tuple[Build, list[Failure]]]:
         """The builds that end in these columns and whose changes have all landed, with their flakes."""
-        rows = np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop))
+        rows = np.flatnonzero((self.tops >= columns.start) & (self.tops < columns.stop) & ~self.hollow)
         # In the queue's order, so that a new policy learns from them as the last one did.
         for row in rows[self.tops[rows].argsort(kind="stable")].tolist():
             if not self.bits(row) & ~self._landed:

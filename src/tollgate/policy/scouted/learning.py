@@ -5,17 +5,18 @@ from tollgate.core.model import Build
 from tollgate.core.state_view import StateView
 from tollgate.core.trend import worker_seconds
 from tollgate.policy.scouted.evidence import Failure
+from tollgate.policy.scouted.line import Line
 from tollgate.policy.scouted.looks import FIRST, SURVEY, WHY
 from tollgate.policy.scouted.traits import Traits, count, remember
 
 MOST_DEPARTED = 256
-# A scout of at most so many changes that names so many tests has met one sweeping break.
+# A scout of at most so many changes that names so many tests for each break has met a sweeping one.
 FEW_CHANGES, MANY_TESTS = 32, 4
 
 
 class Learner:
-    def __init__(self, state: StateView, traits: Traits) -> None:
-        self._state, self._traits = state, traits
+    def __init__(self, state: StateView, line: Line, traits: Traits) -> None:
+        self._state, self._line, self._traits = state, line, traits
         # The last build on a main that has been replaced from outside, and may have been red.
         self._doubted_until = 0 if state.main and state.root.depth else state.next_build - 1
 
@@ -50,10 +51,13 @@ class Learner:
             remember(traits.passes, round(build.seconds, 3))
 
     def _scout_failed(self, build: Build) -> None:
-        changes = self._state.candidates[build.candidate].depth - build.base_depth
-        is_sweeping = len(build.named_at) >= MANY_TESTS
-        is_whole = build.state == "failed" and not build.only
-        if (build.why == WHY[FIRST] or changes <= FEW_CHANGES) and (is_sweeping or is_whole):
+        candidate, entries = self._state.candidates[build.candidate], self._line.entries
+        if build.why != WHY[FIRST] and candidate.depth - build.base_depth > FEW_CHANGES:
+            return
+        held = (entries.get(each.change or 0) for each in self._state.lineage(candidate, build.base_depth))
+        breaks = sum(max(each.chance, self._traits.breaks.value) for each in held if each)
+        is_sweeping = len(build.named_at) >= MANY_TESTS * max(1, round(breaks))
+        if is_sweeping or (build.state == "failed" and not build.only):
             self._traits.sweeping.add(is_sweeping)
 
     def landed(self, changes: int) -> None:

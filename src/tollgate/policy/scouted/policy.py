@@ -70,7 +70,7 @@ class Scouted:
         self._work: Iterator[int] | None = None
         taught = self.line.entries.get(self.traits.taught)
         self._laid_to, self._taught_head = 0, taught.column + 1 if taught else 0
-        self._learner = Learner(state, self.traits)
+        self._learner = Learner(state, self.line, self.traits)
         self._failed: list[Build] = []
         self._depth = state.root.depth if state.main else 0
         self._planned_at = self._heard_until = self._deaf_until = -math.inf

@@ -219,6 +219,8 @@ class Weighing:
         is_near = tops - columns[columns[1:].searchsorted(tops, "right")] <= NEAR
         is_near[0] = False
         is_near = is_near.take(self._evidence.tops - tops[0], mode="clip")
+        # A narrow pass may have skipped the test that failed its changes, so it speaks only of later ones'.
+        is_near &= ~(self._evidence.hollow & (self._evidence.tops >= self._evidence.tops[self._anchor.row]))
         return np.flatnonzero(is_near & (self._evidence.began < math.inf))
 
     def _told(self, rows: Indexes, weights: Floats, columns: Indexes) -> tuple[Indexes, int]:
