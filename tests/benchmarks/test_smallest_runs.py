@@ -137,6 +137,12 @@ def test_separate_hosts(three_changes, tmp_path):
     assert json.loads(output)["merged"] == 3
 
 
+def test_pools(tmp_path):
+    sizes = ("--names=true", "--builds=4", "--loads=0.05", "--broken=0", "--seeds", "1", "1", "--jobs=1")
+    (days := tmp_path / "days.jsonl").write_text(run("benchmarks.pools", "play", *sizes))
+    assert run("benchmarks.pools", "compare", str(days), str(days)).count("(1.00)") == 3
+
+
 def test_tails():
     assert "minutes of the tail" in run("benchmarks.tails", "smoke", "--seeds=1", "--jobs=1")
 
