@@ -107,7 +107,7 @@ def awaited(evidence: Evidence) -> list[int]:
     """The single shards that go on after the failed test, to show that the job does not tolerate it."""
     if any(each.state == "failed" for each in evidence.failures):
         return []
-    return [each.id for each in evidence.failures if each.only and each.live][:SPARES]
+    return [each.id for each in evidence.failures if len(each.shard_numbers) == 1 and each.live][:SPARES]
 
 
 def too_wide(evidence: Evidence, now: float) -> list[Build]:
