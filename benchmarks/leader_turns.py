@@ -17,7 +17,6 @@ from contextlib import closing
 from dataclasses import replace
 from http.client import HTTPConnection
 from pathlib import Path
-from tempfile import NamedTemporaryFile
 
 import click
 
@@ -97,16 +96,17 @@ def _longest_turns(lines: Iterable[str]) -> dict:
     return {
         "turns_over": {seconds: sum(each.total() > seconds for each in turns) for seconds in (0.05, 0.1)},
         "longest_turns": [f"{each.total():.3f} {each.most_common(1)[0][0][-150:]}" for each in turns[:5]],
+        "longest_turn_seconds": round(turns[0].total(), 3) if turns else None,
     }
 
 
 @click.command(help=__doc__)
 @click.option("--queued", default=10_000)
-@click.option("--rate", default=100.0, help="Approvals a second. Thousands swamp the leader.")
+@click.option("--rate", default=150.0, help="Approvals a second. Thousands swamp the leader.")
 @click.option("--workers", default=8000)
 @click.option("--policy", default="scouted")
-@click.option("--speed", default=10.0, help="A build takes 35 minutes, divided by this.")
-@click.option("--seconds", default=60.0, help="Of each phase.")
+@click.option("--speed", default=25.0, help="A build takes 35 minutes, divided by this.")
+@click.option("--seconds", default=12.0, help="Of each phase.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the logs here.")
 def main(queued, rate, workers, policy, speed, seconds, out) -> None:
     hours, field = queued / rate * speed / 3600, RECIPES["field"]
@@ -127,10 +127,12 @@ def main(queued, rate, workers, policy, speed, seconds, out) -> None:
             trial = Trial(local.cluster, len(workload.approvals), seconds)
             return await race(local.play(trial.run), asyncio.wait_for(trial.figures, None))
 
-    with work_folder(out) as folder, watching() as watcher, NamedTemporaryFile("r") as turns:
+    with work_folder(out) as folder, watching() as watcher:
         os.environ["PYTHONPATH"] = str(Path(__file__).with_name("turn_meter"))
-        os.environ["TURN_METER"] = turns.name
-        print_json(run_to_end(play(folder, watcher)) | _longest_turns(turns))
+        os.environ["TURN_METER"] = str(turns := folder.resolve() / "turns.jsonl")
+        figures = run_to_end(play(folder, watcher))
+        turns.touch()
+        print_json(figures | _longest_turns(turns.read_text().splitlines()))
 
 
 if __name__ == "__main__":

@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from tests.coordinator.rig import until
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.runtime import turns as module
-from tollgate.runtime.turns import Turns
+from tollgate.runtime.turns import Turns, thin_out, urgently
 
 
 async def test_an_urgent_job_waits_neither_for_earlier_ones_nor_for_one_that_is_stuck():
@@ -68,3 +68,38 @@ async def test_a_task_that_has_just_given_way_does_not_do_so_again_in_a_helper(m
     assert [await outer.take(), await inner.take()] == [True, False]
     clock.now = 2
     assert await inner.take()
+
+
+async def test_urgent_work_gets_most_of_the_loop_until_it_proves_long(monkeypatch):
+    done = []
+    monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: len(done) / 1000))
+
+    async def work(name: str) -> None:
+        turns = Turns()
+        while len(done) < 1000:
+            done.append(name)
+            await turns.take()
+
+    async def urgent() -> None:
+        with urgently():
+            await work("urgent")
+
+    await asyncio.gather(urgent(), *(work("other") for _ in range(6)))
+    assert 125 < done[:250].count("urgent") < 230
+    assert done[500:].count("urgent") < 125
+
+
+async def test_a_crowd_goes_on_in_order_and_a_few_in_each_pass():
+    gone_on, counts = [], [0]
+
+    async def member(number: int) -> None:
+        await thin_out()
+        gone_on.append(number)
+
+    crowd = asyncio.gather(*map(member, range(500)))
+    while not crowd.done():
+        await asyncio.sleep(0)
+        counts.append(len(gone_on) - sum(counts))
+    assert gone_on == list(range(500))
+    assert max(counts) <= module.TASKS_A_PASS
+    assert len(counts) < 3 * 500 / module.TASKS_A_PASS

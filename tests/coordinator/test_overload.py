@@ -72,7 +72,7 @@ async def test_a_stuck_loop_lets_it_go(helper, overdue, works):
 
 
 async def test_what_an_ended_term_leaves_is_freed(monkeypatch):
-    monkeypatch.setattr(main, "COLLECT_SECONDS", 1 / 64)
+    monkeypatch.setattr(main, "LOOKS_A_SECOND", 64)
     monkeypatch.setattr(main, "FULL_SECONDS", main.BUSY_FULL_SECONDS)
     election, usual, term = SimpleNamespace(leader=None, terms_ended=0), gc.get_threshold(), LoopLoad()
     term.itself, left = term, weakref.ref(term)

@@ -27,7 +27,8 @@ from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
 
-COLLECT_SECONDS = 0.5
+# It collects at every so many looks. It does at each while objects pile up, as when a snapshot is read.
+LOOKS_A_SECOND, COLLECT_EVERY, MOST_YOUNG_COLLECTIONS = 10, 5, 2
 # Between full collections, and the same while it leads with more than a short queue.
 FULL_SECONDS, BUSY_FULL_SECONDS, SHORT_QUEUE = 600, 6 * 3600, 1000
 NEVER = 2**30
@@ -76,14 +77,16 @@ async def _collect_garbage(election: Election) -> None:
     """Only among new objects: with thousands queued, a full collection stops the loop, and finds little."""
     gc.set_threshold(*gc.get_threshold()[:2], NEVER)
     terms_freed = 0
-    for seconds in itertools.count(COLLECT_SECONDS, COLLECT_SECONDS):
-        gc.freeze()
-        await asyncio.sleep(COLLECT_SECONDS)
+    gc.freeze()
+    for looks in itertools.count(1):
+        await asyncio.sleep(1 / LOOKS_A_SECOND)
         is_busy = election.leader and len(election.leader.engine.state.queue) > SHORT_QUEUE
+        fully_every = LOOKS_A_SECOND * (BUSY_FULL_SECONDS if is_busy else FULL_SECONDS)
         # An ended term leaves its whole state behind, in cycles.
-        if terms_freed < election.terms_ended or not seconds % (
-            BUSY_FULL_SECONDS if is_busy else FULL_SECONDS
-        ):
+        if terms_freed < election.terms_ended or not looks % fully_every:
             terms_freed = election.terms_ended
             gc.unfreeze()
+        elif looks % COLLECT_EVERY and gc.get_count()[2] <= MOST_YOUNG_COLLECTIONS:
+            continue
         gc.collect()
+        gc.freeze()

@@ -27,6 +27,7 @@ from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.path_check import survey_whole
 from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
+from tollgate.runtime.turns import thin_out
 
 BATCH = 500
 # What the approvals of one batch cover, counted for each. They are recorded in one turn of the event loop.
@@ -148,9 +149,11 @@ class Admission:
         self._unanswered.add(applicant := _Applicant(request, by, pull, needs, asked_at, within, self._now()))
         self._to_fetch.join([applicant])
         try:
-            return await applicant.answer
+            answer = await applicant.answer
         finally:
             self._unanswered.discard(applicant)
+        await thin_out()
+        return answer
 
     def _now(self) -> _Moment:
         queue, next_change = self._state.queue, self._state.next_change

@@ -14,6 +14,7 @@ from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.runtime.net import has_hung_up
 from tollgate.runtime.tasks import race
+from tollgate.runtime.turns import thin_out
 from tollgate.store.interface import Term
 
 FORWARDED = "Tollgate-Forwarded"
@@ -43,6 +44,7 @@ class Forwarder:
         return await self.dispatch(request, answer, ANSWER_SECONDS)
 
     async def dispatch(self, request: web.Request, answer: OnLeader[T], seconds: float) -> T | Reply:
+        await thin_out()
         election = self._election
         if request.method != "GET" and has_hung_up(request):
             # Its sender has given up, and may have asked for the opposite since.

@@ -26,7 +26,7 @@ from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import REMEMBERED_CONFLICTS, Merged, Merger, OnlyPlanned, Planned
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.runtime.tasks import race
-from tollgate.runtime.turns import Turns
+from tollgate.runtime.turns import Turns, urgently
 
 log = structlog.get_logger()
 
@@ -65,7 +65,7 @@ class Assembler:
         self._under_way: dict[int, asyncio.Event] = {}
         self._last_kept, self._at_once, self._turns = FEW_MERGES, MOST_AT_ONCE, Turns()
         self._afterwards: dict[int, list[Callable[[], None]]] = {}
-        self._chain_lane = Lanes(1, self._serve)
+        self._chain_lane = Lanes(1, self._serve_urgently)
         self._scout_lane = Lanes(SCOUT_LANES, functools.partial(self._serve, in_background=True))
         self.on_record = functools.partial(on_record, archive)
         self._rivals = ConflictFinder(mirror, merger, self.on_record)
@@ -328,6 +328,10 @@ class Assembler:
     async def keep_merging(self) -> None:
         await self.main_known.wait()
         await race(self._chain_lane.run(), self._scout_lane.run(), self.probes.keep_listing())
+
+    async def _serve_urgently(self, candidate_id: int) -> None:
+        with urgently():
+            await self._serve(candidate_id)
 
     async def _serve(self, candidate_id: int, *, in_background: bool = False) -> None:
         # A cut abandons thousands in a row, and none of those waits for anything.

@@ -20,7 +20,7 @@ from tollgate.core.effects import Dispatch
 from tollgate.git.merge.merger import Merger
 from tollgate.pool.executor import Executor, ReadyBuild
 from tollgate.runtime.tasks import race
-from tollgate.runtime.turns import Turns
+from tollgate.runtime.turns import Turns, urgently
 
 MOST_AT_ONCE = 200
 # From one batch to the next. Each costs a request from each cell, and a whole copy of the widest folders.
@@ -58,7 +58,8 @@ class Dispatcher:
             return
         ready = None
         try:
-            with self._engine.faults.contained(self._work_of(dispatch)):
+            with self._engine.faults.contained(self._work_of(dispatch)), urgently():
+                await self._turns.take()
                 ready = await self._prepare(dispatch)
         except Fault:
             self._retry_later(dispatch)
@@ -71,7 +72,6 @@ class Dispatcher:
             if ready:
                 self._ready[build] = ready
                 self._some_are_ready.set()
-        await self._turns.take()
 
     async def _prepare(self, dispatch: Dispatch) -> ReadyBuild | None:
         if dispatch.build not in self._state.live_builds:
@@ -115,7 +115,8 @@ class Dispatcher:
     async def _start(self, batch: list[ReadyBuild]) -> None:
         if live := [each for each in batch if each.build.live]:
             trees = {each.build.candidate: each.dispatch.tree for each in live}
-            await self._executor.start(live, self._assembler.steps_to(trees, self._is_sent))
+            with urgently():
+                await self._executor.start(live, self._assembler.steps_to(trees, self._is_sent))
 
     def _retry(self, dispatch: Dispatch) -> None:
         if build := self._state.builds.get(dispatch.build):

@@ -86,16 +86,13 @@ class JobBases:
         made, widest_on = await self._showing(build, base, tree, await self._held(build, tree, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
-            made = self._made[build.id] = await selection.write_base(
-                objects,
-                self._moves,
-                made,
-                tree,
-                subject.commit,
-                fork,
-                at,
-                widely=build.purpose != "fix_search" and not widest_on,
-            )
+            written, widely = self._written, build.purpose != "fix_search" and not widest_on
+            if (key := (made, tree, subject.commit, fork, widely)) not in written.controls:
+                written.edits += 1
+                written.controls[key] = await selection.write_base(
+                    objects, self._moves, made, tree, subject.commit, fork, at, widely=widely
+                )
+            made = self._made[build.id] = written.controls[key]
         if widest_on:
             made = await self._widened(build, widest_on, made, tree)
         if subject and build.with_landed:

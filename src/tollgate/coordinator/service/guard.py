@@ -13,6 +13,7 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
 from tollgate.core.pause_wording import pause_in_words
+from tollgate.runtime.turns import thin_out
 
 CONFIRM_SECONDS = 5.0
 
@@ -43,6 +44,7 @@ class AnswerGuard:
             refusal = error
         async with self._promptly("the store does not answer"):
             await self._engine.stored()
+        await thin_out()
         if refusal:
             raise refusal
 

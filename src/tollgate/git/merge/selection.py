@@ -33,6 +33,8 @@ class Written:
 
     commits: dict[tuple[str, frozenset[tuple[bytes, Entry]]], str] = field(default_factory=dict)
     folders: EditedFolders = field(default_factory=dict)
+    # By all that `write_base` depends on. A ladder has dozens of controls that are alike.
+    controls: dict[tuple[str, str, str, str, bool], str] = field(default_factory=dict)
     edits: int = 0
 
 
