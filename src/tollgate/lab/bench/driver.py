@@ -18,6 +18,8 @@ from tollgate.lab.workloads.workload import Approve, OutsidePush, Withdraw
 
 POLL_SECONDS = 0.1
 READERS = 32
+# Each has a connection. With many more, this process does little but connect. The wait counts as the gate's.
+MOST_OPEN_REQUESTS = 1000
 # A coordinator that takes longer than this over its status is asked again.
 STATUS_SECONDS = 2.0
 # Long enough for the lease of a worker that never heard that its build ended.
@@ -45,7 +47,7 @@ class Driver:
         self._connect = connect
         self._note = note
         self._client = connect(urls, math.inf)
-        self._pushing = asyncio.Lock()
+        self._pushing, self._open_requests = asyncio.Lock(), asyncio.Semaphore(MOST_OPEN_REQUESTS)
         # The gate's id for each approval, or None if it was refused.
         self._ids = {each.id: asyncio.Future[int | None]() for each in self._workload.approvals}
         self.exchanges: list[Exchange] = []
@@ -194,7 +196,8 @@ class Driver:
                 answer = {"error": reply.error}
             attempts.append(self._record(action, name, sent_at, body or {}, reply.status, answer))
 
-        await self._client.request(method, path, body, on_attempt=record)
+        async with self._open_requests:
+            await self._client.request(method, path, body, on_attempt=record)
         return attempts[-1]
 
     def _record(
