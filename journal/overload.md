@@ -90,4 +90,5 @@ Two more single runs had the whole cluster on four shared cores.
 | cd71098f, 100 approvals a second | 15 | 0.161 | Finished with 9,877 queued. Three of the five longest were a standby that forwarded a crowd of requests, and one collected garbage. The driver showed 2,835 queued for about 40 s while 2,000 more were acknowledged, since it gives a status only 2 s. |
 | A draft that lets 40 requests go on in each pass, and collects garbage sooner, at 150 a second | 1 | 0.100 | The driver saw no acknowledgement after 2,364, until its own connections timed out. The leader kept its term and logged no warning. |
 
-The stall is not explained. The driver is the suspect: it keeps every late approval open, 7,600 by the end, on one loop, and each connects anew after 3 s without a connection. Neither side was inspected during the stall, so the gate is not cleared.
+**The stall was the benchmark's.** In a third run, at 250 a second, the driver stood at 262 acknowledged while `curl` saw the queue grow from 1,460 to 1,806. Nine in ten samples of the driver were in sending requests, a third in connecting, and 28,510 closed connections lingered, against 28,232 local ports. It kept every late approval open, and each connected anew when it ran out of time.
+The driver now keeps 1,000 open at most, and counts the others' wait as the gate's. We had guessed at a fault in admission. The draft was kept, as `thin_out` in `runtime/turns.py` and in `coordinator/main.py`. Its two parts were not timed apart.

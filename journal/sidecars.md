@@ -104,4 +104,4 @@ By minute 86 of a cut of `target` with 3,051 approvals, c28f03da had 49 MB in ea
 
 On four saturated cores, a day's 1,800 bases took 3.6 s of the leader's thread, a third of it for controls. In a second run they spent over 20 s in `Turns`, and about 1 s waiting for git: a base stands in line with all other long work after each 5 ms.
 A draft let bases and the chain's merges skip that line, with turns of 20 ms, and made one base for controls that are alike. Those waits fell to under 3 s, and the p99 from merge to start from 10.2 and 10.3 s to 4.9 s in one run. But the p99 of an acknowledgement rose from about 4 s to 7.6 s.
-A pause that all such work shares should mend that, and was not timed. The slowest builds were then all on the chain. The draft was not taken, and the aim is still missed.
+A pause that all such work shares should mend that, and was not timed. The slowest builds were then all on the chain. It was kept with that pause, as `urgently` in `runtime/turns.py`. The aim is not shown to be met.
