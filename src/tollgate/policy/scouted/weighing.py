@@ -291,7 +291,13 @@ class Weighing:
         prior = 1 if anchor.build.excused and anchor.sign != HUNG else OUTAGE[self._pattern.is_broad]
         steps = ((evidence.began[self._failed] - began) / self._step).round()
         weight = float(earlier.max() + later.max() - sums[FURTHEST]) + math.log(prior * self._usual)
-        return weight, (steps >= -earlier.argmax()) & (steps <= later.argmax())
+        struck = (steps >= -earlier.argmax()) & (steps <= later.argmax())
+        if anchor.sign != UNNAMED:
+            # A defect further ahead than it has read looks the same, and only the builds there can tell.
+            struck &= evidence.tops[self._failed] >= evidence.tops[rows].min(
+                initial=evidence.tops[anchor.row]
+            )
+        return weight, struck
 
     def _second_defect(self, rows: Indexes, weights: Floats, culprits: Indexes) -> tuple[Floats, float]:
         """What each culprit gains from failures that a change outside the anchor would explain as well.
