@@ -95,7 +95,7 @@ LISTED = {
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "= not ladder.setback and (", "= ladder.is_open and ("),
-        ("a new ladder counts against the budget", "max(FAILURES, ", "max(0, "),
+        ("a new ladder counts against the budget", "builds else FAILURES", "builds else 0"),
     ],
     ("core/verdicts/proof.py", SHORT): [
         ("runs in turn heed short ones that went against the failure", " * bool(ladder.setup.short)", " * 0"),

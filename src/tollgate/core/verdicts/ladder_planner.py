@@ -89,8 +89,8 @@ class LadderPlanner:
             for id in filter(self._stands, self._open):
                 # One that has only just opened holds nothing yet.
                 ladder = self._open[id]
-                held = ladder.is_open and max(FAILURES, sum(each.unfinished for each in self._live(ladder)))
-                self._held[1].append((state.candidates[id].depth, held))
+                held = sum(each.unfinished for each in self._live(ladder)) if ladder.builds else FAILURES
+                self._held[1].append((state.candidates[id].depth, held * ladder.is_open))
         return self._held[1]
 
     def open(self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base) -> None:
