@@ -48,21 +48,27 @@ def _front(planner: Planner, to_blame: ToBlame, straggling: float) -> Iterator[B
             return
 
 
-def _next_pass(planner: Planner, tip: Candidate, position: int, straggling: float) -> Build | None:
-    """The one that lands the change at that position: its own, or that of a later change."""
+def landing_pass(planner: Planner, tip: Candidate, position: int) -> tuple[Build | None, list[Candidate]]:
+    """The pass that can land the change at that position on `tip`, and the candidates that it would carry."""
     state, carried = planner.state, list[Candidate]()
     for id in state.queue[position : position + planner.max_carry]:
         if (candidate := state.child(tip, id)) is None:
             break
         tip, passed = candidate, state.passed(candidate) if candidate.builds else None
         if passed and all(state.can_land(passed, each) for each in carried):
-            own = (build for each in carried for build in state.chain_builds(each))
-            is_early = any(_about_to_end(each, passed, planner.now, straggling) for each in own)
-            waited = planner.now - state.changes[state.queue[position]].approved_at
-            is_overdue = waited > IMPATIENT_FROM * state.trend.median_run_seconds > 0
-            return None if is_early and not is_overdue else passed
+            return passed, carried
         carried.append(candidate)
-    return None
+    return None, []
+
+
+def _next_pass(planner: Planner, tip: Candidate, position: int, straggling: float) -> Build | None:
+    """The one that lands the change at that position now: its own, or that of a later change."""
+    state, (passed, carried) = planner.state, landing_pass(planner, tip, position)
+    own = (build for each in carried for build in state.chain_builds(each))
+    is_early = passed and any(_about_to_end(each, passed, planner.now, straggling) for each in own)
+    waited = planner.now - state.changes[state.queue[position]].approved_at
+    is_overdue = waited > IMPATIENT_FROM * state.trend.median_run_seconds > 0
+    return None if is_early and not is_overdue else passed
 
 
 def _about_to_end(build: Build, passed: Build, now: float, straggling: float) -> bool:

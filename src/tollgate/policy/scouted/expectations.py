@@ -3,6 +3,7 @@
 from collections.abc import Generator, Mapping
 from typing import NamedTuple
 
+from tollgate.policy.landing import landing_pass
 from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.blame import Hunt
 from tollgate.policy.scouted.line import Entry
@@ -45,7 +46,10 @@ def expect(round: Round) -> Generator[int, None, int]:
             line.clean = entry
         tried = entry.candidate and entry.candidate.builds and not entry.unmergeable and line.laid(entry)
         known = verdicts.known_outcome(round, tried) if tried else None
-        entry.chance = chance = round.blame.chance(entry) if known is None else known
+        chance = round.blame.chance(entry) if known is None else known
+        if chance and _will_be_carried(round, entry):
+            known = chance = 0.0
+        entry.chance = chance
         line.expect(entry, to_fail=chance >= (tuning.back_below if entry.suspect else tuning.out_at))
         if entry.unmergeable:
             continue
@@ -60,3 +64,12 @@ def expect(round: Round) -> Generator[int, None, int]:
             laid_to = entry.column
         yield 1
     return laid_to + LAID_AHEAD
+
+
+def _will_be_carried(round: Round, entry: Entry) -> bool:
+    """A later change's pass lands it whatever blame believes, and even if its own tree fails."""
+    planner, state = round.planner, round.planner.state
+    if not (laid := round.line.laid(entry)):
+        return False
+    passed, _ = landing_pass(planner, state.candidates[laid.parent or 0], state.position(entry.change))
+    return passed is not None
