@@ -1,0 +1,61 @@
+"""Each of these once held a queue up for a run or more. See journal/remaining-misses.md."""
+
+from msgspec.structs import replace
+
+from tests.policy.test_blame import Lab, prefixes
+from tests.policy.traffic import RUN, Play, changes, defect
+from tollgate.base.config import Queue
+from tollgate.core.records import LadderOpened
+from tollgate.lab.workloads.workload import Withdraw
+from tollgate.policy.scouted import policy
+from tollgate.policy.scouted.blame import Blame
+
+ALL_TESTS, THIN = {"runs_all_tests": True}, Queue(thin_chain=True)
+
+
+def test_a_defect_is_hunted_though_it_looks_like_an_outage_from_far_behind():
+    lab = Lab(800)
+    lab.fail(*prefixes(700, 700))
+    lab.likely()
+    lab.fail(*prefixes(166, 186))
+    lab.likely(now=10 * RUN)
+    assert max(hunt.finding.general for hunt in lab.blame.hunts.values()) > 0.5
+    lab.fail(*prefixes(20, 26))
+    lab.passes(*prefixes(15, 19))
+    assert lab.likely(now=20 * RUN).get(20, 0) > 0.9
+
+
+def test_ladders_whose_builds_have_failed_make_room_for_those_behind():
+    broken = {number: defect(0.02, test=f"t{number}") for number in range(10, 310, 10)}
+    traffic = [*changes(300, 3000, broken), Withdraw(at=0.99 * RUN, id="c1")]
+    play = Play(traffic, THIN, job=ALL_TESTS, workers=800).until(1.5)
+    opened = {
+        each.candidate for each in play.records if isinstance(each, LadderOpened) and each.at >= 0.99 * RUN
+    }
+    assert {play.state.candidates[id].change for id in opened} == broken.keys()
+
+
+def test_a_change_that_a_pass_will_carry_stays_on_the_line_whatever_blame_says(monkeypatch):
+    # The first change's verdict takes three runs, and the passes behind it must wait.
+    play = Play(changes(40, 400, {1: defect(0.95)}), THIN).until(2.5)
+    built = {build.change for build in play.chain_builds() if build.state == "passed"}
+    carried = min(set(range(2, max(built))) - built)
+    monkeypatch.setattr(Blame, "chance", lambda _, entry: float(entry.change.id in (1, carried)))
+    assert not play.until(2.7).policy.line.entries[carried].out
+    assert play.state.changes[carried].state == "queued"
+
+
+def test_an_idle_pool_builds_a_change_that_an_older_build_may_carry(monkeypatch):
+    monkeypatch.setattr(policy.Chain, "build_the_rest", lambda *_: ())
+    late = [replace(each, at=each.at + 2 * RUN) for each in changes(7, 200)[1:]]
+    play = Play([*changes(1, 200), *late]).until(2.4)
+    assert {build.change for build in play.chain_builds(live=True)} < set(range(2, 8))
+    monkeypatch.undo()
+    assert {build.change for build in play.until(2.5).chain_builds(live=True)} == set(range(2, 8))
+
+
+def test_a_later_control_runs_in_case_the_deciding_builds_fail_after_the_first_has_passed():
+    play = Play(changes(400, 150, {220: defect(0.7)}), job=ALL_TESTS, workers=2400).until(220 / 150 + 1.3)
+    (opened,) = (each for each in play.state.ladders.values() if each.is_open)
+    controls = [build for build in play.builds if (build.purpose, build.subject) == ("control", 220)]
+    assert [each for each in controls if each.live and each.planned_at > opened.opened_at + 0.1 * RUN]
