@@ -62,6 +62,7 @@ class Trace:
         self.changes: dict[int, Change] = {}
         self.builds: dict[int, Build] = {}
         self.turns: list[Turn] = []
+        self._state = simulation.gate.state
         simulation.on_record, expect = self._note, Line.expect
 
         def noted(line: Line, entry: Entry, *, to_fail: bool) -> None:
@@ -73,7 +74,11 @@ class Trace:
             self.played = run_bounded(simulation, case.limit)
 
     def _note(self, record: r.Record) -> None:
-        state = self.simulation.gate.state
+        if (state := self.simulation.gate.state) is not self._state:
+            # A new leader has its own copies.
+            self._state = state
+            self.changes |= state.changes
+            self.builds |= {id: state.builds[id] for id in state.builds.keys() & self.builds.keys()}
         match record:
             case r.Approved():
                 self.changes[record.approval.id] = state.changes[record.approval.id]

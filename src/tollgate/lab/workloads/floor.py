@@ -8,21 +8,27 @@ A lucky guess or a shuffled test order can beat it, so it is no strict bound.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from tollgate.lab.workloads.workload import HOUR, Approve, Edit, OutsidePush, Withdraw, Workload
 
 # A hang is suspected after this share of a run in silence, and failed so long after its start.
 SUSPECTED_AFTER, HUNG_SECONDS = 0.25, HOUR
 
+# Gets when a defect was known, when its prefix was, the seconds to its failure and those of a pass.
+ProvedAt = Callable[[float, float, float, float], float]
 
-def floor_percentiles(workload: Workload) -> tuple[float, float]:
+
+def floor_percentiles(
+    workload: Workload, proved_at: ProvedAt | None = None, lag: float = 0
+) -> tuple[float, float]:
     """The median and the 99th percentile, in minutes."""
-    waits = sorted(ideal_waits(workload)) or [0.0]
+    waits = sorted(ideal_waits(workload, proved_at, lag)) or [0.0]
     return round(waits[len(waits) // 2], 1), round(waits[len(waits) * 99 // 100], 1)
 
 
-def ideal_waits(workload: Workload) -> Iterator[float]:
+def ideal_waits(workload: Workload, proved_at: ProvedAt | None = None, lag: float = 0) -> Iterator[float]:
+    """In minutes. A less ideal gate proves each failed test, and knows of it `lag` seconds late."""
     header = workload.header
     slowest_shard = header.run_seconds * (1 + header.run_spread * (header.shards - 1) / (header.shards + 1))
     withdrawals = {event.id: event.at for event in workload.events if isinstance(event, Withdraw)}
@@ -34,11 +40,13 @@ def ideal_waits(workload: Workload) -> Iterator[float]:
     for change in workload.approvals:
         shows_after, fails_after = main.times_to_failure(change)
         lands = fails_after == math.inf
+        proof = proved_at if 0 < shows_after == fails_after < math.inf else None
+        shows_after += lag * (shows_after > 0)
         start, length = max(change.at, known_at), slowest_shard if lands else fails_after
-        for began, over in stops:
-            if began < max(ended_at, start + length):
+        for began, over in (*stops, (math.inf, math.inf)):
+            done = proof(change.at + shows_after, start, length, slowest_shard) if proof else start + length
+            if began < (end := max(ended_at, done)):
                 start = max(start, over)
-        end = max(ended_at, start + length)
         withdrawn_at = withdrawals.get(change.id, math.inf)
         if withdrawn_at < end:
             known_at = max(known_at, min(withdrawn_at, change.at + shows_after))
