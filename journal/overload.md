@@ -92,3 +92,6 @@ Two more single runs had the whole cluster on four shared cores.
 
 **The stall was the benchmark's.** In a third run, at 250 a second, the driver stood at 262 acknowledged while `curl` saw the queue grow from 1,460 to 1,806. Nine in ten samples of the driver were in sending requests, a third in connecting, and 28,510 closed connections lingered, against 28,232 local ports. It kept every late approval open, and each connected anew when it ran out of time.
 The driver now keeps 1,000 open at most, and counts the others' wait as the gate's. We had guessed at a fault in admission. The draft was kept, as `thin_out` in `runtime/turns.py` and in `coordinator/main.py`. Its two parts were not timed apart.
+
+With 9,666 queued at 150 approvals a second, the longest turn of any coordinator took 0.153 s, and 15 took over 0.1 s, so the aim is still missed. That is one run of `python -m benchmarks.leader_turns`, on four shared cores.
+The five longest turns of its first 8,000 approvals were each a sum of several tasks' steps of 0.01 to 0.06 s: collecting garbage, planning, admitting and merging. So the floor is about 0.06 s, if those never shared a pass. That was not tried.
