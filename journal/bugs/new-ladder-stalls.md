@@ -42,4 +42,4 @@ An independent, model-run tester then played small drawn days, and found three w
 - An old pass, whose diff was too narrow to land the change, closed each new ladder as it opened. Only a later pass does now.
 - `scouted` cancelled a proof's builds on a tree that had left its line, and the core replaced them in the same instant. After 30 such in a run, they are left alone. That bounds the waste, and does not settle which of the two is right.
 
-`tests/policy/test_drawn_days.py` plays a day for each of the last two. The second now passes without that limit too, so no test shows that the limit is needed.
+`tests/policy/test_drawn_days.py` plays a day for each of the last two. The second now passes without that limit too, so `tests/policy/test_long_waits.py` has a stage that keeps replacing such a build.

@@ -9,6 +9,7 @@ from tollgate.core.records import LadderOpened
 from tollgate.lab.workloads.workload import Withdraw
 from tollgate.policy.scouted import policy
 from tollgate.policy.scouted.blame import Blame
+from tollgate.policy.scouted.cancel import MOST_CANCELLED
 
 ALL_TESTS, THIN = {"runs_all_tests": True}, Queue(thin_chain=True)
 
@@ -59,3 +60,18 @@ def test_a_later_control_runs_in_case_the_deciding_builds_fail_after_the_first_h
     (opened,) = (each for each in play.state.ladders.values() if each.is_open)
     controls = [build for build in play.builds if (build.purpose, build.subject) == ("control", 220)]
     assert [each for each in controls if each.live and each.planned_at > opened.opened_at + 0.1 * RUN]
+
+
+def test_a_doomed_build_that_is_always_replaced_is_left_alone_in_the_end(monkeypatch):
+    play, doomed = Play(changes(2, 200, {1: defect(0.9)})).until(1.9), []
+
+    def start_again(round):
+        planner, state = round.planner, round.planner.state
+        tree = planner.extend(planner.extend(state.root, state.changes[1]), state.changes[2])
+        assert len(doomed) < 100
+        if not (doomed and doomed[-1].live):
+            doomed.append(planner.start(tree, "chain", 0, "another stage wants it"))
+
+    monkeypatch.setattr(policy, "make_way", start_again)
+    play.until(2.7)
+    assert [build.state for build in doomed] == ["cancelled"] * MOST_CANCELLED + ["running"]
