@@ -6,6 +6,12 @@ RULES, STORIES = "tests/stories/test_ladder_rules.py", "tests/stories/test_ladde
 AUDIT, SHORT = "tests/audit/test_ladders.py", "tests/stories/test_short_ladders.py"
 SHARED = "tests/stories/test_shared_proofs.py"
 LISTED = {
+    ("core/verdicts/proof.py", "tests/stories/test_hangs_in_turn.py"): [
+        ("two timeouts follow a silence", "max(0, AFTER_A_SILENCE - timeouts)", "max(0, 1 - timeouts)"),
+        ("two passes follow a silence", "AFTER_A_SILENCE - len(passed_at)", "1 - len(passed_at)"),
+        ("a third turn follows a silence", ", not has_third_turn", ", 0"),
+        ("a silence lasts until the timeout", " and is_unbroken", ""),
+    ],
     ("core/verdicts/ladder.py", "tests/lab/test_verdicts.py"): [
         ("a witness did not overtake the first failure", " or self._has_overtaken_first(early)", ""),
     ],
