@@ -50,3 +50,14 @@ def test_a_job_that_names_a_failure_and_then_hangs_is_no_slower_than_in_release_
     day = Workload(replace(day.header, workers=workers, rerun_minutes=rerun_minutes), day.events)
     report = Simulation(day, sim_config(day, runs_all_tests=False)).run()
     assert report.clean and report.wait_max <= 83
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_change_that_hangs_one_shard_and_fails_another_namelessly_is_failed_within_three_hours():
+    def note(record):
+        assert record.at < 3 * 3600
+
+    day = read_workload(Path(__file__).parent / "days" / "nameless-beside-a-hang.jsonl")
+    simulation = Simulation(day, sim_config(day, runs_all_tests=False))
+    simulation.on_record = note
+    assert simulation.run().clean
