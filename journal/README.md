@@ -23,6 +23,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [small-pools](small-pools.md): Hangs and short runs in a small pool
 - [stuck-tests](stuck-tests.md): An earlier sign of a hang, and ladders under outages
 - [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change
+- [unsteady-changes](unsteady-changes.md): A change whose own test fails most runs
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines
