@@ -53,7 +53,8 @@ async def test_a_coordinator_gets_its_state_though_each_term_carries_only_one_pa
 
     monkeypatch.setattr(election, "Leader", leader)
     site.configure("cluster", coordinators={"next": "http://unused"})
-    candidate = Election(SimpleNamespace(config=site.config, store=site.store), "next")
+    mirror = SimpleNamespace(pace=SimpleNamespace(note_other_pusher=lambda: None))
+    candidate = Election(SimpleNamespace(config=site.config, store=site.store, mirror=mirror), "next")
     for _ in range(expected.index + 2):
         with pytest.raises(StoreUnavailable):
             await candidate._serve(ended.term)
