@@ -43,3 +43,11 @@ An independent, model-run tester then played small drawn days, and found three w
 - `scouted` cancelled a proof's builds on a tree that had left its line, and the core replaced them in the same instant. After 30 such in a run, they are left alone. That bounds the waste, and does not settle which of the two is right.
 
 `tests/policy/test_drawn_days.py` plays a day for each of the last two. The second now passes without that limit too, so `tests/policy/test_long_waits.py` has a stage that keeps replacing such a build.
+
+## A fourth way: an outage that never ended
+
+One drawn day (`tests/policy/days/hang-beside-failure.jsonl`) never finished. Its job names no tests, and its broken change hangs in one shard and fails in the other. The ladder opened on the hang, but each chain build ended as a failure, so none could decide it. That should close the ladder as mistaken. It did not, because one control had flaked without a name, and from then on every nameless failure was put down to an outage.
+
+An outage now excuses only builds that began before a later control passed. The day ends, with the right verdict, after 205 minutes. Release 0.4.0 took 19. The rest of the gap is that each chain build runs on to its timeout, and three must do so after the last flake. That stays open, as an expected failure.
+
+Three other drawn days did not end within the tester's limits. In two, the job names nothing, a change fails nine runs in ten, and controls keep failing, as they would once it has landed. The third was still giving verdicts when it ran out of processor time. We did not trace them further.

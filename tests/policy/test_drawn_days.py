@@ -61,3 +61,19 @@ def test_a_change_that_hangs_one_shard_and_fails_another_namelessly_is_failed_wi
     simulation = Simulation(day, sim_config(day, runs_all_tests=False))
     simulation.on_record = note
     assert simulation.run().clean
+
+
+@pytest.fixture(scope="module")
+def hang_beside_failure():
+    day = read_workload(Path(__file__).parent / "days" / "hang-beside-failure.jsonl")
+    return Simulation(day, sim_config(day, squash=True)).run()
+
+
+def test_a_past_outage_does_not_excuse_a_ladders_other_failures_for_ever(hang_beside_failure):
+    assert hang_beside_failure.clean
+    assert (hang_beside_failure.failed, hang_beside_failure.wrongly_failed) == (1, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_hang_beside_a_nameless_failure_needs_no_timeout(hang_beside_failure):
+    assert hang_beside_failure.wait_max <= 60

@@ -23,6 +23,7 @@ Among so many runs, a test that mostly fails is likely to pass once. So a pass d
 itself. It takes as many whole passes without the suspect, to show that the test is steady there.
 """
 
+import math
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
@@ -113,9 +114,15 @@ class Evidence:
         return "mistaken" if len(others) > len(self.failures) and is_a_defect(others, self.run) else None
 
     def without_outages(self, failed: Iterable[Build]) -> list[Build]:
-        """Leaves out those that name no test, if a build without the suspect has failed so too."""
-        has_met_one = any(map(names_nothing, (*self.controls, *self.sentries)))
-        return [each for each in failed if not (has_met_one and names_nothing(each))]
+        """Leaves out those that name no test, if a build without the suspect has failed so too.
+
+        That outage is over once a later control has passed, and excuses no build that begins after that.
+        """
+        struck = filter(names_nothing, (*self.controls, *self.sentries))
+        met_at = max((each.ended_index for each in struck), default=0)
+        later = (each.ended_index for each in self.passed_controls if each.started_index > met_at)
+        over_at = min(later, default=math.inf) if met_at else 0
+        return [each for each in failed if not (names_nothing(each) and each.started_index < over_at)]
 
     def _order(self) -> Cited | None:
         for control in self.passed_controls:
