@@ -289,6 +289,24 @@ async def test_jenkins_links_to_a_job_and_then_to_its_run_and_any_more_is_a_seco
     assert await read(await follow(gitea_team, *histories), commit) == histories
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sound job may write the same statuses")
+@pytest.mark.parametrize(
+    "pages",
+    [
+        pytest.param(["builds/2", "builds/1"], id="no start"),
+        pytest.param(["", "builds/1", "builds/1"], id="no link"),
+        pytest.param(["job/a/", "job/a/1/", "job/a/", "job/a/1/"], id="queued twice"),
+    ],
+)
+async def test_a_status_does_not_pass_while_another_run_is_still_pending(gitea_team, follow, pages):
+    commit = gitea_team.project.root
+    *begun, last = (page and f"https://ci.example/{page}" for page in pages)
+    for state, url in [*(("pending", url) for url in begun), ("success", last)]:
+        status = {"context": "test", "state": state, "target_url": url}
+        gitea_team.call(gitea_team.owner, "POST", f"/statuses/{commit}", status)
+    assert await read(await follow(gitea_team, "test"), commit) != {"test": "passed"}
+
+
 async def test_a_second_pass_of_a_status_is_told_of_and_spoils_the_first(gitea_team, follow):
     checks, commit, late = await follow(gitea_team, "test"), gitea_team.project.branch("a"), set()
     checks.on_unwatched = lambda commit, result: late.add((commit, result.url))
