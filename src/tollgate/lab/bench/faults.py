@@ -79,6 +79,8 @@ class FaultPlayer:
         self._network = network
         self._before_losing = before_losing
         self._note = note
+        # One fault must not take away the disk that another is copying.
+        self._disk_work = asyncio.Lock()
         # How many faults hold each process or wire. Faults may overlap, and the last one lets go.
         self._held: Counter[tuple[str, str]] = Counter()
         # Monotonic times between which no leader could exist.
@@ -93,7 +95,8 @@ class FaultPlayer:
         if fault.kind == "rewind":
             await clock.until(fault.at * 0.75)
             for name in names:
-                await self._copy_disk(name, copies / name)
+                async with self._disk_work:
+                    await self._copy_disk(name, copies / name)
         await clock.until(fault.at)
         if fault.target in ELECTED:
             names = await self._elected(fault, names)
@@ -101,7 +104,8 @@ class FaultPlayer:
         victims = ", ".join(names[:3]) + (f" and {len(names) - 3} more" if len(names) > 3 else "")
         self._note(f"{fault.kind} {fault.target}: {victims or 'none is up'}")
         if fault.kind in ("wipe", "rewind"):
-            await self._replace_disks(names, nodes, copies if fault.kind == "rewind" else None)
+            async with self._disk_work:
+                await self._replace_disks(names, nodes, copies if fault.kind == "rewind" else None)
         else:
             await self._hold(fault.kind, nodes)
         if fault.seconds is not None:
