@@ -37,6 +37,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [late-breaks](late-breaks.md): Tracing the slowest 1%, and what still sets it
 - [slow-starts](slow-starts.md): False alibis on real machines: slow checkouts, and jobs that name one failure
 - [unsteady-tests](unsteady-tests.md): A test that has begun to fail half the time
+- [slower-days](slower-days.md): Where small and middling pools were slower than release 0.4.0, and the floor without test names
 - [late-doubts](late-doubts.md): Partners, other futures, and what else set the slowest 1% of waits
 - [hunts](hunts.md): The default policy: one hunt for each failure, for 4,000 approvals an hour
 - [deep-queues](deep-queues.md): Keeping a queue of thousands from starting again
