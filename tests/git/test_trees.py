@@ -15,7 +15,9 @@ from tollgate.git.trees import ABSENT, Entry, Listing, differences, join_tree
 def test_a_comparison_and_an_edit_in_slices_are_exact(seed, monkeypatch):
     dice = random.Random(seed)
     size = dice.randint(1, 9)
-    monkeypatch.setattr(trees, "_SLICE", re.compile(rb"(?:%s){1,%d}+" % (trees._ENTRY.pattern, size), re.S))
+    monkeypatch.setattr(
+        trees, "_SLICE", re.compile(rb"(?>(?:%s){1,%d})" % (trees._ENTRY.pattern, size), re.S)
+    )
     # Git sorts a folder as if its name ended in a slash, which lies between "." and "0".
     names = [bytes([letter]) + ending for letter in b"abcdefgh" for ending in (b"", b".c", b"0")]
     kinds = [Entry(mode, bytes([id]) * 20) for mode in (stat.S_IFREG, stat.S_IFDIR) for id in (1, 2)]

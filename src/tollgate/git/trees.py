@@ -12,7 +12,7 @@ from typing import NamedTuple
 SUBMODULE = 0o160000
 EXECUTABLE = stat.S_IFREG | stat.S_IXUSR
 _ENTRY = re.compile(rb"[0-7]++ [^\0]++\0.{20}", re.S)
-_SLICE = re.compile(rb"(?:%s){1,5000}+" % _ENTRY.pattern, re.S)
+_SLICE = re.compile(rb"(?>(?:%s){1,5000})" % _ENTRY.pattern, re.S)
 # A smaller tree is one slice for certain.
 NARROW_BYTES = 2**16
 # Parsing a slice costs about as much as so many searches in it.

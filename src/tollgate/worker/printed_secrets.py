@@ -14,15 +14,15 @@ _LABEL = re.compile(
 )
 _START_OF_LABEL = re.compile(rb"(?:BEGIN [A-Z -]*|\w+:?)\Z")
 # A key in base64. All its lines but the last are long, and JSON or a shell may have joined them.
-_GAP, _DIGIT = rb"(?:\s|\\[rn])++", rb"[A-Za-z0-9+/]"
+_GAP, _DIGIT = rb"(?>(?:\s|\\[rn])+)", rb"[A-Za-z0-9+/]"
 _KEY = re.compile(
-    rb"(?:%s%s{60,}+=*+)*+" % (_GAP, _DIGIT)
+    rb"(?>(?:%s%s{60,}+=*+)*)" % (_GAP, _DIGIT)
     + rb"(?:(?<=%s{60})%s%s++=*+(?=[\r\n'\\]| -|\Z))?" % (_DIGIT, _GAP, _DIGIT)
 )
 # Neither `env` nor the trace of /bin/sh shows where a value ends.
 _BARE = re.compile(rb"(?:\S[^\r\n]*+%s)?" % _KEY.pattern)
-_QUOTED = re.compile(rb"""(?:'((?:[^'\n]|'\\'')*+)'|"((?:[^"\\\n]|\\.)*+)")(?![^\s,;)\]])""")
-_QUOTED_BY_BASH = re.compile(rb"'((?:[^']|'\\'')*+)(?:'(?!\S)|\Z)")
+_QUOTED = re.compile(rb"""(?:'((?>(?:[^'\n]|'\\'')*))'|"((?>(?:[^"\\\n]|\\.)*))")(?![^\s,;)\]])""")
+_QUOTED_BY_BASH = re.compile(rb"'((?>(?:[^']|'\\'')*))(?:'(?!\S)|\Z)")
 # After a value, this shows that none of it is still to come.
 _ANOTHER_LINE = re.compile(rb"[^\n]*+\n\s*+[^\n]++\n")
 

@@ -14,7 +14,7 @@ from collections.abc import Container
 from itertools import groupby
 
 # An entry has 62 bytes of facts, then its path, and then one to eight NULs up to a multiple of eight bytes.
-ENTRY = rb".{56}(?:.{7}[^\0])*+.{8}"
+ENTRY = rb".{56}(?>(?:.{7}[^\0])*).{8}"
 _ENTRIES = re.compile(ENTRY, re.S)
 # It begins with the ctime and the mtime, each in seconds and nanoseconds.
 _TIME, _SIZE, _BLOB, _PATH = struct.Struct("!II"), slice(36, 40), slice(40, 60), 62
