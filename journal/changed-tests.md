@@ -372,3 +372,20 @@ An independent, model-run reviewer, who wrote none of them, read these edits, fr
 | `forge_of` in `test_gitea_ways.py` gives its forge a made-up standing. | No assertion changed. In these tests the standing only leaves the gate's own comments out of a pull request's list of comments, and no gate writes any. |
 
 The reviewer's two edits have had no review.
+
+## A rung's pass, and hangs
+
+An independent, model-run tester, who wrote none of them, read the changes to existing tests, the referees and the audit from 6715077 to 7dd7ee9. It ran neither them nor the mutations.
+No check of lost data or of an untested landing is weaker, and no test that an outage fails nobody changed its assertions.
+
+### Looser
+
+| Change | Judgment |
+| --- | --- |
+| The referee and the audit accept a whole ladder in which the suspect passed. A change that passes one rung in five now fails, and the story of a shrinking pool has more passes. | It follows the new rule. Both ask for at least 13 whole passes without the suspect. A short ladder still allows no pass. |
+| The referee counts a first timeout from its silence. | It then asks for two more timeouts, two passes and a later silence, as the audit does. |
+| The referee lets a short ladder's deciding build end for any reason, if it named the test. | It follows the rule for a job that fails and then hangs, but is not limited to timeouts. |
+
+### As strict
+
+The fake CI, the mapped edit, the messes of a checkout and the day that fails and then hangs are stricter. The false pass under `links_per_run` went with that setting. The rest are renames, rigs, and mutations that follow their code.
