@@ -43,6 +43,10 @@ def test_every_benchmark_has_a_run():
     assert programs - {"policies"} == {name.removeprefix("test_") for name in globals()} & programs
 
 
+def test_bounds():
+    assert "| smoke | undeclared | 2 |" in run("bounds", "smoke", "--seeds=1")
+
+
 def test_accounts():
     assert "| Its turn has come |" in run("accounts", "smoke", "--seeds=1", "--jobs=1")
 
