@@ -9,7 +9,9 @@ import pytest
 
 from tests.cluster.harness import ROOT, Gate, Project, run, until
 
-SUITE = f"PYTHONPATH=src {shlex.quote(sys.executable)} -m pytest -q -p no:cacheprovider tests"
+# Otherwise it would stay to delete the temporary files of earlier runs of the whole suite.
+OWN_TEMP = "--basetemp=.git/pytest"
+SUITE = f"PYTHONPATH=src {shlex.quote(sys.executable)} -m pytest -q -p no:cacheprovider {OWN_TEMP} tests"
 NEW_TEST = """
 from tollgate.runtime import tokens
 
