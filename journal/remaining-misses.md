@@ -42,6 +42,8 @@ Each row is from a trace, and has a test in `tests/policy/test_long_waits.py`. T
 | A test first failed after 26 minutes, and in the deciding builds after 36. The controls had just passed, so another took a whole run. | A later control starts if the failure took 0.6 of a run, not 0.8. | Not measured alone. With all five, `agents-fixed` 9604 went from 1.19 to 1.10. |
 | An idle pool left eight changes to a build with a head start of five minutes. It failed, and told nothing of them. | With nine tenths of the pool free, each gets its own build. | `quiet` 9604: 1.67, then 1.31. Seeds 1 to 40 did not move. |
 
+**The last two were taken back, with their tests.** Together they made a quiet queue wait over six runs behind a test that fails half the time, which `test_untidy.py` forbids. We did not find out which of them did it. They are in [`experiments/two-races.patch`](../experiments/two-races.patch), and the results below include them.
+
 Allowing eight live copies of a tree in place of four was tried for storms of flakes, where flaked copies run on. The mean waits of four such days did not move, so it was not kept.
 Another guess was that wavering blame often cancels the right chain. In 13 days that struck builds over 12 minutes old only four times, with the case above.
 

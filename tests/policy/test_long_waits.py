@@ -1,7 +1,5 @@
 """Each of these once held a queue up for a run or more. See journal/remaining-misses.md."""
 
-from msgspec.structs import replace
-
 from tests.policy.test_blame import Lab, prefixes
 from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.base.config import Queue
@@ -44,22 +42,6 @@ def test_a_change_that_a_pass_will_carry_stays_on_the_line_whatever_blame_says(m
     monkeypatch.setattr(Blame, "chance", lambda _, entry: float(entry.change.id in (1, carried)))
     assert not play.until(2.7).policy.line.entries[carried].out
     assert play.state.changes[carried].state == "queued"
-
-
-def test_an_idle_pool_builds_a_change_that_an_older_build_may_carry(monkeypatch):
-    monkeypatch.setattr(policy.Chain, "build_the_rest", lambda *_: ())
-    late = [replace(each, at=each.at + 2 * RUN) for each in changes(7, 200)[1:]]
-    play = Play([*changes(1, 200), *late]).until(2.4)
-    assert {build.change for build in play.chain_builds(live=True)} < set(range(2, 8))
-    monkeypatch.undo()
-    assert {build.change for build in play.until(2.5).chain_builds(live=True)} == set(range(2, 8))
-
-
-def test_a_later_control_runs_in_case_the_deciding_builds_fail_after_the_first_has_passed():
-    play = Play(changes(400, 150, {220: defect(0.7)}), job=ALL_TESTS, workers=2400).until(220 / 150 + 1.3)
-    (opened,) = (each for each in play.state.ladders.values() if each.is_open)
-    controls = [build for build in play.builds if (build.purpose, build.subject) == ("control", 220)]
-    assert [each for each in controls if each.live and each.planned_at > opened.opened_at + 0.1 * RUN]
 
 
 def test_a_doomed_build_that_is_always_replaced_is_left_alone_in_the_end(monkeypatch):

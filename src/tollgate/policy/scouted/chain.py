@@ -12,12 +12,7 @@ from tollgate.policy.scouted.window import SPARE_PLACES
 
 # A build that began this share of a run earlier will carry a change before its own could pass.
 HEAD_START = 0.12
-# With this share of the pool free, a change gets its own build all the same.
-IDLE_ROOM = 0.9
-# In runs. A test that has failed this late may be the last to run in another build.
-FAILS_LATE = 0.6
-# In runs. A ladder this old takes no other lead.
-AIMED_AFTER = 0.4
+FAILS_LATE = 0.8
 # Copies get at most this share of the pool.
 COPIES_SHARE = 0.5
 # In places for each build that the pool can run.
@@ -177,7 +172,9 @@ class Chain:
             )
             if ladder and is_late and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
                 copies = CONTROL_COPIES + 1
-            is_aimed = ladder and not ladder.setback and now - ladder.opened_at > AIMED_AFTER * self._job.run
+            is_aimed = (
+                ladder and not ladder.setback and now - ladder.opened_at > FAILS_LATE * self._job.run / 2
+            )
             leads = [] if is_aimed else verdicts.leads(round, entry)
             planner.suspect(candidate, self._priority(entry), copies + late, leads)
             wanted = verdicts.failures_wanted(round, entry, candidate)
@@ -201,14 +198,13 @@ class Chain:
         self._least_room = int(tuning.reserve[is_long] * planner.capacity)
         if not tuning.own_builds or planner.room <= self._least_room:
             return
-        # If an older build that should carry some changes fails, only their own can tell whose fault it is.
-        wanting, is_thrifty = list[Entry](), planner.room < IDLE_ROOM * planner.capacity
+        wanting: list[Entry] = []
         for entry in takewhile(lambda each: each.likely >= likely, self._ready):
             if entry.out or not (candidate := self._line.laid(entry)):
                 continue
             if not (builds := self._hopeful(candidate)):
                 wanting.append(entry)
-            elif is_thrifty and (
+            elif (
                 planner.now - min(each.started_at or planner.now for each in builds)
                 > HEAD_START * self._job.run
             ):
