@@ -38,3 +38,9 @@ The third, fifth and sixth also help users. With the fourth, they cut six storie
 - **Slower polling.** Asking Gitea for a status costs it 21 ms, so a waiting story keeps a third of a core busy. But a slower poll could miss a state that is soon over.
 - **The live trials beside other tests.** They judge a gate's pace, so they still run alone.
 - **Lazier imports.** `up` imports for 0.75 s and a coordinator for 1 s, of which about a quarter is the project's own modules. No one library is worth the change.
+
+## The whole run
+
+With 24 runners, the main part took 12.8 and 11.3 minutes on a machine that had other work, against 20 on an idle one before. With set-up, the second run took 12.3 minutes, and the live trials come on top. So the aim of 12 minutes is missed narrowly.
+
+Those runs showed two faults of the harness. One fault of `bench` could wipe a disk that another was copying. And a nested pytest timed out after its tests had passed, probably while it deleted the temporary files of an earlier whole run.

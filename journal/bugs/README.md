@@ -360,3 +360,4 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-damage-that-no-hash-caught](new-damage-that-no-hash-caught.md): Damage to a mirror that no hash caught
 - [new-futures-restart-cancelled-controls](new-futures-restart-cancelled-controls.md): Another future restarted controls that had just been cancelled
 - [new-planning-spins](new-planning-spins.md): Planning went round without end
+- [new-tree-given-up-too-soon](new-tree-given-up-too-soon.md): Builds were lost when their tree could not be made at once
