@@ -47,3 +47,11 @@ They get it by moving the temporary folder. That also gave each a new cursor of 
 
 Chance alone would explain one collision in 5,000. But a cursor skips ports that are in use, and those lie just behind the suite's cursor. So any start among them ends at the very ports that the suite hands out next.
 With the last 500 ports half in use, 53 of 2,000 new cursors did, and that file reserves over twenty times. The tests that run pytest as another account had a second cursor too. Now `tests/conftest.py` gives them all one.
+
+## A carrier that was never planned
+
+In one of three whole runs, `test_a_change_that_a_later_build_holds_is_shown_as_building` found no change that a later build tests. It sends 24 approvals at once to 8 idle workers, and holds every job.
+I suspected the pace of the approvals. Sent together, ten changes shared one build. Sent 0.1 s apart, only one change was carried. Sent 0.5 s apart, the first eight each got a build of their own, the pool was full, and nobody was carried.
+The gate was right, since it can't know that more will come. The failed run's record was not kept, so the match rests on the symptom.
+
+The test now drains the workers until all 24 are queued, and its assertions are the same. With the workers drained, gaps of 0, 0.1, 0.5 and 1 s gave the same builds.

@@ -167,10 +167,13 @@ def test_a_drained_machine_gets_no_builds(gate, project):
 
 def test_a_change_that_a_later_build_holds_is_shown_as_building(gate, project):
     gate.hold()
-    api = gate.up("--workers", 8)
+    api = gate.up("--workers", 8, "--workers-per-machine", 8)
     commits = [project.branch(f"thin-{number}") for number in range(24)]
+    # Changes that come one by one to idle workers each get a build of their own, which carries nobody.
+    gate.cli("drain", "machine-1")
     with ThreadPoolExecutor(24) as pool:
         list(pool.map(api.approve, commits))
+    gate.cli("undrain", "machine-1")
 
     def carried():
         return [each for each in api.get("/v1/changes")["changes"] if "tests it too" in each["waiting_for"]]
