@@ -54,4 +54,5 @@ In one of three whole runs, `test_a_change_that_a_later_build_holds_is_shown_as_
 I suspected the pace of the approvals. Sent together, ten changes shared one build. Sent 0.1 s apart, only one change was carried. Sent 0.5 s apart, the first eight each got a build of their own, the pool was full, and nobody was carried.
 The gate was right, since it can't know that more will come. The failed run's record was not kept, so the match rests on the symptom.
 
-The test now drains the workers until all 24 are queued, and its assertions are the same. With the workers drained, gaps of 0, 0.1, 0.5 and 1 s gave the same builds.
+My first fix drained the workers until all 24 were queued, and passed three times. An independent, model-run tester then saw it fail once in three runs, by a second race. Nine builds were planned for the eight workers, six of them scouts,
+and the carrier was the one that never started. So the test now also has only two workers, for which no scout is planned. It passed 30 of 30 runs on four overloaded cores. Its assertions are the same, and a second such tester found it as strict.

@@ -167,7 +167,8 @@ def test_a_drained_machine_gets_no_builds(gate, project):
 
 def test_a_change_that_a_later_build_holds_is_shown_as_building(gate, project):
     gate.hold()
-    api = gate.up("--workers", 8, "--workers-per-machine", 8)
+    # A larger pool has scouts too, which are held as well, and may take the carrier's worker.
+    api = gate.up("--workers", 2, "--workers-per-machine", 2)
     commits = [project.branch(f"thin-{number}") for number in range(24)]
     # Changes that come one by one to idle workers each get a build of their own, which carries nobody.
     gate.cli("drain", "machine-1")
