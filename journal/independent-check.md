@@ -417,3 +417,25 @@ On bf33b5a, the fix 077f7e1 refused 4 of 13 hand-made good children that had lan
 
 On 5edbca1, 154 of the 169 cases that outside testers wrote for 0.3.0 hold as they are. Two show bugs 8 and 14, which are known issues. The other 13 meet a new refusal or a changed procedure, and hold as adapted copies, each of which still shows its bug on 0.3.0. Only their adapter has read those copies.
 The copy for bug 62 could not tell in one of its two runs. On a loaded machine, `up` of 0.1.0 gave up waiting for its leader after the roll-back. Its logs were not kept, so the cause is unknown.
+
+## Ladders and shared pushes, for 0.5.0
+
+An independent, model-run tester added `ladders` and `control_after` from the manual, without reading the source. A proof is now due before any landing behind its failure.
+Four checks allow more, as the promises do. `in_turn` takes any rung of a ladder as the later failure, `in_turn` and `controls` take witnesses under `runs_all_tests`, and
+`exact_prefix` and `queue_order` let a failure read as queued until its push is confirmed. The manual gives no exact rule for witnesses, so that check is loose.
+
+All four runs had seven cores of a machine whose load reached 90 to 120. The last three ran at once.
+
+| code | pool | faults | changes | result |
+| --- | --- | --- | --- | --- |
+| 7cd21e4e | 108 builds | `service_flaps` | 150 | 22 breaches of `no_crawl`, and no other, under the old checks and the new |
+| ce56bafb | 120 builds | `service_stutters`, `lost_replies` | 72 | No breach |
+| ce56bafb | 120 builds, `runs_all_tests`, `rerun_lost_shards` | `service_stutters`, `killed_machine`, `killed_leader` | 72 | No breach |
+| ce56bafb | 12 builds, `checkout.shared`, `rerun_lost_shards` | `service_blinks`, `lost_replies`, `killed_machine`, `quorum`, `restore` | 119 | 16 breaches of `answers`, and no other |
+
+The first run's job took 10 s and named no tests. Its last three lone verdicts came 76, 66 and 120 s after the ending before them. The overload may explain that, but it was not repeated on an idle machine.
+
+In the last run, two faults took 181 and 105 s to mend, for a reason that was not traced. So the recorder's deadline, at 380 s, fell inside the restore (375 to 397 s), when the trial had killed every coordinator.
+All 16 requests were given up between 380 and 384 s. No job met that run's outage.
+
+The runs had 18 failures in the middle of a push, and the large pools had 16 verdicts by tests, which is a small sample. Planned pauses, several pauses at once, webhooks, `[[gates]]` and short runs were not tried.

@@ -52,6 +52,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--shards", type=int, default=4, help="the gate's")
     load.add_argument("--min-workers", type=int, help="the gate's, if it is set")
     load.add_argument("--job-timeout", type=float, default=0, help="the gate's, if it is set")
+    load.add_argument("--runs-all-tests", action="store_true", help="the gate's job declares it")
     load.add_argument("--seed", type=int, default=1, help="chooses the stories and their times")
     load.add_argument("--rate", type=float, default=6, help="new changes a second")
     load.add_argument("--duration", type=float, default=300, help="seconds of new changes")
@@ -69,6 +70,9 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("--coordinators", type=int, default=3, help="the gate's")
     sub.add_argument("--workers", type=int, default=96, help="the gate's")
     sub.add_argument("--named-tests", action="store_true", help="give the gate a `test_pattern`")
+    sub.add_argument("--rerun-lost-shards", action="store_true", help="the gate's")
+    sub.add_argument("--shared-checkout", action="store_true", help="set `checkout.shared`")
+    sub.add_argument("--nodes-per-process", type=int, help="workers that share a process")
 
     sub = command("forge", lambda options: report(forge_trial.run(options), {}), "try a gate on a Gitea")
     sub.add_argument("folder", type=Path, help="a new one, for the gate and the evidence")

@@ -182,6 +182,23 @@ class Run:
         build = self.builds.get(change["build"])
         return build and self.reached(build, build["ahead"])
 
+    def passed_over_at(self, change: Entry) -> float:
+        """When the gate had landed something behind a failed change, perhaps in the push that failed it."""
+        index = self.prefix(change) if change["state"] == "failed" else None
+        is_followed = index is not None and any(each.changes for each in self.line[index + 1 : index + 2])
+        return self.came[index + 1][1] if is_followed else inf
+
+    def proven_by(self, change: Entry) -> float:
+        """A failure's proof is due before anyone sees the verdict, and before any landing behind it."""
+        return min(self.ending(change["id"])[1], self.passed_over_at(change))
+
+    def is_failed_by_a_push(self, change: Entry) -> bool:
+        """Such a failure reads as queued until the push is confirmed, but no longer than its landings do."""
+        if self.passed_over_at(change) == inf:
+            return False
+        behind = [each for each, _, _ in self.line[self.prefix(change) + 1].changes if each in self.changes]
+        return all(self.ending(change["id"])[0] < self.ending(each)[1] for each in behind)
+
     def results(self, build: int, *outcomes: str) -> list[Entry]:
         return [report for report in self.reports.get(build, ()) if report["outcome"] in outcomes]
 

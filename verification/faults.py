@@ -126,6 +126,13 @@ def service_flaps(scene: Scene):
         time.sleep(scene.options.job_seconds * scene.random.uniform(1, 2))
 
 
+def service_stutters(scene: Scene):
+    """Eight outages of random lengths and gaps, so that they meet a proof's builds at many offsets."""
+    for _ in range(8):
+        scene.break_service("down", scene.options.job_seconds * scene.random.uniform(0.1, 1.2))
+        time.sleep(scene.options.job_seconds * scene.random.uniform(0.2, 1.5))
+
+
 def service_down(scene: Scene):
     """For five runs, and on a slow machine until some job has met it."""
     scene.break_service("down", 5 * scene.options.job_seconds, waits_for_a_job=30)
@@ -477,12 +484,13 @@ def upgrade(scene: Scene):
 
 
 # These need no access to the gate's machines.
-ANYWHERE = [fault.__name__ for fault in (service_blinks, service_flaps, service_down, service_hangs)]
+OUTAGES = (service_blinks, service_flaps, service_stutters, service_down, service_hangs)
+ANYWHERE = [fault.__name__ for fault in OUTAGES]
 PARTITIONS = (unreachable_leader, unreachable_member, unreachable_cell, unreachable_store, lossy_network)
 FAULTS = {
     fault.__name__: fault
     for fault in (
-        *(service_blinks, service_flaps, service_down, service_hangs),
+        *OUTAGES,
         *(killed_leader, frozen_leader, wiped_leader, lost_replies, quorum, wiped_member, everything),
         *(old_leader, old_member),
         *(killed_cell, killed_machine, frozen_machine, wiped_machine, workers),

@@ -65,6 +65,7 @@ class Recorder:
             "merge_method",
             "branch",
             "selective",
+            "runs_all_tests",
         )
         chosen = {name: getattr(self.options, name) for name in settings}
         chosen["min_workers"] = self.options.min_workers or self.options.shards

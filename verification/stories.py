@@ -186,11 +186,12 @@ def promotion(client: Client) -> None:
 
 
 def freeze(client: Client) -> None:
-    client.gate.settle("POST", "/v1/pause", {"reason": PAUSE_REASON}, expect=(200,))
+    code, status = client.gate.settle("POST", "/v1/pause", {"reason": PAUSE_REASON}, expect=(200,))
     time.sleep(client.run / 2)
     client.promote(client.approve(client.commit()), urgent=True)
     time.sleep(client.run * 1.5)
-    client.gate.settle("POST", "/v1/resume", {}, expect=(200,))
+    body = {"pause": status["pause_id"]} if code == 200 and "pauses" in status else {}
+    client.gate.settle("POST", "/v1/resume", body, expect=(200,))
 
 
 def outside_push(client: Client) -> None:

@@ -37,6 +37,8 @@ def _configuration(options) -> str:
             "command": job(options),
             "shards": options.shards,
             "timeout_seconds": options.job_timeout,
+            "runs_all_tests": options.runs_all_tests,
+            "rerun_lost_shards": options.rerun_lost_shards,
         },
         "[queue]": {"min_workers": options.min_workers},
     }
@@ -45,6 +47,8 @@ def _configuration(options) -> str:
         tables["[[jobs]]"]["hang_after_seconds"] = SHORTEST_HANG_SECONDS
     if options.named_tests:
         tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
+    if options.shared_checkout:
+        tables["[checkout]"] = {"shared": True}
     lines = []
     for name, table in tables.items():
         lines += [name, *(f"{key} = {json.dumps(value)}" for key, value in table.items() if value)]
@@ -73,6 +77,8 @@ def record(options) -> None:
 def run(options) -> None:
     if options.upgrade_from and not options.job_timeout:
         raise SystemExit("--upgrade-from needs --job-timeout, or a hang would last for an hour")
+    if options.runs_all_tests and options.selective:
+        raise SystemExit("a job with --selective does not run all tests, so leave out --runs-all-tests")
     if any(faults.FAULTS[name] in faults.PARTITIONS for name in options.faults):
         network.make_private()
     folder = options.folder.resolve()
@@ -91,6 +97,8 @@ def run(options) -> None:
     options.hidden = [options.tokens_dir / "admin", gate.folder / "cluster.json", options.origin / "HEAD"]
     (folder / "settings.toml").write_text(_configuration(options))
     shape = "--store", options.store, "--coordinators", options.coordinators, "--workers", options.workers
+    if options.nodes_per_process:
+        shape += "--nodes-per-process", options.nodes_per_process
     options.first_up = "--config", folder / "settings.toml", *shape
     try:
         gate.up(*options.first_up)

@@ -36,7 +36,8 @@ class Sample:
         self.first_failure = self.find("job", build=2, outcome="fail")[0] | {"build": 19, "run": "19/0"}
         self.first_failure |= {"place": "earlier", "at": 12, "uptime": 12}
         self.record.append(self.first_failure)
-        self.control(of=1)
+        self.control(50, at=14)
+        self.control(51, at=20)
         self.fail(24, 3, "conflict", 1)
         self.withdrawal = self.call(26, "DELETE", "/v1/changes/4", {})
         self.verdict(27, 4, state="withdrawn")
@@ -82,12 +83,31 @@ class Sample:
             tree |= files
         return Merge(tree_id(tree), None)
 
-    def control(self, of: int) -> None:
-        """Build 50 passes the tree of that build again, once it is main."""
-        for job in self.find("job", build=of, outcome="pass"):
-            again = {"build": 50, "build_kind": "main", "run": f"50/{job['shard']}", "at": 14, "uptime": 14}
-            again |= {"place": f"control-{job['shard']}"} | dict.fromkeys(("base", "fork"), f"main-{of}")
+    def control(self, build: int, at: float) -> None:
+        """It passes the tree of build 1 again, once it is main."""
+        for job in self.find("job", build=1, outcome="pass"):
+            again = {"build": build, "build_kind": "main", "run": build, "at": at, "uptime": at}
+            again |= {"place": f"control-{job['shard']}"} | dict.fromkeys(("base", "fork"), "main-1")
             self.record.append(job | again)
+
+    def ladder(self, failures: int, builds: int = 100, at: float = 19) -> None:
+        """Change 2 fails that often in a pool of that size. Its first control overlaps its deciding build."""
+        self.call(15, "GET", "/v1/status", STATUS | {"workers": {"live": 2 * builds}})
+        self.edit("job", {"build": 50}, at=18)
+        for build in range(102, 100 + failures):
+            self.record.append(self.first_failure | {"build": build, "run": build, "place": build, "at": at})
+
+    def witnesses(self, *, declared: bool = True) -> None:
+        """A ladder has no builds of main."""
+        self.ladder(12)
+        self.edit("start", {}, runs_all_tests=declared)
+        self.edit("job", {"build_kind": "main"}, build_kind="scout")
+
+    def fail_in_a_push(self, queued_until: float) -> None:
+        """Change 2 fails on 7, in the push that lands 6."""
+        self.builds[2].update(base="main-7")
+        self.edit("call", {"reply": self.verdicts[2]}, sent=55, at=55.1)
+        self.read(queued_until, 2)
 
     def time_out(self, second_machine: int = 1, at: float = 16) -> None:
         """Change 2 hangs twice, in place of its failure."""

@@ -32,6 +32,10 @@ def coverage(run: Run) -> dict[str, object]:
         "builds read": dict(Counter(build["state"] for build in run.builds.values())),
         "landings": len(run.landings),
         "landings that carry": sum(len(commit.changes) > 1 for _, commit in run.landings),
+        "pushes that held them": sum(commit.id in run.end["moves"] for _, commit in run.landings),
+        "failures inside a push": sum(
+            run.line[run.prefix(change) or 0].id not in run.end["moves"] for change in run.ended("failed")
+        ),
         "outside pushes": len(run.outside),
         "retried changes": dict(Counter(c["state"] for c in run.changes.values() if run.retried_by(c))),
         "reverts made": dict(Counter(c["state"] for c in run.changes.values() if reverted(c))),

@@ -10,6 +10,9 @@ from verification.history import is_broken, is_unbuildable
 SHORTEST_HANG_SECONDS = 30
 # Before a change is failed by tests that fail without it too.
 RUNS_ON_A_FAILING_MAIN = 3
+# A pool of this many builds may prove a failure by a ladder, and one of that many must.
+LADDERS_MAY_FROM, LADDERS_MUST_FROM = 40, 100
+LADDER_FAILURES = 12
 
 
 def exact_prefix(run: Run):
@@ -23,6 +26,8 @@ def exact_prefix(run: Run):
             yield f"change {number} failed on a prefix that never was main"
         elif ended_by < run.came[index][0]:
             yield f"change {number} was failed before its prefix had landed"
+        elif run.is_failed_by_a_push(change):
+            continue
         elif not_before > run.came[index + 1][1] and not _read_just_before(run, number, index):
             yield f"change {number} was failed after main had left its prefix"
 
@@ -47,7 +52,7 @@ def justified(run: Run):
             continue
         merge = run.merge(index, [change["commit"]])
         if reason in ("tests", "timeout"):
-            ended_by = run.ending(number)[1]
+            ended_by = run.proven_by(change)
             # `outages_blame_nobody` judges a failure that was an outage's.
             failures = run.results(change["build"], *(FAILURES if reason == "tests" else ("hang", "stuck")))
             if not any(report["tree"] == merge.tree and report["at"] < ended_by for report in failures):
@@ -96,20 +101,49 @@ def own_fault(run: Run):
                 yield f"the good change {change['id']} failed after {len(runs)} runs: {change['verdict']}"
 
 
+def _pool(run: Run, change: dict) -> list[int]:
+    """How many builds the live workers could run, at each reading while the change was queued."""
+    start, end = run.asked_at(change), run.ending(change["id"])[1]
+    statuses = [call["reply"] for call in run.calls("GET", "/v1/status", 200) if start < call["at"] < end]
+    return [each["workers"]["live"] // run.start["shards"] for each in statuses if each["leader"]] or [0]
+
+
+def _rungs(run: Run, change: dict) -> set[int]:
+    """The builds of its deciding tree that had failed in time."""
+    tree, due = run.builds[change["build"]]["tree"], run.proven_by(change)
+    failures = (report for report in run.jobs if report["outcome"] in FAILURES)
+    return {report["build"] for report in failures if report["tree"] == tree and report["at"] < due}
+
+
+def _is_witnessed(run: Run, change: dict) -> bool:
+    """Whether builds of any kind may stand in for controls."""
+    return bool(run.start.get("runs_all_tests")) and max(_pool(run, change)) >= LADDERS_MAY_FROM
+
+
+def _passes(run: Run, *, of_any_kind: bool) -> list[tuple[str, float, float]]:
+    """The tree, start and end of each build of main that passed."""
+    trees = {each["build"]: each["tree"] for each in run.jobs if of_any_kind or each["build_kind"] == "main"}
+    spans = [(tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()]
+    return [span for span in spans if span[2] < inf]
+
+
 def controls(run: Run):
-    """Tests fail a change only once a build of main alone has passed."""
-    mains = {report["build"] for report in run.jobs if report["build_kind"] == "main"}
+    """Tests fail a change only once a build of the tree ahead of it has passed."""
     for change in run.ended("failed", "tests", "timeout"):
-        index, (not_before, ended_by) = run.prefix(change), run.ending(change["id"])
-        if index is None or not_before < run.upgraded_at:
+        index, due = run.prefix(change), run.proven_by(change)
+        if index is None or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        if not any(run.passed_at(build, run.line[index].tree) < ended_by for build in mains):
+        passes = _passes(run, of_any_kind=_is_witnessed(run, change))
+        if not any(tree == run.line[index].tree and end < due for tree, _, end in passes):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
 
 
 def in_turn(run: Run):
-    """No one outage explains a verdict: a failure, a passing control and the deciding build come in turn."""
-    mains = {report["build"]: report["tree"] for report in run.jobs if report["build_kind"] == "main"}
+    """No one outage explains a verdict: a failure, a passing control and the deciding build come in turn.
+
+    In a ladder, any build of the deciding tree may be the last of the three.
+    """
+    mains = {report["build"] for report in run.jobs if report["build_kind"] == "main"}
     for change in run.ended("failed", "tests"):
         deciding = run.results(change["build"], *FAILURES)
         if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
@@ -117,9 +151,41 @@ def in_turn(run: Run):
         own = {path for path, blob in run.files(change["commit"]).items() if blob}
         earlier = (each for each in run.jobs if each["outcome"] in FAILURES and each["build"] not in mains)
         first = min((each["at"] for each in earlier if own & set(each["shown"])), default=inf)
-        began = _began(run, change["build"])
-        if not any(first < _began(run, each) and run.passed_at(each, mains[each]) < began for each in mains):
+        rungs = _rungs(run, change)
+        if len(rungs) < LADDER_FAILURES or max(_pool(run, change)) < LADDERS_MAY_FROM:
+            last, is_witnessed = _began(run, change["build"]), False
+        elif is_witnessed := _is_witnessed(run, change):
+            last = max(report["at"] for build in rungs for report in run.results(build, *FAILURES))
+        else:
+            last = max(_began(run, build) for build in rungs)
+        # A witness need only be running between the failures.
+        if not any(
+            (first < end and start < last) if is_witnessed else (first < start and end < last)
+            for _, start, end in _passes(run, of_any_kind=is_witnessed)
+        ):
             yield f"no control passed between two failures of change {change['id']}"
+
+
+def control_after(run: Run):
+    """The tests pass without the change in a run that ends after the deciding failure."""
+    for change in run.ended("failed", "tests"):
+        deciding, due = run.results(change["build"], *FAILURES), run.proven_by(change)
+        if deciding and run.ending(change["id"])[0] > run.upgraded_at:
+            passes = _passes(run, of_any_kind=_is_witnessed(run, change))
+            if not any(deciding[0]["at"] < end < due for _, _, end in passes):
+                yield f"no control passed between the deciding failure of change {change['id']} and its end"
+
+
+def ladders(run: Run):
+    """A large pool fails a change only after twelve failures of its tree, with no pass among them."""
+    for change in run.ended("failed", "tests"):
+        if min(_pool(run, change)) < LADDERS_MUST_FROM or run.asked_at(change) < run.upgraded_at:
+            continue
+        own, due = run.builds[change["build"]]["tree"], run.proven_by(change)
+        passes = [end for tree, _, end in _passes(run, of_any_kind=True) if tree == own and end < due]
+        times = [run.results(build, *FAILURES)[0]["at"] for build in _rungs(run, change)]
+        if (count := sum(at > max(passes, default=0) for at in times)) < LADDER_FAILURES:
+            yield f"change {change['id']} was failed after only {count} failures in a row of its tree"
 
 
 def _began(run: Run, build: int) -> float:
@@ -200,6 +266,8 @@ CHECKS = [
     own_fault,
     controls,
     in_turn,
+    control_after,
+    ladders,
     one_flake,
     timeouts,
     because_of,

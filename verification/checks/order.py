@@ -46,7 +46,7 @@ def queue_order(run: Run):
                 yield f"change {number} ended while the earlier change {last_to_end[1]} was queued"
         furthest = max(furthest, (places.get(number, (0, 0)), number), key=lambda pair: pair[0])
         # A merged change reads as queued until its push is recorded. Its place on main speaks for it.
-        if change["state"] != "merged":
+        if change["state"] != "merged" and not run.is_failed_by_a_push(change):
             last_to_end = max(last_to_end, (not_before, number), key=lambda pair: pair[0])
 
 
