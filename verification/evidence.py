@@ -196,8 +196,11 @@ class Run:
         """Such a failure reads as queued until the push is confirmed, but no longer than its landings do."""
         if self.passed_over_at(change) == inf:
             return False
-        behind = [each for each, _, _ in self.line[self.prefix(change) + 1].changes if each in self.changes]
-        return all(self.ending(change["id"])[0] < self.ending(each)[1] for each in behind)
+        index, queued_at = self.prefix(change) + 1, self.ending(change["id"])[0]
+        tip = min(self.index[each] for each in self.end["moves"] if self.index.get(each, 0) >= index)
+        next_push = min((self.came[i][1] for i, _ in self.landings if i > tip), default=inf)
+        behind = [each for each, i in self.landed.items() if index <= i <= tip and each in self.changes]
+        return queued_at < min([next_push, *(self.ending(each)[1] for each in behind)])
 
     def results(self, build: int, *outcomes: str) -> list[Entry]:
         return [report for report in self.reports.get(build, ()) if report["outcome"] in outcomes]

@@ -66,6 +66,7 @@ class Recorder:
             "branch",
             "selective",
             "runs_all_tests",
+            "named_tests",
         )
         chosen = {name: getattr(self.options, name) for name in settings}
         chosen["min_workers"] = self.options.min_workers or self.options.shards

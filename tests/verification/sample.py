@@ -101,13 +101,23 @@ class Sample:
         """A ladder has no builds of main."""
         self.ladder(12)
         self.edit("start", {}, runs_all_tests=declared)
-        self.edit("job", {"build_kind": "main"}, build_kind="scout")
+        self.edit("job", {"build_kind": "main"}, build_kind="chain")
+
+    def rerun(self, build: int, start: float, end: float) -> None:
+        """That pass took this time."""
+        self.edit("job", {"build": build}, at=end)
+        self.record += [job | {"outcome": "started", "at": start} for job in self.find("job", build=build)]
 
     def fail_in_a_push(self, queued_until: float) -> None:
         """Change 2 fails on 7, in the push that lands 6."""
         self.builds[2].update(base="main-7")
         self.edit("call", {"reply": self.verdicts[2]}, sent=55, at=55.1)
         self.read(queued_until, 2)
+
+    def fail_behind(self, at: float) -> None:
+        """Change 3 fails on the same main as 2, and is first seen so at that time."""
+        self.builds[3].update(base="main-7")
+        self.edit("call", {"reply": self.verdicts[3]}, sent=at, at=at + 0.1)
 
     def time_out(self, second_machine: int = 1, at: float = 16) -> None:
         """Change 2 hangs twice, in place of its failure."""

@@ -276,6 +276,35 @@ LIES = {
         s.witnesses(),
         s.edit("job", {"build": 50}, at=20),
     ),
+    "in_turn: the witness had got past before the outage": lambda s: (s.witnesses(), s.rerun(50, 10, 13)),
+    "in_turn: the witness outlasted the outage": lambda s: (s.witnesses(), s.rerun(50, 18.5, 20.5)),
+    "in_turn: no witness began after the first failure": lambda s: (
+        s.witnesses(),
+        s.record.append(s.first_failure | {"outcome": "started", "at": 10}),
+        s.rerun(50, 11, 13),
+    ),
+    "in_turn: a ladder in a middling pool, for a job that names no tests": lambda s: s.ladder(12, builds=99),
+    "controls: only the pass that landed the change ahead": lambda s: (
+        s.witnesses(),
+        s.edit("job", {"build": 50}, tree="other"),
+        s.edit("job", {"build": 51}, tree="other"),
+    ),
+    "controls: a scout stands in": lambda s: (
+        s.witnesses(),
+        s.edit("job", {"build": 50}, build_kind="scout"),
+        s.edit("job", {"build": 51}, build_kind="scout"),
+    ),
+    "control_after: only a witness passed": lambda s: (s.witnesses(), s.edit("job", {"build": 51}, tree="x")),
+    "ladders: none in a middling pool, for a job that names its tests": lambda s: (
+        s.edit("start", {}, named_tests=True),
+        s.ladder(11, builds=40),
+    ),
+    "exact_prefix: still queued after the next push": lambda s: (
+        s.builds[2].update(base="pushed"),
+        s.edit("call", {"reply": s.verdicts[2]}, sent=55, at=55.1),
+        s.edit("call", {"reply": s.verdicts[7]}, sent=55, at=55.1),
+        s.read(52, 2),
+    ),
     "controls: witnesses for a job that declares nothing": lambda s: s.witnesses(declared=False),
     "controls: only after the push that held the failure": lambda s: (
         s.fail_in_a_push(50.5),
@@ -302,6 +331,7 @@ TRUTHS = {
     "a timeout on two machines": lambda s: s.time_out(),
     "a ladder": lambda s: s.ladder(12),
     "a ladder with witnesses": lambda s: s.witnesses(),
+    "a ladder in a middling pool": lambda s: (s.edit("start", {}, named_tests=True), s.ladder(12, builds=40)),
     "a squash": lambda s: squash(s, sign_offs="ann"),
     "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
     "an outside merge of what has landed": lambda s: s.push.update(merging=["work-1"]),
@@ -359,6 +389,15 @@ def test_a_record_just_within_a_limit_passes_its_check(miss):
     sample = Sample()
     NEAR_MISSES[miss](sample)
     assert not checks.breaches(sample.run())[miss.partition(":")[0]]
+
+
+@pytest.mark.parametrize(("seen_at", "is_early"), [(50.2, True), (50.8, False)])
+def test_no_failure_shows_before_an_earlier_one_in_its_push(seen_at, is_early):
+    sample = Sample()
+    sample.fail_in_a_push(50.5)
+    sample.fail_behind(seen_at)
+    breach = "change 3 ended while the earlier change 2 was queued"
+    assert (breach in checks.breaches(sample.run())["queue_order"]) == is_early
 
 
 def test_every_check_has_a_lie():

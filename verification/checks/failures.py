@@ -10,8 +10,8 @@ from verification.history import is_broken, is_unbuildable
 SHORTEST_HANG_SECONDS = 30
 # Before a change is failed by tests that fail without it too.
 RUNS_ON_A_FAILING_MAIN = 3
-# A pool of this many builds may prove a failure by a ladder, and one of that many must.
-LADDERS_MAY_FROM, LADDERS_MUST_FROM = 40, 100
+# A pool of so many builds proves a failure by a ladder. The second holds if the job names no failed tests.
+LADDERS_FROM, NAMELESS_LADDERS_FROM = 40, 100
 LADDER_FAILURES = 12
 
 
@@ -115,27 +115,61 @@ def _rungs(run: Run, change: dict) -> set[int]:
     return {report["build"] for report in failures if report["tree"] == tree and report["at"] < due}
 
 
+def _ladders_from(run: Run, change: dict) -> int:
+    is_named = run.start.get("named_tests") or change["reason"] == "timeout"
+    return LADDERS_FROM if is_named else NAMELESS_LADDERS_FROM
+
+
 def _is_witnessed(run: Run, change: dict) -> bool:
-    """Whether builds of any kind may stand in for controls."""
-    return bool(run.start.get("runs_all_tests")) and max(_pool(run, change)) >= LADDERS_MAY_FROM
+    """Whether the queue's own builds may serve as controls and witnesses."""
+    return bool(run.start.get("runs_all_tests")) and max(_pool(run, change)) >= _ladders_from(run, change)
 
 
-def _passes(run: Run, *, of_any_kind: bool) -> list[tuple[str, float, float]]:
-    """The tree, start and end of each build of main that passed."""
-    trees = {each["build"]: each["tree"] for each in run.jobs if of_any_kind or each["build_kind"] == "main"}
+def _passes(run: Run, *kinds: str) -> list[tuple[str, float, float]]:
+    """The tree, start and end of each build that passed, of these kinds or of any."""
+    trees = {each["build"]: each["tree"] for each in run.jobs if not kinds or each["build_kind"] in kinds}
     spans = [(tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()]
     return [span for span in spans if span[2] < inf]
 
 
+def _signs(run: Run, change: dict, *outcomes: str) -> list[dict]:
+    """Such reports of jobs that held the change."""
+    own = {path for path, blob in run.files(change["commit"]).items() if blob}
+    reports = (each for each in run.jobs if each["outcome"] in outcomes and each["build_kind"] != "main")
+    return [each for each in reports if own & set(each["shown"])]
+
+
+def _controls(run: Run, change: dict) -> list[tuple[str, float, float]]:
+    """Passes of main, and those of the change ahead that stand in for them and follow a first failure."""
+    index, found = run.prefix(change), _passes(run, "main")
+    if index is not None and _is_witnessed(run, change):
+        first = min((each["at"] for each in _signs(run, change, *FAILURES, "hang", "stuck")), default=inf)
+        found += [
+            each for each in _passes(run, "chain") if each[0] == run.line[index].tree and first < each[1]
+        ]
+    return found
+
+
 def controls(run: Run):
-    """Tests fail a change only once a build of the tree ahead of it has passed."""
+    """Tests fail a change only once a control has passed on the tree ahead of it."""
     for change in run.ended("failed", "tests", "timeout"):
         index, due = run.prefix(change), run.proven_by(change)
         if index is None or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        passes = _passes(run, of_any_kind=_is_witnessed(run, change))
-        if not any(tree == run.line[index].tree and end < due for tree, _, end in passes):
+        if not any(tree == run.line[index].tree and end < due for tree, _, end in _controls(run, change)):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
+
+
+def _has_witnesses(run: Run, signs: list[dict], last: float) -> bool:
+    """One pass ran between two failing builds' starts, and one began between a failure and such a start.
+
+    Trees reach the test system at different times. The first shows that it worked if the change's tree is no
+    slower than theirs, and the second if it is no quicker.
+    """
+    began = min((_began(run, each["build"]) for each in signs), default=inf)
+    failed, passes = min((each["at"] for each in signs), default=inf), _passes(run)
+    has_early = any(began < start and end < last for _, start, end in passes)
+    return has_early and any(failed < start < last for _, start, _ in passes)
 
 
 def in_turn(run: Run):
@@ -143,26 +177,17 @@ def in_turn(run: Run):
 
     In a ladder, any build of the deciding tree may be the last of the three.
     """
-    mains = {report["build"] for report in run.jobs if report["build_kind"] == "main"}
     for change in run.ended("failed", "tests"):
         deciding = run.results(change["build"], *FAILURES)
         if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        own = {path for path, blob in run.files(change["commit"]).items() if blob}
-        earlier = (each for each in run.jobs if each["outcome"] in FAILURES and each["build"] not in mains)
-        first = min((each["at"] for each in earlier if own & set(each["shown"])), default=inf)
-        rungs = _rungs(run, change)
-        if len(rungs) < LADDER_FAILURES or max(_pool(run, change)) < LADDERS_MAY_FROM:
-            last, is_witnessed = _began(run, change["build"]), False
-        elif is_witnessed := _is_witnessed(run, change):
-            last = max(report["at"] for build in rungs for report in run.results(build, *FAILURES))
-        else:
-            last = max(_began(run, build) for build in rungs)
-        # A witness need only be running between the failures.
-        if not any(
-            (first < end and start < last) if is_witnessed else (first < start and end < last)
-            for _, start, end in _passes(run, of_any_kind=is_witnessed)
-        ):
+        signs, rungs = _signs(run, change, *FAILURES), _rungs(run, change)
+        is_ladder = len(rungs) >= LADDER_FAILURES and max(_pool(run, change)) >= _ladders_from(run, change)
+        first = min((each["at"] for each in signs), default=inf)
+        last = max(_began(run, build) for build in (rungs if is_ladder else [change["build"]]))
+        if is_ladder and _is_witnessed(run, change) and _has_witnesses(run, signs, last):
+            continue
+        if not any(first < start and end < last for _, start, end in _passes(run, "main")):
             yield f"no control passed between two failures of change {change['id']}"
 
 
@@ -170,19 +195,22 @@ def control_after(run: Run):
     """The tests pass without the change in a run that ends after the deciding failure."""
     for change in run.ended("failed", "tests"):
         deciding, due = run.results(change["build"], *FAILURES), run.proven_by(change)
-        if deciding and run.ending(change["id"])[0] > run.upgraded_at:
-            passes = _passes(run, of_any_kind=_is_witnessed(run, change))
-            if not any(deciding[0]["at"] < end < due for _, _, end in passes):
-                yield f"no control passed between the deciding failure of change {change['id']} and its end"
+        if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
+            continue
+        if not any(deciding[0]["at"] < end < due for _, _, end in _controls(run, change)):
+            yield f"no control passed between the deciding failure of change {change['id']} and its end"
 
 
 def ladders(run: Run):
-    """A large pool fails a change only after twelve failures of its tree, with no pass among them."""
+    """A large pool fails a change only after twelve failures of its tree, with no pass among them.
+
+    The gate may overrule a pass, but this job's defects fail every time.
+    """
     for change in run.ended("failed", "tests"):
-        if min(_pool(run, change)) < LADDERS_MUST_FROM or run.asked_at(change) < run.upgraded_at:
+        if min(_pool(run, change)) < _ladders_from(run, change) or run.asked_at(change) < run.upgraded_at:
             continue
         own, due = run.builds[change["build"]]["tree"], run.proven_by(change)
-        passes = [end for tree, _, end in _passes(run, of_any_kind=True) if tree == own and end < due]
+        passes = [end for tree, _, end in _passes(run) if tree == own and end < due]
         times = [run.results(build, *FAILURES)[0]["at"] for build in _rungs(run, change)]
         if (count := sum(at > max(passes, default=0) for at in times)) < LADDER_FAILURES:
             yield f"change {change['id']} was failed after only {count} failures in a row of its tree"

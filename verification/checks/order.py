@@ -34,7 +34,7 @@ def queue_order(run: Run):
     places, promoted = _places(run), {}
     for call in run.promotes:
         promoted = dict.fromkeys(run.promoted(call), call["sent"]) | promoted
-    furthest, last_to_end = ((0, 0), None), (0, None)
+    furthest, last_to_end, last_in_a_push = ((0, 0), None), (0, None), (0, None)
     for change in sorted(run.changes.values(), key=lambda change: change["seq"]):
         number, (not_before, ended_by) = change["id"], run.ending(change["id"])
         if number in run.landed:
@@ -44,9 +44,14 @@ def queue_order(run: Run):
                 yield f"change {number} ended on main ahead of the earlier change {furthest[1]}"
             if ended_by < last_to_end[0]:
                 yield f"change {number} ended while the earlier change {last_to_end[1]} was queued"
+            elif run.ending(number)[1] < last_in_a_push[0]:
+                yield f"change {number} ended while the earlier change {last_in_a_push[1]} was queued"
         furthest = max(furthest, (places.get(number, (0, 0)), number), key=lambda pair: pair[0])
+        # Main may move first, but no later change may read as ended.
+        if run.is_failed_by_a_push(change):
+            last_in_a_push = max(last_in_a_push, (not_before, number), key=lambda pair: pair[0])
         # A merged change reads as queued until its push is recorded. Its place on main speaks for it.
-        if change["state"] != "merged" and not run.is_failed_by_a_push(change):
+        elif change["state"] != "merged":
             last_to_end = max(last_to_end, (not_before, number), key=lambda pair: pair[0])
 
 
