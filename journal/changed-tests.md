@@ -389,3 +389,22 @@ No check of lost data or of an untested landing is weaker, and no test that an o
 ### As strict
 
 The fake CI, the mapped edit, the messes of a checkout and the day that fails and then hangs are stricter. The false pass under `links_per_run` went with that setting. The rest are renames, rigs, and mutations that follow their code.
+
+## The outside checker's ladders and shared pushes
+
+An independent, model-run tester, who wrote neither the gate nor that change, reviewed the four checks in `verification/` that were loosened for 0.5.0. It read the promises and the proof's source, and doctored ten records. All ten passed the check that should have caught them.
+They are now in `tests/verification/test_mutations.py`.
+
+| Check | What passed it | Now |
+| --- | --- | --- |
+| `in_turn` | Under `runs_all_tests`, a verdict that one outage explains. Any pass that overlapped the failures was a witness, even one that had got by before the outage, or got there after it. | One pass must run between the starts of two failing builds, and one must begin between a failure and the later start. |
+| `in_turn` | A ladder's order in a pool of 40 to 99 builds whose job names no tests, where the promise is runs in turn | The record says whether the job names tests. `ladders` uses that too, so it now also holds from 40 builds. |
+| `controls` | Under `runs_all_tests`, no control at all, since the old pass that had landed the change ahead counted. So did a scout. | Only a chain build that began after a first failure stands in. The new `control_after` took a pass of any tree, and now follows the same rule. |
+| `exact_prefix` | A failure that still read as queued after the next push, if nobody had read the landings of its own | The next push ends the allowance. |
+| `queue_order` | A later failure that showed while an earlier one in its push read as queued | No later change may read as ended by then. |
+
+Two allowances were kept. Any rung may be a ladder's later failure, since a whole control still lies between two failures. A failure at the head may read as queued until the next push is confirmed, since the API shows no ending before the origin has it.
+No check looks at sentries, or at the margin of a fifth of a run between starts.
+
+The reviewer also loosened one check. `whole_diff` reported a child that undid its parent under `runs_all_tests`, where the manual promises a real base and no wider diff. It now skips such a job, and `job_base` refuses any made base for it.
+The reviewer's own edits have had no review.

@@ -243,6 +243,10 @@ LIES = {
     ),
     "job_base: a chain build on a base that the gate made": lambda s: made_base(s, 6),
     "job_base: a made base before anything has failed": lambda s: control(s, "scout", beside=1),
+    "job_base: a made base for a job that runs every test": lambda s: (
+        s.edit("start", {}, runs_all_tests=True),
+        control(s, "main"),
+    ),
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
     "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
@@ -360,6 +364,10 @@ NEAR_MISSES = {
         s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "exact_prefix: queued until its push is confirmed": lambda s: s.fail_in_a_push(50.5),
+    "whole_diff: the job runs every test": lambda s: (
+        s.edit("start", {}, runs_all_tests=True),
+        s.edit("job", {"build": 6}, shown=[]),
+    ),
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
     "retries: the withdrawn parent was named": lambda s: retried_child(s, named=[4, 6]),
     "failures_bind: that test passes on what landed": lambda s: void_failure(s, {}),

@@ -123,6 +123,8 @@ def _is_made(report: dict, index: int | None) -> bool:
 
 
 def _may_be_made(run: Run, kind: str, build: dict | None, began: float, first_failure: float) -> bool:
+    if run.start.get("runs_all_tests"):
+        return False
     if kind != "chain":
         return kind == "main" or began > first_failure
     if build and _hides_a_path(run, build):

@@ -118,8 +118,11 @@ def same_tests(run: Run):
 
 
 def whole_diff(run: Run):
-    """The diff of a pass that lands shows each file of its changes, even one that another of them undoes."""
-    for index, commit in run.landings:
+    """The diff of a pass that lands shows each file of its changes, even one that another of them undoes.
+
+    A job that runs every test is promised a real base instead, which `job_base` asks for.
+    """
+    for index, commit in () if run.start.get("runs_all_tests") else run.landings:
         before = run.brought(index - 1)
         own = {path for _, each, _ in commit.changes for path in _own_files(run.files(each, without=before))}
         for report in run.results(commit.build, "pass"):
