@@ -129,7 +129,7 @@ LISTED = {
     "core/gate.py": [
         ("a move of main is noticed", "if commit != state.main:", "if not state.main:"),
         ("main is not judged during a push", "if state.landing is not None:", "if False:"),
-        ("changed jobs void builds", "if not self._is_configured():", "if not state.job:"),
+        ("changed jobs void builds", "if not self._is_configured():", "if not self.state.job:"),
         ("a shard has its own worker", "len(workers) == len(seats)", "len(seats)"),
         ("the first placement wins", 'build.state == "waiting" and len(', "len("),
         ("an ended build does not start", "not build.live or not build.attempt", "not build.attempt"),

@@ -65,7 +65,7 @@ LISTED = {
         ("the cache is read-only", "Access.READ, shared", "Access.WRITE, shared"),
         ("the gate's code is read-only", ", Path(tollgate.__file__).parent]", "]"),
         ("a job changes only a copy of its programs", " | programs.installed", ""),
-        ("and of its home", "give_own_home(mounts, self.user)", "pass"),
+        ("and of its home", "give_own_home(mounts, self.user)", "[]"),
         ("and of what links lead to", "mounts.guard(programs.linked)", "pass"),
         ("links stay as they are", "mounts.fix_links(programs.links)", "pass"),
         ("control groups are read-only", 'Path("/sys/fs/cgroup"), ', ""),

@@ -14,3 +14,6 @@ class Mutation(NamedTuple):
 
     def matches(self) -> bool:
         return (SOURCE / self.file).read_text().count(self.code) == 1
+
+    def applied(self) -> str:
+        return (SOURCE / self.file).read_text().replace(self.code, self.without)

@@ -32,7 +32,7 @@ LISTED = {
         ("a failure is checked against the term", "(TERM, current) != _fence(term)", "False"),
         ("a failure is checked against the store", "self._identity not in (None, identity)", "False"),
         ("another store is refused", "self._identity not in (None, row)", "False"),
-        ("another store's snapshot is refused", "            self._require_same_store(identity)\n", ""),
+        ("another store's snapshot is refused", "self._require_same_store(identity)", "pass"),
         ("an archive write needs the serial", "expect=[(SERIAL, self._serial)]", "expect=[]"),
         ("a refused archive write is repeated", "self._serial == serial", "True"),
         (
