@@ -1,6 +1,7 @@
 """What may happen between a pass and its record as merged."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
@@ -55,6 +56,28 @@ async def test_a_change_that_is_withdrawn_while_its_content_is_confirmed_is_not_
     later = await site.approve(site.host.change("B"))
     assert (await site.verdict(later.id)).state == "merged"
     assert leader.checkpoints.done["push main"] == 1
+    await site.check()
+
+
+async def test_nor_is_one_that_is_withdrawn_just_before_the_forge_clears_it(site, monkeypatch):
+    asked, answered = asyncio.Event(), asyncio.Event()
+
+    async def slow_forge(changes):
+        asked.set()
+        return await answered.wait()
+
+    leader = await site.elect()
+    leader.leader._lander._may_land, origin = slow_forge, leader.leader._lander._origin
+    monkeypatch.setattr(origin, "land", Mock(wraps=origin.land))
+    change = await site.approve(site.host.change("A"))
+    await until(asked.is_set)
+    withdrawal = asyncio.create_task(leader.service.withdraw(change.id))
+    await until(lambda: leader.leader.engine.state.changes[change.id].state == "withdrawn")
+    answered.set()
+    await withdrawal
+    later = await site.approve(site.host.change("B"))
+    assert (await site.verdict(later.id)).state == "merged"
+    assert origin.land.call_count == 1
     await site.check()
 
 

@@ -151,7 +151,7 @@ LISTED = (
         "a landing that was called off while the forge was asked is not pushed",
         "        return landing == self._state.landing\n\n    async def _steps",
         "        return may_land\n\n    async def _steps",
-        f"{CLEARANCE}a_withdrawal_is_taken_while_the_forge_is_being_asked",
+        "tests/coordinator/test_landing.py",
     ),
     (
         "forge/clearance.py",

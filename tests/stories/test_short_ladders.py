@@ -141,6 +141,16 @@ def test_a_whole_build_must_fail_that_very_test(gate):
     assert not is_ever_proven(gate, within=FAILS_AT + 3 * SHORT_RUN)
 
 
+def test_nor_does_the_verdict_cite_a_whole_build_that_failed_another(gate):
+    other = gate.starts("B")
+    gate.name_of = lambda build, test: "another" if build is other else test
+    gate.accuses("B")
+    gate.until(lambda: is_proven(gate))
+    state, suspect = gate.world.state, gate.tree("B")
+    failed = [other, *gate.planner.failures(suspect)]
+    assert ShortTrial(state, suspect, failed).proof().deciding.told_of("B")
+
+
 @pytest.mark.parametrize("struck", [1, 3], ids=["one flake", "one outage"])
 def test_a_change_that_only_makes_a_test_need_others_is_not_failed_by(gate, struck):
     unlucky = [gate.starts("B") for _ in range(struck)]

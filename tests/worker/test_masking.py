@@ -13,7 +13,7 @@ from tollgate.worker.job_log import JobLog
 from tollgate.worker.masking import MOST_SECRETS, Mask
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
-SECRETS = ["made-up-token", "two words", "two words more", "test-secret"]
+SECRETS = ["made-up-token", "two words", "two words more", "test-secret", "/ends+as+it+begins/"]
 
 
 def masked(chunks, secrets=SECRETS):
@@ -27,6 +27,7 @@ def masked(chunks, secrets=SECRETS):
         (b"Bearer made-up-token\n", b"Bearer ***\n"),
         (b"mmade-made-up-token, two words", b"mmade-***, ***"),
         (b"two words more, test-secret", b"***, ***"),
+        (b"got /ends+as+it+begins/ here", b"got *** here"),
         (
             b"+ x\n++ export NPM_TOKEN=from-a-file\nit is from-a-file",
             b"+ x\n++ export NPM_TOKEN=***\nit is ***",
