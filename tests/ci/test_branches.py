@@ -213,6 +213,7 @@ async def test_a_dry_run_touches_no_branch_and_says_why(site, ci):
     await site.approve(site.host.change("a"))
     await site.current.checkpoints.lander_has_had_its_turn()
     assert "a dry run pushes nothing" in str(site.current.leader.condition.notices())
+    assert not site.current.leader.pool.live
     assert site.host.refs(FOLDER) == [live]
 
 

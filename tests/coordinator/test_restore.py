@@ -231,6 +231,24 @@ async def test_a_withdrawal_is_not_acknowledged_while_the_origin_is_down(site, m
     assert (await site.change(change.id)).state == "withdrawn"
 
 
+async def test_an_older_copy_does_not_answer_though_the_origin_goes_down_as_it_catches_up(site):
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    await take_backup(site)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await site.elect()
+    await site.change(change.id)
+    leader = await go_back_to_backup(site, trap := Trap("before push fence", alone=True))
+    await until(lambda: trap.sprung)
+    away = site.host.path.rename(site.folder / "away")
+    trap.go_on.set()
+    await until(lambda: leader.leader.engine.view.pauses.find("origin"))
+    assert not leader.leader._takeover.may_answer
+    away.rename(site.host.path)
+    assert (await site.change(change.id)).state == "withdrawn"
+
+
 async def test_a_withdrawal_whose_pin_and_leader_are_gone_is_saved_before_it_is_acknowledged(site):
     leader = await site.elect()
     site.farm.held = True

@@ -1,5 +1,6 @@
 """Setting up on a real Gitea, the rules that only it has, and where it does what one would not expect."""
 
+import asyncio
 import copy
 from datetime import timedelta
 
@@ -417,6 +418,21 @@ async def test_a_listing_gives_no_head_for_one_that_is_closed(gitea_team, tmp_pa
     async with client_session() as session:
         listing = await forge_of(gitea_team, tmp_path, session).updated(0)
     assert listing.heads == {closed.number: "", still_open.number: still_open.commit}
+
+
+async def test_a_listing_marks_one_that_left_its_head_and_came_back(gitea_team, tmp_path):
+    pull = gitea_team.open("returning")
+    async with client_session() as session:
+        forge = forge_of(gitea_team, tmp_path, session)
+        mark = (await forge.updated(0)).detours.get(pull.number)
+        assert mark is not None
+        first = pull.commit
+        seconds_pass(1)
+        pull.push({"dropped": "1"}, on=first)
+        gitea_team.project.git("push", "--force", "origin", f"{first}:refs/heads/returning")
+        async with asyncio.timeout(60):
+            while (await forge.updated(0)).detours[pull.number] == mark:
+                await asyncio.sleep(0.2)
 
 
 async def test_a_close_between_two_pages_hides_no_open_pull_request(gitea_team, tmp_path, monkeypatch):

@@ -392,6 +392,15 @@ def test_a_cancel_withdraws_what_a_token_queued_and_not_what_an_admin_did(world)
     assert "only `tollgate withdraw 2` ends" in free.comments[-1]
 
 
+def test_a_request_from_before_an_unseen_change_queues_nothing(world):
+    pull = waiting(world)
+    world.miss_a_change_of(pull)
+    world.require()
+    assert not pull.states
+    pull.say("/merge")
+    assert pull.states == ["queued"]
+
+
 def test_after_an_outage_a_command_on_a_twin_is_an_answer(world):
     twin = world.open((pull := queued(world)).head)
     twin.review()

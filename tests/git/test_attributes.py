@@ -121,6 +121,15 @@ async def test_a_merged_file_is_not_reused_behind_a_change_that_forbids_the_merg
     assert await leader.merger.merge(locked, second, host.first) == Conflicted(("src/lines.txt",))
 
 
+async def test_nor_is_the_git_that_followed_a_move_under_other_attributes(host, leader):
+    first, second = edits(host, host.first)
+    moved = host.commit(second, {}, extra='R "src/lines.txt" "src/moved.txt"\n')
+    free = await leader.merged(host.first, first, host.first)
+    locked = await leader.merged(free, host.commit(host.first, {".gitattributes": "* -merge\n"}), host.first)
+    await leader.merged(free, moved, host.first)
+    assert await leader.merger.merge(locked, moved, host.first) == Conflicted(("src/moved.txt",))
+
+
 async def test_a_merged_file_is_not_reused_at_another_path(host, leader):
     main = host.commit(host.first, {"src/deps.lock": LINES, ".gitattributes": "*.lock merge=binary\n"})
     first, second = edits(host, main)

@@ -46,6 +46,19 @@ async def test_a_chain_made_at_once_is_that_made_singly_and_only_its_end_is_save
     assert [each.future.tree for each in plans] == await singly(leader, root, commits)
 
 
+async def test_a_chain_goes_on_from_a_directory_that_was_replaced_whole(host, leader, root):
+    landing = [host.change(name) for name in "ab"]
+    await leader.merger.make(await planned(leader, root, landing), [])
+    main = await leader.land(*landing)
+    later = [host.change(name, main.commit) for name in "cd"]
+    await leader.mirror.require(later)
+    plans = await planned(leader, root, landing)
+    for commit in later:
+        plans.append(await leader.merger.plan(plans[-1].future, commit, main.history))
+    await leader.merger.make(plans, plans[-1:])
+    assert plans[-1].future.tree == host.git("merge-tree", *later)
+
+
 async def test_a_chain_stops_at_a_conflict_with_the_last_future_saved(host, leader, root):
     commits = [edit(host, 3), host.change("a"), edit(host, 3, "other"), host.change("b")]
     await leader.merger.make(plans := await planned(leader, root, commits), plans[-1:])

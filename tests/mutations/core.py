@@ -118,8 +118,6 @@ LISTED = {
         ("a key is taken once", "if key in state.keys:", "if False:"),
         ("a key names one commit", "if change.commit != commit:", "if False:"),
         ("a commit inside a queued change is refused", "if bringing := ", "if bringing := [] and "),
-        ("a repeat can't drop its condition", "if parent and parent.state", "if False and parent.state"),
-        ("a doomed change brings nothing", "if may_land.issuperset(change.needs):", "if True:"),
         ("a contained change is a parent", "for commit in approval.covers}", "for commit in ()}"),
         ("no withdrawal during its push", "if landing and change.id in", "if False and change.id in"),
         ("no promotion during a push", "if self._state.landing:", "if False:"),
@@ -265,4 +263,11 @@ MUTATIONS = {
         *requirements("core/rules.py"),
         *(Mutation(file, *row) for file, rows in LISTED.items() for row in rows),
     )
+}
+ADMISSION = (
+    ("a repeat can't drop its condition", "if parent and parent.state", "if False and parent.state"),
+    ("a doomed change brings nothing", "if may_land.issuperset(change.needs):", "if True:"),
+)
+MUTATIONS |= {
+    Mutation("core/requests.py", *row): ["tests/coordinator/test_what_is_approved.py"] for row in ADMISSION
 }

@@ -501,7 +501,7 @@ LISTED = (
         "one that came back to a known head is read too",
         "mark != self._detours.get(number)",
         "False",
-        f"{STACKS}a_head_is_found_though_the_bottom_went_back_to_one_that_was_known[gitea]",
+        CLAIMS,
     ),
     (
         "forge/claims.py",
@@ -628,7 +628,7 @@ LISTED = (
         "any change may be a detour",
         "{number: (at, at < since) for number, at in dates.items()}",
         "{}",
-        f"{STACKS}a_head_is_found_though_the_bottom_went_back_to_one_that_was_known[gitea]",
+        f"{WAYS}a_listing_marks_one_that_left_its_head_and_came_back",
     ),
     (
         "forge/claims.py",
@@ -824,7 +824,7 @@ LISTED = (
         "a request from before an unseen change queues nothing",
         "return Judged(judged.pull, replace(ruling, pending=ASK_AGAIN))",
         "pass",
-        f"{BLIND}a_cancel_that_comes_and_goes_while_the_gate_is_down_lands_nothing_unasked[gitea]",
+        REQUESTS,
     ),
     (
         "forge/eligibility.py",

@@ -12,9 +12,6 @@ LISTED = {
         ("a third turn follows a silence", ", not has_third_turn", ", 0"),
         ("a silence lasts until the timeout", " and is_unbroken", ""),
     ],
-    ("core/verdicts/ladder.py", "tests/lab/test_verdicts.py"): [
-        ("a witness did not overtake the first failure", " or self._has_overtaken_first(early)", ""),
-    ],
     ("core/verdicts/ladder.py", SHARED): [
         ("bare main is no late witness", " and not witness.of_main", ""),
     ],
@@ -40,6 +37,7 @@ LISTED = {
         ("a red main excuses what fails as it does", " or any(map(ladder.told_by, tests))", ""),
     ],
     ("core/verdicts/ladder.py", RULES): [
+        ("a witness did not overtake the first failure", " or self._has_overtaken_first(early)", ""),
         ("it takes twelve failures", "len(self.failures) >= self.failures_needed", "self.failures"),
         ("a failed control calls for more", " + MORE_PER_FAILED_CONTROL * failed", ""),
         (
@@ -101,6 +99,8 @@ LISTED = {
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "= not ladder.setback and (", "= ladder.is_open and ("),
+    ],
+    ("core/verdicts/ladder_planner.py", RULES): [
         ("a new ladder counts against the budget", "builds else FAILURES", "builds else 0"),
     ],
     ("core/verdicts/proof.py", SHORT): [

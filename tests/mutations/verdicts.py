@@ -16,8 +16,8 @@ LISTED = {
         ("a landing shows all that its changes touch", "if self._merger.has(each.commit):", "if False:"),
         (
             "a change is compared anew once main has part of it",
-            "each.commit, each.times_reached)",
-            "each.commit, 0)",
+            "change.commit, change.times_reached)",
+            "change.commit, 0)",
         ),
     ],
     ("coordinator/restore/lost_diffs.py", "tests/coordinator/test_restored_verdicts.py"): [

@@ -133,12 +133,15 @@ def test_a_worker_that_restarts_on_another_cell_is_taken_up_once_its_old_link_en
 
 
 @pytest.mark.parametrize("comes_back", [True, False])
-def test_a_namesake_waits_while_a_busy_worker_looks_for_another_cell(comes_back):
+@pytest.mark.parametrize("reports_again", [False, True])
+def test_a_namesake_waits_while_a_busy_worker_looks_for_another_cell(comes_back, reports_again):
     world = World(shards=1)
     world.dispatch(1)
     name = world.worker(1)
-    world.reconciler.heard("c2", replace(world.reports[name], boot="2", held=None))
+    world.reconciler.heard("c2", namesake := replace(world.reports[name], boot="2", held=None))
     world.reconciler.cut("c1")
+    if reports_again:
+        world.reconciler.heard("c2", namesake)
     world.wait(LEASE / 2)
     assert not world.heard.lost
     if comes_back:

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.stories.test_proposals import withdraw_the_rest
+from tollgate.core.diffs.debts import TRIES_BEFORE_WIDENING, to_land
 from tollgate.core.model import shows_all
 from tollgate.core.verdicts.control_planner import RETRY_SECONDS
 
@@ -64,6 +65,16 @@ def test_a_change_that_breaks_the_tests_of_borrowed_files_fails_with_every_file_
 def test_a_change_that_breaks_its_own_tests_fails_though_main_fails_the_borrowed_ones(gate):
     play(gate, lambda build, diff, _: build.kind != "main" or "A" in diff)
     assert gate.change("C").state == "failed" and not deciding(gate).also
+
+
+def test_a_change_that_has_not_passed_by_itself_gets_no_wider_diff(gate):
+    state = gate.world.state
+    tree = gate.planner.extend(state.root, gate.change("C"))
+    for _ in range(TRIES_BEFORE_WIDENING):
+        build = gate.planner.start(tree, "chain", 0, "the story says so")
+        gate.settle()
+        gate.shard_ends(gate.workers.history[build.id][0], 0, "failed")
+    assert not any(span.is_last_landings for span in to_land(state, tree))
 
 
 def test_if_main_fails_the_borrowed_tests_the_gate_pauses_until_they_pass(gate):

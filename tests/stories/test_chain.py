@@ -291,6 +291,18 @@ def test_a_new_leader_finishes_the_running_builds(begin, policy):
     assert len(gate.builds("A")) == 1
 
 
+def test_a_new_leader_ends_a_build_whose_last_result_alone_was_stored(gate):
+    gate.approve("A")
+    *others, last = (run := gate.run("A")).shards
+    for shard in others:
+        gate.shard_ends(run, shard, "passed")
+    gate.world.report_result(run, run.end(last, "passed", 1))
+    gate.world.step(keep=lambda _: 1)
+    assert not gate.records(r.Landed)
+    gate.fail_over()
+    gate.expect(merged="A")
+
+
 def test_a_refused_push_is_no_test_failure(gate):
     gate.origin.refuses = {"*"}
     gate.approve("A")

@@ -36,6 +36,16 @@ def test_a_void_build_that_is_yet_to_be_cancelled_takes_no_result(voided):
     assert [(each.state, each.results) for each in voided.builds("ABCDEF")] == [("cancelled", [])]
 
 
+def test_a_change_is_not_archived_before_its_builds_are_cancelled(gate, monkeypatch):
+    monkeypatch.setattr(ledger, "CANCELLED_AT_ONCE", 0)
+    gate.approve("A")
+    gate.world.withdraw(gate.ids["A"])
+    assert gate.builds("A")[0].live and not gate.world.gate.archivable(10).changes
+    monkeypatch.undo()
+    gate.settle()
+    assert gate.world.gate.archivable(10).changes == (gate.ids["A"],)
+
+
 def test_a_new_leader_cancels_the_rest(voided):
     voided.world.step()
     voided.fail_over()

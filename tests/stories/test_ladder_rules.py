@@ -3,11 +3,12 @@
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from tests.stories.timed import FAILS_AT, HUNG_AT, LARGE, RUN, SMALL, TICK, TimedStory
 from tollgate.core import records as r
 from tollgate.core.diffs import bases
-from tollgate.core.model import HUNG, Symptom
+from tollgate.core.model import HUNG, Base, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts import ladder_trial, watch
 from tollgate.core.verdicts.ladder_planner import Lead
@@ -194,6 +195,16 @@ def test_a_failure_of_a_tree_without_the_change_opens_nothing(gate):
     assert gate.ladder("B") is None
 
 
+def test_a_ladder_that_has_no_builds_yet_counts_against_the_budget(gate):
+    """Or else all suspects of one moment would get a ladder."""
+    scout = gate.starts("B", "scout")
+    gate.until(lambda: scout.told_of("B"))
+    ladders, suspect = gate.planner.ladders, gate.tree("B")
+    ladders.open(suspect, [Lead(scout, "B")], 0, Base(scout.base_depth, scout.base))
+    assert not gate.ladder("B").builds
+    assert ladders._holdings() == [(suspect.depth, FAILURES)]
+
+
 def test_a_build_that_has_not_failed_opens_nothing(gate):
     gate.planner.suspect(gate.tree("B"), 0, leads=[Lead(gate.starts("B", "scout"), "B")])
     assert gate.ladder("B") is None
@@ -338,6 +349,34 @@ def test_the_second_failure_begins_well_after_a_control_that_began_late(begin):
     verdict, builds = reject(gate), gate.world.state.builds
     assert ladder.cited.witnesses
     assert builds[verdict.second_failure].started_at >= builds[verdict.control].started_at + MARGIN
+
+
+def witnessed(begin):
+    """A story whose ladder is complete, with the control and the second failure that it cites."""
+    gate = begin(runs_all_tests=True)
+    gate.approve("C", "D")
+    gate.each_tick = lambda: gate.age in (EARLY, LATE) and gate.starts("C" if gate.age == EARLY else "D")
+    ladder = gate.accuses("B")
+    gate.until(lambda: ladder.cited)
+    return gate, gate.world.state.builds[ladder.cited.control], gate.world.state.builds[ladder.cited.second]
+
+
+def test_a_witness_that_got_by_before_the_first_failure_shows_nothing(begin):
+    """That failure may have straggled, and met an outage that began later."""
+    gate, control, second = witnessed(begin)
+    ladder = gate.ladder("B")
+    assert seen(gate)._witnesses(control, second)
+    straggling = tuple(replace(each, seconds=RUN) for each in ladder.setup.firsts)
+    with patch.object(ladder, "setup", replace(ladder.setup, firsts=straggling)):
+        assert not seen(gate)._witnesses(control, second)
+
+
+def test_a_second_failure_that_began_too_soon_has_no_witnesses(begin):
+    """The planner starts none so soon, but the rule must be enough by itself."""
+    gate, control, second = witnessed(begin)
+    for apart in (MARGIN - TICK, MARGIN):
+        witnesses = seen(gate)._witnesses(control, replace(second, started_at=control.started_at + apart))
+        assert bool(witnesses) == (apart == MARGIN)
 
 
 # The verdict.

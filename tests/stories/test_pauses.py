@@ -129,6 +129,7 @@ def test_with_one_machine_a_timeout_need_not_repeat_elsewhere(begin):
     gate = begin(machines=1)
     gate.approve("A")
     gate.hangs("A")
+    assert not gate.planner.failures(gate.world.state.candidates[gate.builds("A")[0].candidate])
     assert gate.running == ["-A", "A"]
     gate.is_convicted("A", hangs=True)
     gate.expect(failed="A")

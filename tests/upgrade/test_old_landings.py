@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import math
 import zlib
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from tests.coordinator.rig import PATIENCE_SECONDS
 from tests.coordinator.test_what_is_approved import push
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import outbox
+from tollgate.coordinator.restore.lost_diffs import first_id_since_upgrade
 from tollgate.coordinator.storage import snapshots
 from tollgate.core.model import Approval
 
@@ -110,3 +113,9 @@ async def test_one_from_before_the_upgrade_does_not_get_a_landed_commit_back(sit
     await site.approve(host.change("After the upgrade"))
     await catch_up_from(site, backup)
     assert shared not in (await site.change(second.id)).covers
+
+
+@pytest.mark.parametrize(("title_given", "first"), [(None, math.inf), (False, 2)])
+def test_only_an_approval_of_this_release_dates_the_upgrade(title_given, first):
+    queued = Mock(Approval, id=2, title_given=title_given)
+    assert first_id_since_upgrade([], [queued]) == first

@@ -153,6 +153,18 @@ async def test_files_follow_a_change_of_attributes(machine):
     assert (machine.workdir / "README").read_bytes() == b"hello\n"
 
 
+@pytest.mark.parametrize("edit", ["--skip-worktree", "--assume-unchanged", "--force-remove"])
+async def test_an_index_that_a_job_has_edited_is_not_used(machine, edit):
+    await machine.build(commit := machine.host.change("a"))
+    mess = (
+        f"cp .git/index ../i; GIT_INDEX_FILE=$PWD/../i git update-index {edit} README; cat ../i > .git/index"
+    )
+    subprocess.run(mess, shell=True, cwd=machine.workdir, check=True)  # noqa: ASYNC221
+    machine.require_exactly(await machine.build(commit))
+    listed = subprocess.check_output(["git", "ls-files", "-v", "README"], cwd=machine.workdir)  # noqa: ASYNC221
+    assert listed == b"H README\n"
+
+
 async def test_a_file_of_the_last_tree_goes_though_the_index_has_forgotten_it(machine):
     host = machine.host
     await machine.build(host.commit(host.first, {"old": "x"}))

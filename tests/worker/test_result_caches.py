@@ -91,9 +91,10 @@ async def test_also_with_a_cache_that_the_worker_names(tmp_path, home, module, i
     await assert_only_main_sees_an_outage(tmp_path, "cd a; go test ./...", isolation)
 
 
-async def test_or_that_an_isolated_job_names(tmp_path, home, module):
+@pytest.mark.parametrize("output", ["", ">log || ! cat log"], ids=["shown", "hidden"])
+async def test_or_that_an_isolated_job_names(tmp_path, home, module, output):
     (home / ".cache/go-build").rename(tmp_path / "elsewhere")
-    (tmp_path / "outside.sh").write_text("cd a; GOCACHE=$OUTSIDE/elsewhere go test ./...")
+    (tmp_path / "outside.sh").write_text(f"cd a; GOCACHE=$OUTSIDE/elsewhere go test ./... {output}")
     await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation())
 
 
