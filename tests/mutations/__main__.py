@@ -1,48 +1,68 @@
 """Removes each safety check in turn from a copy of the source, and prints the tests that notice.
 
 `python -m tests.mutations` exits 1 if a removal goes unnoticed, or if a check can't be found.
+The test that noticed last time runs first, since whole suites for every check would take many hours.
 """
 
+import compileall
 import os
 import re
 import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import cache
 from pathlib import Path
 
 import click
 
 from tests.forge.github import schemas
+from tests.mutations import witnesses
 from tests.mutations.catalog import MUTATIONS
 from tests.mutations.mutation import Mutation
 
 ROOT = Path(__file__).parents[2]
 CACHES = shutil.ignore_patterns("__pycache__")
+NO_SUCH_TEST = 4
 
 
-def first_failure(copy: Path, suite: str) -> str | None:
+@contextmanager
+def copy_of(original: Path) -> Iterator[Path]:
+    with tempfile.TemporaryDirectory() as folder:
+        yield Path(shutil.copytree(original, Path(folder, "copy")))
+
+
+def first_failure(copy: Path, tests: str, *, may_be_gone: bool = False) -> str | None:
     # Not inside the copy: that is on Python's path, where what a job writes ends with it.
     scratch = copy.with_name("scratch")
-    command = [sys.executable, "-m", "pytest", suite, "-xq", "--tb=no", f"--basetemp={scratch}"]
-    env = os.environ | {"PYTHONPATH": str(copy / "src"), "COLUMNS": "300"}
+    command = [sys.executable, "-m", "pytest", tests, "-xv", "--tb=no", f"--basetemp={scratch}"]
+    env = os.environ | {"PYTHONPATH": str(copy / "src")}
     env["TOLLGATE_GITHUB_SCHEMAS"] = str(schemas.FOLDER)  # The copy has no tools of its own.
     done = subprocess.run(command, cwd=copy, env=env, capture_output=True, text=True, check=False)
-    failure = re.search(r"^(?:FAILED|ERROR) \S+::(\w+)(?:.*? - (.*))?", done.stdout, re.MULTILINE)
-    if done.returncode and not failure:
+    failure = re.search(r"^(tests/\S+::.+?) (?:FAILED|ERROR)", done.stdout, re.MULTILINE)
+    if done.returncode and not failure and not (may_be_gone and done.returncode == NO_SUCH_TEST):
         raise click.ClickException(f"pytest did not run:\n{done.stdout}{done.stderr}")
-    if failure and suite == "tests/simulation":
-        return re.sub(r"^[\w.]*(Breach|AssertionError): ", "", failure[2] or failure[1])[:70]
-    return f"`{failure[1]}`" if failure else None
+    return failure[1] if failure else None
 
 
-def remove(original: Path, check: Mutation, suites: list[str]) -> list[str | None]:
-    with tempfile.TemporaryDirectory() as folder:
-        copy = Path(shutil.copytree(original, Path(folder, "copy"), ignore=CACHES))
+@cache
+def fails_anyway(original: Path, test: str) -> bool:
+    with copy_of(original) as copy:
+        return first_failure(copy, test) is not None
+
+
+def remove(original: Path, check: Mutation, witness: str | None) -> str | None:
+    """The first test that fails without the check."""
+    with copy_of(original) as copy:
         path = copy / "src/tollgate" / check.file
         path.write_text(path.read_text().replace(check.code, check.without))
-        return [first_failure(copy, suite) for suite in suites]
+        found = first_failure(copy, witness, may_be_gone=True) if witness else None
+        for suite in MUTATIONS[check]:
+            found = found or first_failure(copy, suite)
+        return found
 
 
 @click.command()
@@ -52,24 +72,30 @@ def remove(original: Path, check: Mutation, suites: list[str]) -> list[str | Non
 @click.option("--jobs", default=os.cpu_count(), help="Copies to test at once.")
 def main(only: str, jobs: int) -> None:
     checks = [check for check in MUTATIONS if re.search(only, f"{check.file} {check.name}")]
+    for check in checks:
+        if not check.matches():
+            raise click.ClickException(f"{check.file} does not have `{check.code}` exactly once")
+    known, unnoticed = witnesses.read(), 0
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(jobs) as threads:
-        original, unnoticed = Path(folder, "copy"), 0
+        original = Path(folder, "copy")
         for part in ("src", "tests"):
             shutil.copytree(ROOT / part, original / part, ignore=CACHES)
         shutil.copy(ROOT / "pyproject.toml", original)
-        for check in checks:
-            if not check.matches():
-                raise click.ClickException(f"{check.file} does not have `{check.code}` exactly once")
-        for suite in {suite for check in checks for suite in MUTATIONS[check]}:
-            if failure := first_failure(original, suite):
-                raise click.ClickException(f"{suite} fails with nothing removed: {failure}")
-        for check, found in zip(
-            checks, threads.map(lambda each: remove(original, each, MUTATIONS[each]), checks), strict=True
-        ):
-            unnoticed += not any(found)
-            print(
-                "|", " | ".join([check.file, check.name, *(each or "-" for each in found)]), "|", flush=True
-            )
+        compileall.compile_dir(original, quiet=1)
+
+        def judge(check: Mutation) -> tuple[str | None, str]:
+            found = remove(original, check, known.get(check))
+            if found and fails_anyway(original, found):
+                return None, f"- ({found} fails with nothing removed)"
+            return found, found or "-"
+
+        for check, (found, words) in zip(checks, threads.map(judge, checks), strict=True):
+            print(f"| {check.file} | {check.name} | {words} |", flush=True)
+            if found:
+                known[check] = found
+            else:
+                unnoticed += 1
+    witnesses.write(known)
     print(f"{len(checks)} checks removed, {unnoticed} unnoticed")
     sys.exit(1 if unnoticed else 0)
 
