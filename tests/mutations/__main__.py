@@ -12,9 +12,9 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
-from functools import cache
+from functools import partial
 from pathlib import Path
 
 import click
@@ -48,12 +48,6 @@ def first_failure(copy: Path, tests: str, *, may_be_gone: bool = False) -> str |
     return failure[1] if failure else None
 
 
-@cache
-def fails_anyway(original: Path, test: str) -> bool:
-    with copy_of(original) as copy:
-        return first_failure(copy, test) is not None
-
-
 def remove(original: Path, check: Mutation, witness: str | None) -> str | None:
     """The first test that fails without the check."""
     with copy_of(original) as copy:
@@ -63,6 +57,14 @@ def remove(original: Path, check: Mutation, witness: str | None) -> str | None:
         for suite in MUTATIONS[check]:
             found = found or first_failure(copy, suite)
         return found
+
+
+def judge(original: Path, check: Mutation, witness: str | None) -> tuple[str | None, str]:
+    """The test that notices, if it passes with the check in place, and what to print."""
+    if not (found := remove(original, check, witness)):
+        return None, "-"
+    with copy_of(original) as copy:
+        return (None, f"{found} fails with nothing removed") if first_failure(copy, found) else (found, found)
 
 
 @click.command()
@@ -76,20 +78,14 @@ def main(only: str, jobs: int) -> None:
         if not check.matches():
             raise click.ClickException(f"{check.file} does not have `{check.code}` exactly once")
     known, unnoticed = witnesses.read(), 0
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(jobs) as threads:
+    with tempfile.TemporaryDirectory() as folder, ProcessPoolExecutor(jobs) as pool:
         original = Path(folder, "copy")
         for part in ("src", "tests"):
             shutil.copytree(ROOT / part, original / part, ignore=CACHES)
         shutil.copy(ROOT / "pyproject.toml", original)
         compileall.compile_dir(original, quiet=1)
-
-        def judge(check: Mutation) -> tuple[str | None, str]:
-            found = remove(original, check, known.get(check))
-            if found and fails_anyway(original, found):
-                return None, f"- ({found} fails with nothing removed)"
-            return found, found or "-"
-
-        for check, (found, words) in zip(checks, threads.map(judge, checks), strict=True):
+        results = pool.map(partial(judge, original), checks, map(known.get, checks))
+        for check, (found, words) in zip(checks, results, strict=True):
             print(f"| {check.file} | {check.name} | {words} |", flush=True)
             if found:
                 known[check] = found

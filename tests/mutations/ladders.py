@@ -95,13 +95,11 @@ LISTED = {
         ("a witness ran every shard", "build.only or build.focus or ", ""),
     ],
     ("core/verdicts/ladder_planner.py", RULES): [
+        ("a new ladder counts against the budget", "builds else FAILURES", "builds else 0"),
         ("a clock that went back puts no rung off", "elif went_back or ", "elif "),
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "= not ladder.setback and (", "= ladder.is_open and ("),
-    ],
-    ("core/verdicts/ladder_planner.py", RULES): [
-        ("a new ladder counts against the budget", "builds else FAILURES", "builds else 0"),
     ],
     ("core/verdicts/proof.py", SHORT): [
         ("runs in turn heed short ones that went against the failure", " * bool(ladder.setup.short)", " * 0"),
