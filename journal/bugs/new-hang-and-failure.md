@@ -2,7 +2,7 @@
 
 **Found by** an independent, model-run tester's drawn days, after [the first stalls](new-ladder-stalls.md) had been mended. It takes a pool of 40 builds or more.
 
-**State.** The fix is in `experiments/hang-and-failure.patch`. It is held back only because [the storm failed on two new seeds](#the-storm), as it does without it.
+**Tests.** `tests/policy/test_drawn_days.py` plays six such days.
 
 ## Cause
 

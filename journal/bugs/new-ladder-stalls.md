@@ -48,6 +48,6 @@ An independent, model-run tester then played small drawn days, and found three w
 
 One drawn day (`tests/policy/days/hang-beside-failure.jsonl`) never finished. Its job names no tests, and its broken change hangs in one shard and fails in the other. The ladder opened on the hang, but each chain build ended as a failure, so none could decide it. That should close the ladder as mistaken. It did not, because one control had flaked without a name, and from then on every nameless failure was put down to an outage.
 
-An outage now excuses only builds that began before a later control passed. The day ends, with the right verdict, after 205 minutes. Release 0.4.0 took 19. The rest of the gap is that each chain build runs on to its timeout, and three must do so after the last flake. That stays open, as an expected failure.
+An outage now excuses only builds that began before a later control passed. The day ends, with the right verdict, after 205 minutes. Release 0.4.0 took 19. The rest of the gap is that each chain build runs on to its timeout, and three must do so after the last flake. [A later fix](new-hang-and-failure.md) replaced this rule, and closed most of that gap.
 
 Three other drawn days did not end within the tester's limits. In two, the job names nothing, a change fails nine runs in ten, and controls keep failing, as they would once it has landed. The third was still giving verdicts when it ran out of processor time. We did not trace them further.

@@ -52,7 +52,6 @@ def test_a_job_that_names_a_failure_and_then_hangs_is_no_slower_than_in_release_
     assert report.clean and report.wait_max <= 83
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_change_that_hangs_one_shard_and_fails_another_namelessly_is_failed_within_three_hours():
     def note(record):
         assert record.at < 3 * 3600
@@ -74,6 +73,27 @@ def test_a_past_outage_does_not_excuse_a_ladders_other_failures_for_ever(hang_be
     assert (hang_beside_failure.failed, hang_beside_failure.wrongly_failed) == (1, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 def test_a_hang_beside_a_nameless_failure_needs_no_timeout(hang_beside_failure):
     assert hang_beside_failure.wait_max <= 60
+
+
+@pytest.mark.parametrize(
+    ("name", "squash", "minutes"),
+    [
+        pytest.param("flaky-sentries", False, 90, id="flaked sentries are no endless outage"),
+        pytest.param("hang-or-half-a-failure", True, 90, id="quick failures do not end a hang's ladder"),
+        pytest.param("hang-or-failure", False, 45, id="a failure's ladder replaces hung rungs"),
+        pytest.param("deciders-hang", False, 45, id="and hung deciding builds"),
+    ],
+)
+def test_a_change_that_both_hangs_and_fails_costs_one_timeout_at_most(name, squash, minutes):
+    def note(record):
+        # The search for a partner hangs too, after the verdict.
+        assert record.at < 6 * 3600
+
+    day = read_workload(Path(__file__).parent / "days" / f"{name}.jsonl")
+    simulation = Simulation(day, sim_config(day, squash=squash, runs_all_tests=False))
+    simulation.on_record = note
+    report = simulation.run()
+    assert report.clean and (report.failed, report.wrongly_failed) == (1, 0)
+    assert report.wait_max <= minutes

@@ -23,7 +23,7 @@ Among so many runs, a test that mostly fails is likely to pass once. So a pass d
 itself. It takes as many whole passes without the suspect, to show that the test is steady there.
 """
 
-import math
+from bisect import bisect
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
@@ -42,6 +42,8 @@ HUNG_APART = 0.05
 # So many failures of one test show a defect, or twice as many of any tests. So do as many of any kind, if
 # they span this share of a run.
 ALIKE, LASTING = 3, 0.75
+# No more hung builds are replaced, or a tree that always hangs would fill the pool with them.
+STUCK_PER_FAILURE = 2
 
 
 class Evidence:
@@ -111,18 +113,41 @@ class Evidence:
         )
         others = [each for each in troubled if not told(each)]
         others = self.without_outages(others)
-        return "mistaken" if len(others) > len(self.failures) and is_a_defect(others, self.run) else None
+        is_mistaken = len(others) > len(self.failures) and is_a_defect(others, self.run)
+        return "mistaken" if is_mistaken and not self.may_yet_hang(self.with_it, others) else None
+
+    def may_yet_hang(self, tries: Sequence[Build], failed: Sequence[Build]) -> bool:
+        """Whether it awaits a hang, and one of these tries has outlasted all that failed in another way.
+
+        A timeout takes far longer than a failure, so until then the failures would seem to be all there is.
+        """
+        if HUNG not in self.ladder.causes:
+            return False
+        longest = max(((each.ended_at or 0) - (each.started_at or 0) for each in failed), default=0)
+        now = max((each.ended_at or 0 for each in tries), default=0)
+        return any(each.may_pass and now - (each.started_at or now) > longest for each in tries)
+
+    def stuck(self, tries: Iterable[Build], now: float) -> set[int]:
+        """If it awaits a failure: the tries that have gone silent and outlasted it, and so need replacing."""
+        if HUNG in self.ladder.causes or not self.failures:
+            return set()
+        silent = (each for each in tries if each.live and each.silent_index and not self.ladder.told_by(each))
+        late = [each.id for each in silent if now - (each.started_at or now) > max(self.shown_after)]
+        return set(late[: STUCK_PER_FAILURE * len(self.failures)])
 
     def without_outages(self, failed: Iterable[Build]) -> list[Build]:
-        """Leaves out those that name no test, if a build without the suspect has failed so too.
+        """Leaves out those that name no test, if a build without the suspect began beside them and did too.
 
-        That outage is over once a later control has passed, and excuses no build that begins after that.
+        An outage takes builds that begin together. A flake among many sentries says nothing of the rest.
         """
-        struck = filter(names_nothing, (*self.controls, *self.sentries))
-        met_at = max((each.ended_index for each in struck), default=0)
-        later = (each.ended_index for each in self.passed_controls if each.started_index > met_at)
-        over_at = min(later, default=math.inf) if met_at else 0
-        return [each for each in failed if not (names_nothing(each) and each.started_index < over_at)]
+        without = (each for each in (*self.controls, *self.sentries) if each.started_index)
+        rounds = sorted(without, key=lambda each: each.started_index)
+
+        def is_struck(build: Build) -> bool:
+            at = bisect(rounds, build.started_index, key=lambda each: each.started_index)
+            return any(map(names_nothing, rounds[max(0, at - 1) : at + 1]))
+
+        return [each for each in failed if not (names_nothing(each) and is_struck(each))]
 
     def _order(self) -> Cited | None:
         for control in self.passed_controls:

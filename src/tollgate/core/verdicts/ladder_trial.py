@@ -91,6 +91,8 @@ class LadderTrial:
         later = (each for each in self._failed if each.started_index > self._ladder.opened_index)
         alike = {each.id for each in self._alike}
         others = self._evidence.without_outages(each for each in later if each.id not in alike)
+        if self._evidence.may_yet_hang(self._state.chain_builds(self._suspect), others):
+            return False
         # A flake may end a build before its hang does.
         named = Counter(test for each in others for test in each.named_at)
         if self._is_hang and max(named.values(), default=0) < ALIKE:
@@ -116,6 +118,9 @@ class LadderTrial:
 
     def may_yet_fail_alike(self, build: Build) -> bool:
         """Of a running chain build in which some shard has failed."""
+        if self._is_hang:
+            # Its first failure gives its reason, so it could no longer end as a timeout.
+            return False
         has_ended = any(each.shard in self._ladder.setup.only for each in build.results)
         return bool(self._evidence.failures) and not has_ended and not self._told(build)
 
@@ -154,6 +159,8 @@ class LadderTrial:
             return Needs(0, 0, CONTROLS, now, base, controls_first=True)
         builds = (each for each in state.chain_builds(self._suspect) if each.live and self._is_in_time(each))
         live = [each for each in builds if debts.may_blame(state, self._suspect, each.also)]
+        stuck = evidence.stuck(live, now)
+        live = [each for each in live if (each.may_pass if self._is_hang else each.id not in stuck)]
         on_time = [each for each in live if not 0 < STRAGGLES * run < now - (each.began_at or now)]
         counted = on_time if len(live) - len(on_time) == 1 and not self._is_hang else live
         # A hung build that is lost would cost another hour.

@@ -37,10 +37,14 @@ def own_leads(state: State, suspect: Candidate) -> list[Lead]:
     ended = [each for each in failed if (each.kind, each.purpose, each.state) == ("chain", "queue", "failed")]
     was_mistaken = suspect.id in state.ladders and state.ladders[suspect.id].setback == "mistaken"
     failed = (ended if was_mistaken and len(ended) > 1 else failed)[-RECENT_FAILURES:]
-    hung = [each for each in failed if each.told_of(HUNG) and each.reason != "tests"]
+    hung = [each for each in failed if each.told_of(HUNG) and not _has_failed_outright(each)]
     # Those that name nothing may have met an outage, and those that have not ended may yet hang.
     on_the_way = {test for each in hung for test in each.named_at}
-    others = (each for each in failed if each.named_at and each not in hung)
+    # But they do speak against a hang if they were silent too, or have just ended a hang's ladder.
+    all_count = was_mistaken and HUNG in state.ladders[suspect.id].causes
+    others = (
+        each for each in failed if (each.named_at or each.silent_index or all_count) and each not in hung
+    )
     if len(hung) > sum(bool(each.failure or each.named_at.keys() - on_the_way) for each in others):
         return [Lead(each, HUNG) for each in hung]
     tests = Counter(test for each in failed for test in each.named_at)
@@ -48,6 +52,11 @@ def own_leads(state: State, suspect: Candidate) -> list[Lead]:
     least = 1 if len(failed) == 1 else max(2, named / 3)
     causes = [test for test, count in tests.most_common(MOST_CAUSES) if count >= least] or [""]
     return [Lead(each, cause) for cause in causes for each in failed]
+
+
+def _has_failed_outright(build: Build) -> bool:
+    """Its first failure gives its reason, whether it has ended or not."""
+    return build.failure is not None and build.failure.outcome != "timeout"
 
 
 def is_misled(state: State, suspect: Candidate, leads: Iterable[Lead]) -> bool:

@@ -68,9 +68,12 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
 
     sentry_at = _next(evidence.sentries or evidence.with_it[:1], step, now)
     rung_at, (second_from, seconds) = _next(evidence.with_it, step, now), _seconds(evidence, now)
-    count = max(_lacking(evidence, at_first, reserve, is_shuffled=is_shuffled), not _may_hang_twice(evidence))
+    stuck = evidence.stuck(evidence.with_it, now)
+    lacking = _lacking(evidence, at_first, reserve, stuck, is_shuffled=is_shuffled)
+    count = max(lacking, not _may_hang_twice(evidence))
     if second_from <= now and not any(map(ladder.told_by, seconds)):
-        racing, running = 1 + SPARES * (is_late and may_hurry), sum(each.live for each in seconds)
+        racing = 1 + SPARES * (is_late and may_hurry)
+        running = sum(each.live and each.id not in stuck for each in seconds)
         wanted = SECONDS_IF_SHUFFLED if is_shuffled else racing
         count = max(count, wanted - running, is_shuffled or running <= SPARES)
         rung_at = now if not seconds and rung_at < math.inf else rung_at
@@ -80,11 +83,11 @@ def starts(evidence: Evidence, now: float, *, has_witnesses: bool, may_flake: bo
     return Starts(count * (rung_at <= now), sentries * (sentry_at <= now), wake_at)
 
 
-def _lacking(evidence: Evidence, at_first: int, reserve: int, *, is_shuffled: bool) -> int:
+def _lacking(evidence: Evidence, at_first: int, reserve: int, stuck: set[int], *, is_shuffled: bool) -> int:
     """How many builds the next rung takes, to have enough failures in time."""
     needed, failures = evidence.failures_needed, len(evidence.failures)
     others = [each for each in evidence.with_it if not evidence.ladder.told_by(each)]
-    hopeful = failures + sum(each.live for each in others)
+    hopeful = failures + sum(each.live for each in others) - len(stuck)
     if failures >= needed or (hopeful >= needed + SPARES + reserve and not is_shuffled):
         return 0
     # Those that were lost, or that an outage took, are replaced.
