@@ -319,7 +319,8 @@ async def test_a_merged_file_that_was_swept_is_merged_again(host, leader):
 
 
 async def test_a_sweep_is_announced_once_the_merges_fill_their_room(leader, monkeypatch):
-    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", 2**16)
+    # The size is estimated from one folder of 256, in which the fence's own objects may happen to be.
+    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", leader.mirror.maintenance._work_bytes() + 2**16)
     await leader.mirror.maintenance.tidy()
     assert not leader.mirror.maintenance.sweeps
     for number in range(2000):

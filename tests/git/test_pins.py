@@ -175,5 +175,7 @@ async def test_a_group_is_edited_after_the_mirror_has_swept_its_merges(host, lea
         await asyncio.sleep(0.02)
         await leader.mirror.maintenance.tidy()
     assert leader.mirror.maintenance.sweeps
+    pushed = host.git("for-each-ref", "--format=%(objectname)", PINS).split()
+    assert pushed and all(map(leader.mirror.objects.kind, pushed))
     await leader.origin.unpin(leader.mark, names[:1])
     await assert_pinned(host, leaders, changes[1:])
