@@ -514,3 +514,20 @@ def test_once_a_slow_change_has_landed_nobody_waits_for_its_tests_again(gate, sl
     gate.fails("ABCD")
     land_slow(gate, slow)
     assert "B" not in diff(gate, start(gate, "C"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first build got C's base, to carry C")
+def test_a_change_that_came_after_a_slow_landing_does_not_owe_its_tests(gate, slow):
+    for name in "EFG":
+        gate.withdraw(name)
+    start(gate, "BCD")
+    gate.fails("ABCD")
+    land_slow(gate, slow)
+    gate.withdraw("D")
+    gate.approve("L")
+    ahead = start(gate, "C")
+    start(gate, "CL")
+    gate.fails("ABCL")
+    gate.passes("ABC")
+    land(gate, ahead)
+    assert "B" not in diff(gate, start(gate, "L"))
