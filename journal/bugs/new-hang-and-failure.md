@@ -50,12 +50,12 @@ Given more processor time, that one day ends, with a wait of 198. Three days too
 
 ### The storm
 
-Of 1,200 runs with `--large`, on seeds 771000 to 771299, two fail. Both fail alike without the fix. Each looks like a fault of the check, and neither is mended.
+Of 1,200 runs with `--large`, on seeds 771000 to 771299, two fail. Both fail alike without the fix. Each was a false alarm, and both checks are mended. The storm's draws are unchanged.
 
 | Run | Complaint | What the record shows |
 | --- | --- | --- |
-| 771277, `scouted` | A build took a result that is not its own. | One worker ended a scout's shard twice, as a timeout and 20 s later as a failure. The gate's record of the first was stored after that, and the referee keeps only the last. Why the shard ran twice was not traced. |
-| 771287, `wide` | The audit says that a landing began with too few workers. | The leader changed right after the intent, before any end of the pause was stored. The audit allows for that only if the election has a later time, and here it had the same. That landing was cancelled. |
+| 771277, `scouted` | A build took a result that is not its own. | One worker ended a scout's shard twice, as a timeout and 20 s later as a failure. The storm's stale report had made up the first ending, while the job, which had only shown a failed test, ran on. The gate took the first and stored it after the second, and the referee kept only the last. It now keeps each ending that the seated worker told of. |
+| 771287, `wide` | The audit says that a landing began with too few workers. | The leader changed right after the intent, before any end of the pause was stored. The referee, which knows the pool's size, found enough workers. The audit allowed for that only if the election had a later time, and here it had the same. It now does so at any time, since only a simulated election takes none. |
 
 ## What is left
 

@@ -706,6 +706,13 @@ def lands_with_too_few_workers(story):
 
 
 @caught_by("workers")
+def lands_with_too_few_workers_just_before_an_election(story):
+    story.record("pause_changed", reason="in any words", kind="too_few_workers")
+    story.merge(story.approve())
+    story.record("elected", epoch=2, leader="two", at=story.last("landed")["at"])
+
+
+@caught_by("workers")
 def lands_with_too_few_workers_under_format_1(story):
     story.record("pause_changed", reason="too few workers: 1 live, 2 needed")
     story.merge(story.approve())

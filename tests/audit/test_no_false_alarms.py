@@ -201,3 +201,16 @@ def test_attribute_files_in_odd_folders(tmp_path, folder):
     odd = host.commit(host.first, {f"{folder}/.gitattributes": "* text\n"})
     plain, other = (host.commit(host.first, {name: "* text\n"}) for name in ("a/.gitattributes", "b"))
     assert all(Origin(Git(host.path)).merge_each([(odd, other), (plain, other), (odd, other)]))
+
+
+@pytest.mark.parametrize("seconds_later", [0, 1])
+def test_a_leader_dies_between_an_intent_and_the_end_of_a_pause(story, seconds_later):
+    build = story.build(change := story.approve())
+    story.record("pause_changed", reason="in any words", kind="too_few_workers")
+    step = {"build": build, "tree": story.tree(story.builds[build][1]), "changes": [change]}
+    intent = story.record("landing_intended", landing={"id": "1.1", "base": story.main, "steps": [step]})
+    story.record("elected", epoch=2, leader="two", at=intent["at"] + seconds_later)
+    story.record("landing_cancelled", landing="1.1", why="the leader changed")
+    story.record("pause_changed", reason=None, kind=None)
+    story.land(build, change)
+    assert not story.audit().breaches

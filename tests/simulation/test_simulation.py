@@ -104,6 +104,10 @@ def test_a_stored_pass_stands_though_a_deposed_leader_has_its_shard_run_again():
     assert simulate(900778, "scouted")["landed"]
 
 
+def test_a_stored_result_stands_though_its_worker_ends_that_shard_again():
+    assert simulate(771277, "scouted", LargePool)["landed"]
+
+
 def test_a_new_leader_may_inherit_runs_that_took_no_time():
     assert simulate(6226, "scouted")["landed"]
 

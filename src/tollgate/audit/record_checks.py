@@ -116,8 +116,11 @@ class _Checker:
 
     def _enough_workers(self, event: Event) -> None:
         """A pause's end is recorded after the decisions of the same moment, so look once that has passed."""
-        if (intent := self._last_intent) and event["at"] != intent["at"]:
-            enough = not self._history.short_of_workers or event["type"] == "elected"
+        if event["type"] == "elected":
+            # The old leader may have died before it stored that end.
+            self._last_intent = None
+        elif (intent := self._last_intent) and event["at"] != intent["at"]:
+            enough = not self._history.short_of_workers
             self._require("workers", enough, f"landing {intent['landing']['id']} began with too few workers")
             self._last_intent = None
 

@@ -337,10 +337,10 @@ class Referee:
         """Shard by shard, since a new leader may take over shards that were begun by different offers."""
         seated = set(zip(build.shards, build.workers, strict=False))
         return [
-            (run, shard, result.outcome)
+            (run, shard, outcome)
             for run in self._workers.history.get(build.id, [])
-            for shard, result in run.results.items()
-            if (shard, result.worker) in seated
+            for shard, outcome in run.told
+            if (shard, run.seat(shard).worker) in seated
         ]
 
     def _outcomes(self, build: Attempt) -> set[tuple[int, str]]:

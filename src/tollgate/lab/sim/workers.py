@@ -25,6 +25,8 @@ class Run:
     seats: tuple[Seat, ...]
     started_at: float
     results: dict[int, ShardResult] = field(default_factory=dict)
+    # Every shard and outcome that its workers have told of. A shard that ends again keeps both.
+    told: set[tuple[int, Outcome]] = field(default_factory=set)
     aborted_on: set[str] = field(default_factory=set)
     focus: Focus | None = None
     # The tests that its jobs confirmed.
@@ -39,6 +41,7 @@ class Run:
 
     def end(self, shard: int, outcome: Outcome, seconds: float, test: str | None = None) -> ShardResult:
         worker = self.seat(shard).worker
+        self.told.add((shard, outcome))
         self.results[shard] = ShardResult(
             shard=shard, worker=worker, tree=self.tree, outcome=outcome, seconds=seconds, test=test
         )
