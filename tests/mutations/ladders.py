@@ -93,6 +93,7 @@ LISTED = {
     ("core/verdicts/watch.py", RULES): [
         ("witnesses need the declaration", "self._state.runs_all_tests and is_whole_pass", "is_whole_pass"),
         ("a witness ran every shard", "build.only or build.focus or ", ""),
+        ("a policy's build of main is no witness", ' and build.kind != "main"', ""),
     ],
     ("core/verdicts/ladder_planner.py", RULES): [
         ("a new ladder counts against the budget", "builds else FAILURES", "builds else 0"),

@@ -108,6 +108,10 @@ def test_a_stored_result_stands_though_its_worker_ends_that_shard_again():
     assert simulate(771277, "scouted", LargePool)["landed"]
 
 
+def test_a_hostile_policy_cannot_supply_a_witness_of_bare_main():
+    assert simulate(880453, "hostile", LargePool)["proved by a ladder"]
+
+
 def test_a_new_leader_may_inherit_runs_that_took_no_time():
     assert simulate(6226, "scouted")["landed"]
 

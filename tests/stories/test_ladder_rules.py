@@ -322,6 +322,18 @@ def test_a_pass_of_one_shard_is_no_witness(begin):
     assert witnesses(gate, EARLY, LATE) == ()
 
 
+def test_a_policys_build_of_bare_main_is_no_witness(begin):
+    gate = begin(runs_all_tests=True)
+
+    def start_main_instead(names, kind="chain"):
+        if names == "B":
+            return TimedStory.starts(gate, names, kind)
+        return gate.planner.start(gate.world.state.root, "main", 0, "a policy's own")
+
+    gate.starts = start_main_instead
+    assert witnesses(gate, EARLY, LATE) == ()
+
+
 def test_a_pass_whose_shards_began_apart_is_no_witness(begin):
     gate = begin(runs_all_tests=True, rerun_lost_shards=True)
 

@@ -133,7 +133,7 @@ class Watch:
     def _is_witness(self, build: Build) -> bool:
         """A control is none, since it may reach the test system at another time than the queue's builds."""
         is_whole_pass = build.state == "passed" and not (build.only or build.focus or build.lost_shards)
-        is_whole_pass &= build.purpose == "queue" or build.is_shared_sentry
+        is_whole_pass &= (build.purpose == "queue" and build.kind != "main") or build.is_shared_sentry
         # On a team's own CI, only a control is sure to use no cached results.
         if build.ci:
             return False
