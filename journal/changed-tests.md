@@ -406,5 +406,52 @@ They are now in `tests/verification/test_mutations.py`.
 Two allowances were kept. Any rung may be a ladder's later failure, since a whole control still lies between two failures. A failure at the head may read as queued until the next push is confirmed, since the API shows no ending before the origin has it.
 No check looks at sentries, or at the margin of a fifth of a run between starts.
 
-The reviewer also loosened one check. `whole_diff` reported a child that undid its parent under `runs_all_tests`, where the manual promises a real base and no wider diff. It now skips such a job, and `job_base` refuses any made base for it.
-The reviewer's own edits have had no review.
+The reviewer also loosened one check. `whole_diff` reported a child that undid its parent under `runs_all_tests`, where the manual promises a real base and no wider diff. It then skipped such a job, and `job_base` refuses any made base for it.
+The next section reviews that, and two more allowances that the reviewer proposed.
+
+## Three loosened outside checks
+
+Another independent, model-run tester reviewed those edits, with the manual and the proof's source. Each of the three checks had reported a gate that worked as designed, but each remedy allowed too much.
+
+### `control_after`
+
+One run of `test_live.py` failed it. A control's job had reported its pass 74 ms before the deciding failure, and the gate got the two results in the other order, 129 ms apart. The proposed remedy allowed a second, which is two runs in that test. It was dropped.
+
+The manual says that a control must pass after the deciding failure, and that no promise depends on a clock. The gate goes by [the order of its records](controls.md), and runs the last control beside the deciding build. It can't know which of two jobs on different machines ended first.
+The check took a job's report for the time of the pass, though that is only the earliest time that the build can have passed. So the check was wrong, and the manual should say which order it means.
+
+The gap is not mere chance. To rule out a shutdown, a worker holds the pass of a job that catches SIGTERM for at least 0.5 s, and a failure for at least 0.1 s. At the test's pace, the median pass took 0.52 s from its report to the gate.
+So the last control's job may really have ended before the failure, by as long as its result was held up. A bound on the job's true end would therefore still fail this gate. The guard against a single outage does not rest on that order, and `in_turn` still checks it by the jobs' own times.
+
+The replacement allows no time at all. A failing job prints nothing until the recorder answers its report. Before it answers, the recorder now reads each control that has reported a pass and has not been seen to end. If the gate shows it as passed, it surely came first, and does not count.
+Otherwise it counts only if it is later shown as passed, and never as running after the verdict. In a pool too small for ladders, its `ended_at` must also be no earlier than the deciding build's. A read with no answer delays the failure by a second, and leaves only those conditions.
+Seven new lies fail the check, and in each the report is only 74 ms early.
+
+A mutated gate took any passed control for the last one, with `later = iter(passed)` in `proof.find`. It still starts last controls, so only some of its verdicts come too soon. All runs had the test's 8 workers and jobs of 0.5 s. This is every run, with the breaches that each form of the check finds.
+
+| gate | load | verdicts by tests | as it was | with a second | replaced |
+| --- | --- | --- | --- | --- | --- |
+| Mutated | That of the first test in `test_live.py` | 1 | 1 | 0 | 1 |
+| Real | The same, and controls exit 0.4 s after their report | 1 | 0 | 0 | 0 |
+| Mutated | That test's stories for 70 s, with a killed leader | 2 | 1 | 0 | 1 |
+| Mutated | The same, and controls exit 0.4 s late | 2 | 0 | 0 | 0 |
+| Real | The same | 2 | 0 | 0 | 0 |
+| Mutated | Only broken changes | 26 | 6 | 1 | 6 |
+| Real | The same | 26 | 0 | 0 | 0 |
+| Mutated | Only broken changes, and controls exit up to 0.6 s late | 26 | 6 | 2 | 5 |
+| Real | The same | 26 | 0 | 0 | 0 |
+| Mutated | Only broken changes, and failures come up to 0.5 s late | 26 | 11 | 7 | 10 |
+| Real | The same | 26 | 1 | 0 | 0 |
+
+The old check reported 26 verdicts. By the gate's own times, 23 of them lacked a later control. The replacement finds just those, and the allowance of a second finds 10. In the other three the gate got the control 84 to 203 ms after the failure, and the last row repeats the first false alarm.
+With only broken changes, the real gate's three runs also had 1, 2 and 24 breaches of `no_crawl`, and the mutated gate's last had one. That is the known issue of many broken changes in a small pool.
+
+### The other edits
+
+| Edit | Judgment |
+| --- | --- |
+| `whole_diff` skipped every job with `runs_all_tests`. | Tightened. A real base can't show a file that a child has undone, so only a file that is the same in the base and in the landing may be missing. Two trials had four such landings. |
+| `job_base` was to allow any made base whose diff lacked a slow landing, once anything had failed. | Tightened. The build's own change must have been in a chain build that failed with the slow tests, or on a base from before them, and the build may land nothing. In a trial with 666 chain builds, the proposal covered 207, of which 27 landed. This covers 78, and two needed it. |
+| Any rung may be a ladder's later failure. Witnesses and the change ahead may stand in for controls under `runs_all_tests`. | Kept as tightened above. The manual promises no more, and each applies only to the pools and jobs that it names. |
+| A failure may read as queued until its push is confirmed. | Kept as tightened above. The manual says so, and the proof is due before that push. |
+| The story of a pause resumes it by its id. | Kept. No check changed. |

@@ -439,3 +439,69 @@ In the last run, two faults took 181 and 105 s to mend, for a reason that was no
 All 16 requests were given up between 380 and 384 s. No job met that run's outage.
 
 The runs had 18 failures in the middle of a push, and the large pools had 16 verdicts by tests, which is a small sample. Planned pauses, several pauses at once, webhooks, `[[gates]]` and short runs were not tried.
+
+## The second check of 0.5.0
+
+Another independent, model-run tester [reviewed and tightened those checks](changed-tests.md#the-outside-checkers-ladders-and-shared-pushes), and then ran these trials. It had read the proof's source.
+All ran the `src/` of 44c7f75c, which 8c7e2897 still has, on 16 cores of a shared machine. No run had a wrong verdict, a wrong order or an untested landing.
+
+Each is `python3 -m verification trial DIR` with these options. `BIG` stands for `--shards 1 --nodes-per-process 12`.
+
+| load | options |
+| --- | --- |
+| A | `BIG --workers 108 --job-seconds 10 --rate 0.8 --duration 100 --faults service_flaps` |
+| B | `BIG --workers 120 --job-seconds 10 --rate 1 --duration 200 --runs-all-tests --named-tests --rerun-lost-shards --seed 2 --faults service_stutters killed_leader killed_machine quorum` |
+| C | `--shards 2 --workers 24 --job-seconds 3 --rate 0.7 --duration 80 --shared-checkout --rerun-lost-shards --faults service_blinks lost_replies killed_machine quorum restore` |
+| L | `BIG --workers 120 --job-seconds 10 --rate 0.8 --duration 240 --drain 900 --seed 4 --named-tests --faults service_stutters lost_replies quorum unreachable_leader restore` |
+| P | `--shards 2 --workers 32 --job-seconds 5 --rate 1.2 --duration 200 --drain 900 --seed 3 --named-tests --faults unreachable_leader service_flaps unreachable_cell unreachable_member unreachable_store lossy_network` |
+| M | `BIG --workers 60 --job-seconds 5 --rate 0.8 --duration 400 --seed 5 --named-tests --runs-all-tests --merge-method squash --faults service_stutters everything restore_after_outage` |
+| S | `BIG --workers 120 --job-seconds 10 --rate 0.6 --duration 300 --seed 6 --selective --withdraw-on-pause --faults service_stutters killed_leader service_down --without slow` |
+
+A and C imitate the first and last runs of the section above, whose exact commands were not kept. This is every run. The first three ran at once on the disk, and the rest two at a time on a tmpfs.
+
+| load | changes | seconds | breaches |
+| --- | --- | --- | --- |
+| A, on disk | 180 | 772 | 22 `no_crawl`. Time ran out with 52 queued, so also 52 `never_lost`, 168 `pins` and 7 `answers`. |
+| B, on disk | 296 | 751 | 13 `no_crawl`, and 1 `whole_diff` that was the checker's mistake |
+| C, on disk | 144 | 737 | 45 `no_crawl`. Time ran out with 55 queued, so also 55 `never_lost`, 131 `pins` and 5 `answers`. |
+| A | 181 | 699 | 23 `no_crawl` |
+| C | 148 | 707 | 77 `no_crawl` |
+| B | 296 | 402 | None |
+| L | 269 | 793 | 18 `no_crawl` |
+| P | 341 | 1,005 | 64 `no_crawl`, and 14 `job_base` that were the checker's mistake |
+| M | 418 | 440 | None |
+| S | 282 | 491 | None |
+| A `--without slow`, to find the cause | 180 | 283 | None |
+| C `--without slow`, to find the cause | 148 | 204 | None |
+
+In the second B and the last two runs, no six runs were calm, so `no_crawl` judged nothing.
+
+### Why the queue crawled
+
+It crawls with idle cores too, so overload was the wrong guess. One story's change has slow tests, which the job selects by diff. They stay in other builds' diffs long after it has landed: for 354 s in A, 475 s in C, 293 s in L and 682 s in P, which is nearly until the queue was empty.
+Each step of a proof then takes 40 to 55 s. In those four runs, every stretch that crawled ended after that landing. Without the story, A and C drain in 41% and 29% of the time. With `runs_all_tests` no diff is widened, and B and M had no breach on the tmpfs.
+
+This is a known issue, but it reaches further than "once more". A change that is approved after the landing gets the old base, so that it can carry a change that owes those tests. If that build fails, the new change owes them too, and passes them on.
+`test_a_change_that_came_after_a_slow_landing_does_not_owe_its_tests` is expected to fail. By the source, an outside push also makes the gate forget which landing was slow, so suspects are no longer tried without it. In A and C, the slowest verdicts followed one.
+
+### Why faults were slow to mend
+
+On the disk, C's `up` took 39 and 69 s, and its restore 26 s, at a machine load of up to 206. On the tmpfs they took 3, 4 and 5 s. So the earlier 181 and 105 s were probably overload too, though that run's logs are gone.
+Much of that load is the trial's own. Jobs can't write the cache, so `git add` in `job.sh` writes about 800 loose objects anew in each run. In a profile of that command, 58% of the time went to ext4's search among recently deleted inodes. The job was left as it is.
+
+### As a user
+
+Three scripts, which are not kept, drove three coordinators on etcd while approvals came in. Every verdict was right, and each audit passed.
+
+| what | under | result |
+| --- | --- | --- |
+| Planned pauses, and three at once, with 116 changes | Leaders killed half a second before a start and an end, a frozen leader, no quorum at a start, and a restore of a backup from before the plan | All held. Two landings were confirmed inside a pause. They had been decided 0.6 and 1.9 s before it, and the second moved main 7 s into it, once the quorum was back. Promise 5 allows that. |
+| Webhooks, in the same run | A receiver that answers 500 or hangs | Each ending came under one id, signed, in main's order, and no merge before main had it. |
+| Three gates on two repositories, with 120 changes | Three leader kills, no quorum, a dead cell and machine, and one gate's pause and restore | All held. The manual's command to restore one gate is refused until `--replace` is added. |
+| Short runs on 24 workers, with 65 changes | Four leader kills just after a short run, and 12 outages | Nine broken changes failed, and no other. Seven had at least five short runs each way and five failures in place. The other two had 14 and 16 whole failures. |
+
+The first script had run before, beside the three trials on disk. Its commands took so long that two pauses ran out before they were looked at, and two were set only after their start. So four of its checks failed.
+
+One run of `test_live.py` failed `control_after` by 74 ms. That check was [replaced](changed-tests.md#three-loosened-outside-checks), and so were this tester's remedies for `whole_diff` and `job_base`. The records of these runs are lost, so they were not checked again.
+
+Not tried: a forge, `[ci]`, upgrades, several machines, real test tools in short runs, and the order of a short ladder's builds.

@@ -78,6 +78,34 @@ def control(s: Sample, kind: str, beside: int = 6) -> None:
     s.record.append(job | made)
 
 
+def without_slow(s: Sample, build: int = 61, shown: str = "p/6", **failure) -> None:
+    """Change 6 fails behind the slow change 7. Once that has landed, a build of 6 gets a made base."""
+    s.line[3].difference.update({"p/slow-7.0": "00"})
+    s.fail_first("pushed")
+    s.edit("job", {"build": 60}, **{"shown": ["p/6", "p/slow-7.0"]} | failure)
+    s.record += [job | {"build": 61} for job in s.find("job", build=6)]
+    s.call(51, "GET", "/v1/builds/61", s.builds[6])
+    s.edit("job", {"build": build}, base="made", fork="made", shown=[shown])
+
+
+def early_control(s: Sample, *reads: tuple[float, str], ended_at: float = 19.2) -> None:
+    """The last control's job reports 74 ms before the deciding failure, which is at 19 s."""
+    s.edit("job", {"build": 51}, at=18.926)
+    s.builds[2].update(ended_at=19.1)
+    for sent, state in reads:
+        build = s.builds[1] | {"kind": "main", "state": state, "ended_at": ended_at}
+        reply = build if state else {"error": "no leader"}
+        s.call(sent, "GET", "/v1/builds/51", reply, status=200 if state else 503).update(at=sent + 0.005)
+
+
+def runs_all_tests(s: Sample, *, is_undone: bool) -> None:
+    """The diff of build 6 lacks its change's file."""
+    s.edit("start", {}, runs_all_tests=True)
+    s.edit("job", {"build": 6}, shown=[])
+    if is_undone:
+        s.line[-1].difference.clear()
+
+
 def retried_child(s: Sample, named: list[int]) -> None:
     """Change 6 is built on the withdrawn 4, and came of a retry."""
     s.edit("commit", {"commit": "work-6"}, parent="work-4")
@@ -247,6 +275,17 @@ LIES = {
         s.edit("start", {}, runs_all_tests=True),
         control(s, "main"),
     ),
+    "job_base: a made base that shows a slow landing": lambda s: without_slow(s, shown="p/slow-7.0"),
+    "job_base: a landing without the slow tests that it owes": lambda s: without_slow(s, build=6),
+    "job_base: another change failed with the slow one": lambda s: (
+        without_slow(s),
+        s.edit("job", {"build": 60}, shown=["p/slow-7.0"]),
+    ),
+    "job_base: it failed with the slow one only later": lambda s: without_slow(s, at=48),
+    "job_base: its failure had no slow tests": lambda s: (
+        without_slow(s, base="main-7", fork="main-7"),
+        s.edit("job", {"build": 60}, shown=["p/6"]),
+    ),
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
     "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
@@ -257,6 +296,7 @@ LIES = {
     ),
     "no_crawl: one change in 10 s": lambda s: s.back_up(20, seconds_each=10),
     "no_crawl: behind a missing submodule": lambda s: crawl_behind(s, "vendor/missing"),
+    "whole_diff: a new file, for a job that runs every test": lambda s: runs_all_tests(s, is_undone=False),
     "whole_diff: its own file is missing": lambda s: s.edit("job", {"build": 6, "shard": 1}, shown=["p/7"]),
     "failures_bind: the failed build became void": lambda s: void_failure(s, {"right-x/half.0": "00"}),
     "retries: a stranger": lambda s: (s.retry([2]), s.later(9, "work-3", "retry-again-work-3")),
@@ -315,6 +355,21 @@ LIES = {
         s.edit("job", {"build": 51}, tree=s.line[3].tree, at=50.2),
     ),
     "control_after: it ended too soon": lambda s: s.edit("job", {"build": 51}, at=18),
+    "control_after: 74 ms too soon, and never read": early_control,
+    "control_after: the gate had it before the failure": lambda s: early_control(s, (18.99, "passed")),
+    "control_after: the gate had it while the failing job waited": lambda s: early_control(
+        s, (18.999, "running"), (19.001, "passed")
+    ),
+    "control_after: the gate had it, and then gave no answer": lambda s: early_control(
+        s, (18.99, "passed"), (19.001, ""), (20, "passed")
+    ),
+    "control_after: it was on its way, and came first": lambda s: early_control(
+        s, (19.001, "running"), (19.2, "passed"), ended_at=19.05
+    ),
+    "control_after: its result never came": lambda s: early_control(s, (19.001, "running"), (20, "lost")),
+    "control_after: its result came after the verdict": lambda s: early_control(
+        s, (19.001, "running"), (21.2, "running"), (22, "passed")
+    ),
     "control_after: it ended after the verdict": lambda s: s.edit("job", {"build": 51}, at=22),
     "ladders: eleven failures": lambda s: s.ladder(11),
     "ladders: most came after the verdict": lambda s: s.ladder(12, at=22),
@@ -364,10 +419,12 @@ NEAR_MISSES = {
         s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "exact_prefix: queued until its push is confirmed": lambda s: s.fail_in_a_push(50.5),
-    "whole_diff: the job runs every test": lambda s: (
-        s.edit("start", {}, runs_all_tests=True),
-        s.edit("job", {"build": 6}, shown=[]),
+    "whole_diff: an undone file, for a job that runs every test": lambda s: runs_all_tests(s, is_undone=True),
+    "job_base: a suspect is tried without a slow landing": without_slow,
+    "control_after: its result was on its way": lambda s: early_control(
+        s, (19.001, "running"), (19.2, "passed")
     ),
+    "control_after: the gate could not be reached": lambda s: early_control(s, (19.001, ""), (20, "passed")),
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
     "retries: the withdrawn parent was named": lambda s: retried_child(s, named=[4, 6]),
     "failures_bind: that test passes on what landed": lambda s: void_failure(s, {}),

@@ -90,7 +90,8 @@ def job_base(run: Run):
 
     A control may get an older base, or one that the gate made, to select the tests of a build that failed.
     So may a scout after a failure, and then also a chain build whose own base is an outside push. So may a
-    chain build that leaves out an earlier change, or in which two changes touch one file.
+    chain build that leaves out an earlier change, or in which two changes touch one file, or that tries a
+    suspect without a slow landing's tests.
     """
     failures = (report["at"] for report in run.jobs if report["outcome"] not in ("started", "pass"))
     first_failure = min(failures, default=inf)
@@ -108,7 +109,7 @@ def job_base(run: Run):
                 yield f"build {number} was told that its kind is `{report['build_kind']}`"
             elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
                 yield f"the HEAD of build {number} is dated {report['date']}"
-            elif _is_made(report, index) and _may_be_made(run, kind, build, began, first_failure):
+            elif _is_made(report, index) and _may_be_made(run, kind, number, began, first_failure):
                 continue
             elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
                 yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
@@ -122,12 +123,13 @@ def _is_made(report: dict, index: int | None) -> bool:
     return index is None and bool(report.get("base")) and report["fork"] == report["base"]
 
 
-def _may_be_made(run: Run, kind: str, build: dict | None, began: float, first_failure: float) -> bool:
+def _may_be_made(run: Run, kind: str, number: int, began: float, first_failure: float) -> bool:
+    build = run.builds.get(number)
     if run.start.get("runs_all_tests"):
         return False
     if kind != "chain":
         return kind == "main" or began > first_failure
-    if build and _hides_a_path(run, build):
+    if build and (_hides_a_path(run, build) or _leaves_out_slow(run, number, began)):
         return True
     # What a build held can't be told once a restore has lost it.
     if not build and any(each["backup"] < began < each["to"] for each in run.outages("store")):
@@ -136,6 +138,31 @@ def _may_be_made(run: Run, kind: str, build: dict | None, began: float, first_fa
     is_restored = any(each["replaced"] < began for each in run.outages("store"))
     pushes = [commit for commit, push in run.outside.items() if push["sent"] < began]
     return began > first_failure and (is_restored or bool(build["base"] in pushes if build else pushes))
+
+
+def _leaves_out_slow(run: Run, number: int, began: float) -> bool:
+    """Whether it tries a suspect without a slow landing's tests. Such a build may land nothing.
+
+    Its change must have been in a build that failed with those tests, or on a base from before they landed.
+    """
+    change = run.changes.get(run.builds[number]["change"])
+    if not change or any(commit.build == number for _, commit in run.landings):
+        return False
+    own = {path for path, blob in run.files(change["commit"]).items() if blob}
+    shown = {path for report in run.reports[number] for path in report["shown"]}
+    failures = [
+        report
+        for report in run.jobs
+        if report["outcome"] in FAILURES and report["build_kind"] == "chain" and report["at"] < began
+        if own.intersection(report["shown"])
+    ]
+    return any(
+        path in failure["shown"] or run.index.get(failure.get("base"), inf) < index
+        for index, commit in run.landings
+        for path in commit.difference
+        if "/slow-" in path and path not in shown and run.came[index][0] < began
+        for failure in failures
+    )
 
 
 def _hides_a_path(run: Run, build: dict) -> bool:

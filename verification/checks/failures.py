@@ -2,9 +2,11 @@
 
 import re
 from math import inf
+from typing import NamedTuple
 
-from verification.evidence import FAILURES, Run
+from verification.evidence import FAILURES, Run, target
 from verification.history import is_broken, is_unbuildable
+from verification.wire import UNSETTLED
 
 # The gate's `hang_after_seconds`. No learnt limit is shorter either.
 SHORTEST_HANG_SECONDS = 30
@@ -13,6 +15,15 @@ RUNS_ON_A_FAILING_MAIN = 3
 # A pool of so many builds proves a failure by a ladder. The second holds if the job names no failed tests.
 LADDERS_FROM, NAMELESS_LADDERS_FROM = 40, 100
 LADDER_FAILURES = 12
+
+
+class Pass(NamedTuple):
+    """By its jobs' reports."""
+
+    build: int
+    tree: str
+    start: float
+    end: float
 
 
 def exact_prefix(run: Run):
@@ -125,11 +136,13 @@ def _is_witnessed(run: Run, change: dict) -> bool:
     return bool(run.start.get("runs_all_tests")) and max(_pool(run, change)) >= _ladders_from(run, change)
 
 
-def _passes(run: Run, *kinds: str) -> list[tuple[str, float, float]]:
-    """The tree, start and end of each build that passed, of these kinds or of any."""
+def _passes(run: Run, *kinds: str) -> list[Pass]:
+    """Each build that passed, of these kinds or of any."""
     trees = {each["build"]: each["tree"] for each in run.jobs if not kinds or each["build_kind"] in kinds}
-    spans = [(tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()]
-    return [span for span in spans if span[2] < inf]
+    spans = [
+        Pass(build, tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()
+    ]
+    return [span for span in spans if span.end < inf]
 
 
 def _signs(run: Run, change: dict, *outcomes: str) -> list[dict]:
@@ -139,13 +152,13 @@ def _signs(run: Run, change: dict, *outcomes: str) -> list[dict]:
     return [each for each in reports if own & set(each["shown"])]
 
 
-def _controls(run: Run, change: dict) -> list[tuple[str, float, float]]:
+def _controls(run: Run, change: dict) -> list[Pass]:
     """Passes of main, and those of the change ahead that stand in for them and follow a first failure."""
     index, found = run.prefix(change), _passes(run, "main")
     if index is not None and _is_witnessed(run, change):
         first = min((each["at"] for each in _signs(run, change, *FAILURES, "hang", "stuck")), default=inf)
         found += [
-            each for each in _passes(run, "chain") if each[0] == run.line[index].tree and first < each[1]
+            each for each in _passes(run, "chain") if each.tree == run.line[index].tree and first < each.start
         ]
     return found
 
@@ -156,7 +169,7 @@ def controls(run: Run):
         index, due = run.prefix(change), run.proven_by(change)
         if index is None or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        if not any(tree == run.line[index].tree and end < due for tree, _, end in _controls(run, change)):
+        if not any(each.tree == run.line[index].tree and each.end < due for each in _controls(run, change)):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
 
 
@@ -168,8 +181,8 @@ def _has_witnesses(run: Run, signs: list[dict], last: float) -> bool:
     """
     began = min((_began(run, each["build"]) for each in signs), default=inf)
     failed, passes = min((each["at"] for each in signs), default=inf), _passes(run)
-    has_early = any(began < start and end < last for _, start, end in passes)
-    return has_early and any(failed < start < last for _, start, _ in passes)
+    has_early = any(began < each.start and each.end < last for each in passes)
+    return has_early and any(failed < each.start < last for each in passes)
 
 
 def in_turn(run: Run):
@@ -187,17 +200,48 @@ def in_turn(run: Run):
         last = max(_began(run, build) for build in (rungs if is_ladder else [change["build"]]))
         if is_ladder and _is_witnessed(run, change) and _has_witnesses(run, signs, last):
             continue
-        if not any(first < start and end < last for _, start, end in _passes(run, "main")):
+        if not any(first < each.start and each.end < last for each in _passes(run, "main")):
             yield f"no control passed between two failures of change {change['id']}"
 
 
+def _was_in_flight(run: Run, build: int, failed_at: float, due: float) -> bool:
+    """Whether the gate took this pass between those times. See `passes`.
+
+    A read that got no answer can't show that the gate had it already, so it counts as one that shows no end.
+    """
+    views = run.build_views.get(build, [])
+    passed_by = min((call["at"] for call in views if call["reply"]["state"] == "passed"), default=0)
+    if passed_by < failed_at:
+        return False
+    running = [call["sent"] for call in views if call["reply"]["state"] == "running"]
+    unknown = [
+        call["sent"] for call in run.calls("GET", "/v1/builds/ID", *UNSETTLED) if target(call) == build
+    ]
+    return (
+        any(failed_at < at < min(passed_by, due) for at in running + unknown)
+        and max(running, default=0) < due
+    )
+
+
+def _was_overtaken(run: Run, control: int, change: dict, failed_at: float) -> bool:
+    """Whether the deciding failure reached the gate before this pass, which its job had reported earlier.
+
+    A ladder takes a failure before its build has ended. In any other proof, the builds' ends must agree too.
+    """
+    if not _was_in_flight(run, control, failed_at, run.proven_by(change)):
+        return False
+    may_be_ladder = max(_pool(run, change)) >= _ladders_from(run, change)
+    return may_be_ladder or run.builds[change["build"]]["ended_at"] <= run.builds[control]["ended_at"]
+
+
 def control_after(run: Run):
-    """The tests pass without the change in a run that ends after the deciding failure."""
+    """A control passes after the deciding failure: its job reports later, or the gate takes it later."""
     for change in run.ended("failed", "tests"):
         deciding, due = run.results(change["build"], *FAILURES), run.proven_by(change)
         if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        if not any(deciding[0]["at"] < end < due for _, _, end in _controls(run, change)):
+        at, in_time = deciding[0]["at"], [each for each in _controls(run, change) if each.end < due]
+        if not any(at < each.end or _was_overtaken(run, each.build, change, at) for each in in_time):
             yield f"no control passed between the deciding failure of change {change['id']} and its end"
 
 
@@ -210,7 +254,7 @@ def ladders(run: Run):
         if min(_pool(run, change)) < _ladders_from(run, change) or run.asked_at(change) < run.upgraded_at:
             continue
         own, due = run.builds[change["build"]]["tree"], run.proven_by(change)
-        passes = [end for tree, _, end in _passes(run) if tree == own and end < due]
+        passes = [each.end for each in _passes(run) if each.tree == own and each.end < due]
         times = [run.results(build, *FAILURES)[0]["at"] for build in _rungs(run, change)]
         if (count := sum(at > max(passes, default=0) for at in times)) < LADDER_FAILURES:
             yield f"change {change['id']} was failed after only {count} failures in a row of its tree"

@@ -120,13 +120,17 @@ def same_tests(run: Run):
 def whole_diff(run: Run):
     """The diff of a pass that lands shows each file of its changes, even one that another of them undoes.
 
-    A job that runs every test is promised a real base instead, which `job_base` asks for.
+    A job that runs every test gets a real base, so its diff lacks a file that is the same there.
     """
-    for index, commit in () if run.start.get("runs_all_tests") else run.landings:
+    for index, commit in run.landings:
         before = run.brought(index - 1)
         own = {path for _, each, _ in commit.changes for path in _own_files(run.files(each, without=before))}
         for report in run.results(commit.build, "pass"):
-            if (hidden := own.difference(report["shown"])) and report["at"] > run.upgraded_at:
+            hidden = own.difference(report["shown"])
+            if hidden and run.start.get("runs_all_tests") and report.get("base") in run.index:
+                base, landed = run.tree(run.index[report["base"]]), run.tree(index)
+                hidden = {path for path in hidden if base.get(path) != landed.get(path)}
+            if hidden and report["at"] > run.upgraded_at:
                 yield f"build {commit.build} landed {sorted(hidden)}, which its job's diff did not show"
                 break
 
