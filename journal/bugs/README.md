@@ -215,6 +215,7 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-hand-squash-lands-again](new-hand-squash-lands-again.md): A pull request that was squashed by hand landed again behind its revert
 - [new-hand-squash-then-edit](new-hand-squash-then-edit.md): A pull request that was squashed by hand fails if main then edits its lines
 - [new-hang-and-failure](new-hang-and-failure.md): A change that both hangs and fails held the queue
+- [new-build-starts-twice](new-build-starts-twice.md): A build that started twice could skip tests of a shared queue
 - [new-witness-from-a-policy](new-witness-from-a-policy.md): A policy's build of bare main served as a witness
 - [new-hangs-and-scattered-flakes](new-hangs-and-scattered-flakes.md): Flaky hangs, and flakes of many tests, failed good changes
 - [new-heads-in-a-hidden-log](new-heads-in-a-hidden-log.md): A top landed a bottom's unseen head where Gitea's log of pushes lacked it

@@ -108,6 +108,8 @@ LISTED = {
             "pass",
         ),
         ("an inherited offer has this tree and job", "self.orders.would_start(request, held)", "True"),
+        ("an inherited offer is one offer", "len(runs) == 1 and ", ""),
+        ("each offer is a new run", "offer=next(self._offers)", "offer=1"),
         ("an inherited offer is whole", "sorted(holders) == list(request.shards):", "bool(holders):"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen or", "if False or"),
         ("a worker that gave notice blames nothing", "if shard in placement.leaving:\n", "if False:\n"),

@@ -32,7 +32,11 @@ def dispatch(world, build, ticket, **more):
 
 @pytest.mark.parametrize(
     ("keys", "word"),
-    [({"secrets": ("KEY",)}, "job.secrets"), ({"command": "x $TOLLGATE_TRUE_BASE"}, "ticket.true_base")],
+    [
+        ({"secrets": ("KEY",)}, "job.secrets"),
+        ({"command": "x $TOLLGATE_TRUE_BASE"}, "ticket.true_base"),
+        ({"command": "x $TOLLGATE_RUN"}, "held.offer"),
+    ],
 )
 def test_a_machine_that_would_misread_the_job_is_out_of_service_until_it_is_upgraded(keys, word):
     world = World(each=2, jobs=(Job(**{"command": "x", "shards": 2} | keys),))

@@ -41,6 +41,20 @@ def test_half_an_offer_is_stopped_and_made_again():
     assert not world.heard.lost
 
 
+@pytest.mark.parametrize("other", [{"offer": 7}, {"epoch": 0}], ids=str)
+def test_halves_of_two_offers_are_stopped_and_begin_together(other):
+    world = World(machines=1, each=2)
+    world.dispatch(1)
+    report = world.reports["m0-1"]
+    world.reports["m0-1"] = replace(report, held=replace(report.held, **other))
+    earlier = {each.held.run for each in world.reports.values()}
+    world.heard.started.clear()
+    world.lead(2, adopt=[1])
+    world.dispatch(1)
+    (run,) = {each.held.run for each in world.reports.values()}
+    assert 1 in world.heard.started and run not in earlier
+
+
 def test_a_recorded_build_that_nobody_holds_is_lost_after_the_lease():
     world = World()
     world.dispatch(1)

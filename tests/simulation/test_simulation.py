@@ -72,11 +72,11 @@ def test_newer_builds_cannot_starve_the_head(seed):
 
 
 @pytest.mark.parametrize("seed", [1508, 3976])
-def test_a_build_may_join_shards_of_two_offers(seed):
+def test_a_new_leader_may_find_shards_of_two_offers(seed):
     assert simulate(seed, "scouted")["landed"]
 
 
-def test_a_failed_build_may_join_shards_of_two_offers():
+def test_a_new_leader_may_find_failing_shards_of_two_offers():
     assert simulate(7001372, "hostile")["landed"]
 
 
@@ -110,6 +110,10 @@ def test_a_stored_result_stands_though_its_worker_ends_that_shard_again():
 
 def test_a_hostile_policy_cannot_supply_a_witness_of_bare_main():
     assert simulate(880453, "hostile", LargePool)["proved by a ladder"]
+
+
+def test_no_landing_rests_on_shards_of_two_offers():
+    assert simulate(890476, "hostile")["landed"]
 
 
 def test_a_new_leader_may_inherit_runs_that_took_no_time():

@@ -32,7 +32,7 @@ class Orders:
         self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
 
-    def start(self, request: Request, shard: int) -> Start:
+    def start(self, request: Request, shard: int, offer: int = 0) -> Start:
         dispatch, (job, job_shard) = request.dispatch, self._jobs[shard]
         held = Held(
             build=dispatch.build,
@@ -40,6 +40,7 @@ class Orders:
             tree=dispatch.tree,
             job_digest=self._job_digest,
             epoch=self._epoch,
+            offer=offer,
             limit=self._limits[shard],
             gate=self._config.gate,
         )

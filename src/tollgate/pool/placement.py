@@ -43,6 +43,8 @@ class Placement:
     # None if an earlier leader started it. Its tree is then unknown until one of its workers is heard.
     request: Request | None = None
     tree: str | None = None
+    # See `Held.offer`.
+    offer: int = 0
     # Shards by number: those whose result was passed on, and those not yet seen on their worker.
     ended: set[int] = field(default_factory=set)
     unseen: set[int] = field(default_factory=set)

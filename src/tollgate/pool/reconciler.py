@@ -6,6 +6,7 @@ compared with what they should hold once that change is complete, so no method i
 
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
+from itertools import count
 
 from tollgate.base.config import Config
 from tollgate.core.model import Build, Seat, ShardResult
@@ -47,6 +48,7 @@ class WorkerReconciler:
         least_workers = max(config.queue.min_workers or 0, config.shards)
         self._health = MachineHealth(self.roster, listener.changes_in, least_workers)
         self._now = 0.0
+        self._offers = count(1)
         self._to_compare: deque[str] = deque()
         self._results: list[Assignment] = []
         # Deadlines. An absent worker's comes with whether its machine is to blame.
@@ -75,7 +77,7 @@ class WorkerReconciler:
             shard: self._seat_of(worker, request.needs(shard))
             for shard, worker in zip(request.shards, workers, strict=True)
         }
-        placement = Placement(dispatch.build, Stage.OFFERED, seats, request)
+        placement = Placement(dispatch.build, Stage.OFFERED, seats, request, offer=next(self._offers))
         self.placements.set_tree(placement, dispatch.tree)
         for worker in workers:
             worker.bay.rack.mark_used(worker.bay)
@@ -95,7 +97,8 @@ class WorkerReconciler:
             and (held := worker.report.held)
             and self.orders.would_start(request, held)
         }
-        if is_whole := sorted(holders) == list(request.shards):
+        runs = {held.run for worker in holders.values() if (held := worker.report.held)}
+        if is_whole := len(runs) == 1 and sorted(holders) == list(request.shards):
             self.offer(request, [holders[shard] for shard in request.shards])
         self._settle(names)
         return is_whole
@@ -201,7 +204,7 @@ class WorkerReconciler:
             self._unseen_until[placement] = min(self._unseen_until[placement], soon)
         elif placement.request and worker.report.held is None:
             worker.awaited = True
-            self._send(cell, worker.name, self.orders.start(placement.request, shard))
+            self._send(cell, worker.name, self.orders.start(placement.request, shard, placement.offer))
 
     def _follow(self, placement: Placement, held: Held) -> None:
         if placement.tree is None:

@@ -29,7 +29,7 @@ _BASIC = {
 BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in names.split())
 # Fields that only save time. A worker that ignores them still gives a right result.
 OPTIONAL = {"ticket.checkout.shared", "focus"}
-TRUE_BASE = "ticket.true_base"
+TRUE_BASE, OFFER = "ticket.true_base", "held.offer"
 _START = inspect.type_info(Start)
 _TELLING: dict[tuple[type, str], list[tuple[str, inspect.Field]]] = {}
 
@@ -84,7 +84,9 @@ OWN = Abilities(_known(_START)) - BASIC
 
 
 def needs_of(order: Start) -> Abilities:
-    needs = set(_used(order, _START)) - BASIC
+    needs = set(_used(order, _START)) - BASIC - {OFFER}
+    if "TOLLGATE_RUN" in order.job.command:
+        needs.add(OFFER)
     if "TOLLGATE_TRUE_BASE" in order.job.command:
         needs.add(TRUE_BASE)
     elif TRUE_BASE in needs and not order.ticket.checkout.history:

@@ -67,6 +67,8 @@ class Held(Message, frozen=True, kw_only=True):
     job_digest: str
     # Of the leader that ordered it.
     epoch: int
+    # Which of that leader's offers it is part of. A build is offered again if a worker fails to accept it.
+    offer: int = 0
     limit: HangLimit | None = None
     # It has waited over `PREPARING_SECONDS` for its checkout or its turn, and its job has yet to begin.
     preparing: bool = False
@@ -80,6 +82,11 @@ class Held(Message, frozen=True, kw_only=True):
     # The cell, the leader or a server behind them is the cause of `error`.
     server_at_fault: bool = False
     gate: Name = DEFAULT_GATE
+
+    @property
+    def run(self) -> str:
+        """Shared by the shards that were started together, and by no others."""
+        return f"{self.gate}-{self.build}-{self.epoch}-{self.offer}"
 
     @property
     def fault(self) -> Literal["tree", "machine", "server"]:

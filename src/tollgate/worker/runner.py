@@ -37,6 +37,8 @@ class Assignment(Struct, frozen=True, kw_only=True):
     # A job outlives a frozen worker by no more than this.
     lease_seconds: float = 10.0
     machine: str = ""
+    # Shared by the shards that were started together. A build may be started more than once.
+    run: str = ""
     focus: Focus | None = None
 
 

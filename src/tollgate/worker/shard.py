@@ -198,6 +198,7 @@ class Shard:
         order, host = self._order, self._host
         assignment = Assignment(
             build=order.held.build,
+            run=order.held.run,
             attempt=order.attempt,
             tree=order.held.tree,
             supply=Supply(order.ticket, self._through_cell),

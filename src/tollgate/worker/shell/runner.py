@@ -284,6 +284,7 @@ class ShellRunner(Runner):
         given = self.assignment
         return {
             "TOLLGATE_BUILD": str(given.build),
+            "TOLLGATE_RUN": given.run,
             "TOLLGATE_TREE": given.tree,
             "TOLLGATE_BASE": given.supply.ticket.base,
             "TOLLGATE_TRUE_BASE": given.supply.ticket.bases[-1],
