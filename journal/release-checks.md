@@ -14,7 +14,7 @@ All 182 cases ran once on 3fc84150, slow ones included, seven at a time on ten c
 | Fixed bugs of 0.3.0 | 155 | 150 | 0 | 5 |
 | All | 182 | 175 | 2 | 5 |
 
-The first 20 also hold on 28e7f9e9, which has two later changes to the source. The others did not run there.
+Three changes to the source came later. The first 20 cases also hold on 28e7f9e9, which has two of them. On the code of b191ec58, which has all three, those 20 and 36 more about workers, cells and upgrades ran once, and all hold. The others did not run again.
 
 These are the seven exceptions. Each copy ran once, and changes only what its row says. Nobody else has read these copies, and they did not run on an older release.
 
@@ -36,6 +36,7 @@ These are the seven exceptions. Each copy ran once, and changes only what its ro
 | b5abfa16, what a sweep keeps | It is stricter. It notices the mutation "what was pushed outlasts a sweep", whose last witness was the unsteady test. |
 | 20412a57 | Each test is as strict or stricter. They only gain assertions and inputs, and keep the old inputs. No mutation was dropped. Seven name other tests, and one moved from the pruning of a cache to the code that its name describes. All eight were run, and a test noticed each. |
 | adc16ec7 | It tightens the core and changes no checker. Both of its new tests fail without it. |
+| b191ec58 | It changes no checker. Two tests of the storm are only renamed, and the new seed fails without the fix. The referee still lets a build that lands nothing join shards of two offers, which the gate should no longer do. |
 
 ## Two false alarms
 
