@@ -446,6 +446,8 @@ A mutated gate took any passed control for the last one, with `later = iter(pass
 The old check reported 26 verdicts. By the gate's own times, 23 of them lacked a later control. The replacement finds just those, and the allowance of a second finds 10. In the other three the gate got the control 84 to 203 ms after the failure, and the last row repeats the first false alarm.
 With only broken changes, the real gate's three runs also had 1, 2 and 24 breaches of `no_crawl`, and the mutated gate's last had one. That is the known issue of many broken changes in a small pool.
 
+The maintainer, who wrote none of it, read this replacement and accepted it. The manual now says which order it means. A read that gets no answer still counts for the gate.
+
 ### The other edits
 
 | Edit | Judgment |

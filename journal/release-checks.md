@@ -32,7 +32,7 @@ These are the seven exceptions. Each copy ran once, and changes only what its ro
 
 | Commit | Judgment |
 | --- | --- |
-| b5abfa16, a sweep's threshold | It is slightly looser, since it now takes its baseline from the estimate that it tests. With 1 GiB added to that estimate, the old test fails, and all tests of the mirror and the pins pass. Both versions notice a sweep that always comes, one that never comes, and an estimate without its factor of 256. Neither noticed a threshold of zero. |
+| b5abfa16, a sweep's threshold | It is slightly looser, since it now takes its baseline from the estimate that it tests. With 1 GiB added to that estimate, the old test fails, and all tests of the mirror and the pins pass. Both versions notice a sweep that always comes, one that never comes, and an estimate without its factor of 256. Neither noticed a threshold of zero. The test has since got a bound on that baseline, as the tester advised. |
 | b5abfa16, what a sweep keeps | It is stricter. It notices the mutation "what was pushed outlasts a sweep", whose last witness was the unsteady test. |
 | 20412a57 | Each test is as strict or stricter. They only gain assertions and inputs, and keep the old inputs. No mutation was dropped. Seven name other tests, and one moved from the pruning of a cache to the code that its name describes. All eight were run, and a test noticed each. |
 | adc16ec7 | It tightens the core and changes no checker. Both of its new tests fail without it. |

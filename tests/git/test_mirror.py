@@ -320,7 +320,9 @@ async def test_a_merged_file_that_was_swept_is_merged_again(host, leader):
 
 async def test_a_sweep_is_announced_once_the_merges_fill_their_room(leader, monkeypatch):
     # The size is estimated from one folder of 256, in which the fence's own objects may happen to be.
-    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", leader.mirror.maintenance._work_bytes() + 2**16)
+    at_first = leader.mirror.maintenance._work_bytes()
+    assert at_first <= 3 * 256 * os.statvfs(leader.mirror.maintenance.git_dir).f_bsize
+    monkeypatch.setattr(maintenance, "MOST_WORK_BYTES", at_first + 2**16)
     await leader.mirror.maintenance.tidy()
     assert not leader.mirror.maintenance.sweeps
     for number in range(2000):
