@@ -505,3 +505,48 @@ The first script had run before, beside the three trials on disk. Its commands t
 One run of `test_live.py` failed `control_after` by 74 ms. That check was [replaced](changed-tests.md#three-loosened-outside-checks), and so were this tester's remedies for `whole_diff` and `job_base`. The records of these runs are lost, so they were not checked again.
 
 Not tried: a forge, `[ci]`, upgrades, several machines, real test tools in short runs, and the order of a short ladder's builds.
+
+## The third check of 0.5.0
+
+The ladders then changed, so a third independent, model-run tester repeated the check, on a tmpfs and 16 cores of a shared machine, two runs at a time. It had read the proof's source, and had [replaced three checks](changed-tests.md#three-loosened-outside-checks).
+No run had a wrong verdict, a wrong order or an untested landing. This is every run, apart from the small ones on that page. The new load H has a job that names no tests:
+
+`BIG --workers 120 --job-seconds 10 --rate 0.6 --duration 300 --seed 17 --hangs --faults service_hangs service_stutters killed_leader service_flaps service_down --without slow`
+
+| load | `src/` of | changes | seconds | breaches |
+| --- | --- | --- | --- | --- |
+| B, seed 12 | 3fc84150 | 311 | 401 | None, but no six runs were calm |
+| M, seed 15 | 3fc84150 | 386 | 461 | None |
+| S, seed 16 | 3fc84150 | 279 | 508 | None |
+| P, to try the new `job_base` | 3fc84150 | 342 | 1,041 | 69 `no_crawl`, with the slow change as before |
+| H | 3fc84150 | 280 | 643 | 6 `no_crawl` |
+| B, seed 22, since the witnesses had changed | 28e7f9e9 | 309 | 513 | None |
+| M, seed 25, for the same reason | 28e7f9e9 | 416 | 474 | None |
+| A `--without slow` | 28e7f9e9 | 180 | 451 | 2 `no_crawl` |
+| C `--without slow`, since the pool had changed | 45967892 | 148 | 200 | None, but no six runs were calm, and no job met its outage |
+| H, from before the ladders changed | 8c7e2897 | 280 | 658 | 5 `no_crawl` |
+| A `--without slow`, likewise | 8c7e2897 | 180 | 369 | None |
+
+The first two were recorded before the checks were replaced, and pass both the old and the new ones. H had a change that hangs and a service that hangs, but no shard hung by chance.
+
+`test_live.py` ran seven times with the new checks, and never failed. Six runs were beside another trial. Twice its selective test ended as its expected failure for `no_crawl`.
+
+### A large pool can crawl if its job names no tests
+
+H crawled without the slow change. At worst it ended 17 changes in six calm runs, where the check asks for 90. Three good changes in a row each got a chain build only once they were first in the queue, so they landed about a run apart.
+Meanwhile the pool was busy with scouts, and with chain builds behind two broken changes that it had not found. Scouts took 602 of the 1,046 starts in those 90 s. The older source crawls as much, so the change to the ladders is not the cause.
+
+A fell short by less, with 35 changes against 55, while it failed three broken changes. The older source took 283 s and 369 s for that load, with no breach. These few runs can't tell whether that difference is chance.
+
+### On a team's own CI
+
+A script, which is not kept, drove a gate with `[ci]`, three coordinators and etcd. Its mock CI reported two checks by `POST /v1/checks`, and named the failed tests. It also flaked, reported errors, repeated reports and never started a few builds. One kill in each run also took the store's quorum.
+
+| `max_builds` | changes | leader kills | outages | merged | failed |
+| --- | --- | --- | --- | --- | --- |
+| 10 | 120 | 11 | 4 | 105 | 15 |
+| 48 | 121 | 12 | 5 | 107 | 14 |
+
+Just the broken changes failed, each on exactly what had landed ahead of it. The rest landed in order, on trees that had passed both checks. Both audits passed. The queue held at most nine changes at a kill.
+
+Not tried: a forge, a CI that writes statuses, upgrades, several machines and short runs.
