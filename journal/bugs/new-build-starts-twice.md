@@ -14,6 +14,16 @@ It takes a job that reaches its tests within seconds, or a slow failover.
 | Let the referee accept any shards of one tree. | It would hide the skipped tests. |
 | Give a build a new id whenever it is offered again. | A new leader can't know which waiting builds were offered, so each failover would replace them all. We did not build or measure that. It would mend queues that are named after the build, though not those named after the tree. |
 
-**Left.** The job must use the new variable, so this stays a known issue, with an expected failure. Workers of 0.4.0 report no number, so two offers of one leader look alike on them.
+**The first fix was not enough.** An independent, model-run tester found three more ways on real gates, and wrote their fixes.
 
-**Tests.** `test_a_build_that_starts_twice_skips_no_test_of_a_shared_queue`, `test_halves_of_two_offers_are_stopped_and_begin_together`, and the seed.
+| Way | Result | Fix |
+| --- | --- | --- |
+| A worker ran a disturbed job again under the same id. | A broken change landed. | That shard gets an id of its own, and so runs every test. |
+| Two installations with one queue service counted alike. | A broken change landed. | The id also has the time at which the build was planned. |
+| A frozen worker obeyed the old leader's order late, which passed for accepting the new offer. | A pass joined two runs, with no wrong verdict. | The offer is made again. |
+
+Before those fixes, its two runs with 147 freezes and kills ended all 159 changes rightly. Only three builds started twice in them. Workers of 0.4.0 ran ordinary builds through three failovers.
+
+**Left.** The job must use the new variable, so this stays a known issue, with an expected failure. Workers of 0.4.0 report no number, so two offers of one leader look alike on them. A queue that waits for all of its shards does not suit one that starts again alone.
+
+**Tests.** `tests/pool/test_shared_queues.py`, `tests/pool/test_handover.py`, and the seed.

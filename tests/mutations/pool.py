@@ -109,6 +109,11 @@ LISTED = {
         ),
         ("an inherited offer has this tree and job", "self.orders.would_start(request, held)", "True"),
         ("an inherited offer is one offer", "len(runs) == 1 and ", ""),
+        (
+            "an earlier offer's shard joins no new one",
+            "is_new and not self.orders",
+            "False and not self.orders",
+        ),
         ("each offer is a new run", "offer=next(self._offers)", "offer=1"),
         ("an inherited offer is whole", "sorted(holders) == list(request.shards):", "bool(holders):"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen or", "if False or"),

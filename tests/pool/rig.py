@@ -159,9 +159,10 @@ class Rig:
             with contextlib.suppress(asyncio.CancelledError):
                 await term
 
-    def dispatch(self, build):
+    def dispatch(self, build, planned_at=0.0):
         order = Dispatch(build, self.tree, self.config.shards, attempt=1, priority=build)
-        self.pool.dispatch(order, Ticket(self.tree, root=self.tree, stream="0", length=0, base=self.base))
+        ticket = Ticket(self.tree, root=self.tree, stream="0", length=0, base=self.base)
+        self.pool.dispatch(order, replace(ticket, planned_at=planned_at))
 
     async def run(self, *builds):
         """Returns once every shard's job is running."""

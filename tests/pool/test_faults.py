@@ -265,23 +265,3 @@ async def test_a_build_offered_to_a_frozen_worker_goes_elsewhere(rig):
     rig.end(1)
     await until(lambda: rig.heard.outcomes(1) == ["passed", "passed"])
     assert not rig.heard.lost
-
-
-BY_BUILD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see docs/known-issues.md")
-
-
-@pytest.mark.parametrize("name", ["TOLLGATE_RUN", pytest.param("TOLLGATE_BUILD", marks=BY_BUILD)])
-async def test_a_build_that_starts_twice_skips_no_test_of_a_shared_queue(rig, name):
-    """The queue holds one failing test, and a shard takes it by making a folder."""
-    test = f"until [ -e {rig.marks}/go ]; do sleep 0.1; done; exit 1"
-    await rig.up(command=f"if mkdir {rig.marks}/taken-${name}; then {test}; fi")
-    rig.pause("m0-1")
-    rig.dispatch(1)
-    await until(lambda: any(rig.marks.glob("taken-*")))
-    await until(lambda: rig.histories()["m0-0"][-1]["event"] == "end")
-    (rig.marks / "go").touch()
-    rig.kill("m0-1")
-    rig.start("m0-1")
-    await until(lambda: len(rig.heard.outcomes(1)) == 2)
-    if "failed" not in rig.heard.outcomes(1):
-        pytest.fail("both shards passed")

@@ -109,3 +109,16 @@ def test_a_worker_that_may_yet_report_its_shard_gets_no_other():
     world.lead(2, adopt=[1])
     world.dispatch(2)
     assert not world.held_builds()
+
+
+def test_a_worker_that_obeys_the_last_leaders_offer_late_does_not_join_the_new_one():
+    world = World(machines=1, each=2)
+    world.dispatch(1, settle=False)
+    world.scheduler.place()
+    late = world.orders[0]
+    world.lead(2, adopt=[1])
+    world.dispatch(1, settle=False)
+    world.orders.insert(0, late)
+    world.settle()
+    assert 1 in world.heard.started
+    assert len({each.held.run for each in world.reports.values()}) == 1

@@ -290,3 +290,14 @@ def test_workers_that_restart_lose_their_build_once_and_not_after_their_result()
     for name in (world.worker(1, 0), world.worker(1, 1), world.worker(2, 0)):
         world.report(name, boot="2", held=None)
     assert list(world.heard.lost) == [1]
+
+
+def test_a_build_that_is_offered_again_is_another_run():
+    world = World()
+    world.dispatch(1, settle=False)
+    world.scheduler.place()
+    world.deaf.add(world.orders[0][1])
+    world.settle()
+    world.wait(LEASE)
+    first, *again = (start.held.run for start in world.starts)
+    assert 1 in world.heard.started and len(set(again)) == 1 and first not in again

@@ -53,7 +53,15 @@ async def node(tmp_path, monkeypatch):
 def start(build, tree="the tree", limit=None, **job):
     held = Held(build=build, shard=0, tree=tree, job_digest="", epoch=1, limit=limit)
     job = Job(command="x", **job)
-    return Start(held=held, attempt=1, job=job, job_shard=0, ticket=None, prepare_seconds=9, log_bytes=999)
+    return Start(
+        held=held,
+        attempt=1,
+        job=job,
+        job_shard=0,
+        ticket=Ticket(tree="the tree", root="", stream="", length=0, base=""),
+        prepare_seconds=9,
+        log_bytes=999,
+    )
 
 
 async def test_a_node_heeds_no_order_about_another_gates_build_of_the_same_id(node):

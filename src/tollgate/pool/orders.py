@@ -77,6 +77,10 @@ class Orders:
         dispatch = request.dispatch
         return (held.build, held.tree, held.job_digest) == (dispatch.build, dispatch.tree, self._job_digest)
 
+    def is_of_offer(self, held: Held, offer: int) -> bool:
+        """Workers of 0.4.0 report no number."""
+        return held.epoch == self._epoch and held.offer in (0, offer)
+
     def new_limit(self, held: Held) -> Limit | None:
         """The order that a running shard needs, if its limit is out of date."""
         limit = self._limits[held.shard]

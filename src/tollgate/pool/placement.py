@@ -45,6 +45,8 @@ class Placement:
     tree: str | None = None
     # See `Held.offer`.
     offer: int = 0
+    # Its workers hold an earlier leader's offer.
+    is_inherited: bool = False
     # Shards by number: those whose result was passed on, and those not yet seen on their worker.
     ended: set[int] = field(default_factory=set)
     unseen: set[int] = field(default_factory=set)

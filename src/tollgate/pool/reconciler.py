@@ -70,7 +70,7 @@ class WorkerReconciler:
                 self.handover.inherited[build.id] = set()
         self._settle()
 
-    def offer(self, request: Request, workers: list[Worker]) -> None:
+    def offer(self, request: Request, workers: list[Worker], *, is_inherited: bool = False) -> None:
         """`workers` has one for each shard in turn."""
         dispatch, machines = request.dispatch, [worker.machine for worker in workers]
         seats = {
@@ -78,6 +78,7 @@ class WorkerReconciler:
             for shard, worker in zip(request.shards, workers, strict=True)
         }
         placement = Placement(dispatch.build, Stage.OFFERED, seats, request, offer=next(self._offers))
+        placement.is_inherited = is_inherited
         self.placements.set_tree(placement, dispatch.tree)
         for worker in workers:
             worker.bay.rack.mark_used(worker.bay)
@@ -99,7 +100,7 @@ class WorkerReconciler:
         }
         runs = {held.run for worker in holders.values() if (held := worker.report.held)}
         if is_whole := len(runs) == 1 and sorted(holders) == list(request.shards):
-            self.offer(request, [holders[shard] for shard in request.shards])
+            self.offer(request, [holders[shard] for shard in request.shards], is_inherited=True)
         self._settle(names)
         return is_whole
 
@@ -207,6 +208,10 @@ class WorkerReconciler:
             self._send(cell, worker.name, self.orders.start(placement.request, shard, placement.offer))
 
     def _follow(self, placement: Placement, held: Held) -> None:
+        is_new = placement.stage is Stage.OFFERED and not placement.is_inherited
+        if is_new and not self.orders.is_of_offer(held, placement.offer):
+            self._lose(placement, "a worker obeyed an earlier offer")
+            return
         if placement.tree is None:
             self.placements.set_tree(placement, held.tree)
         if held.shard in placement.unseen:

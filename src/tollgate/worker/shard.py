@@ -10,6 +10,7 @@ from pathlib import Path
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
@@ -198,7 +199,8 @@ class Shard:
         order, host = self._order, self._host
         assignment = Assignment(
             build=order.held.build,
-            run=order.held.run,
+            # A gate that is set up afresh counts its builds, epochs and offers from the start again.
+            run=f"{order.held.run}-{round(order.ticket.planned_at * 1e6):x}",
             attempt=order.attempt,
             tree=order.held.tree,
             supply=Supply(order.ticket, self._through_cell),
@@ -306,7 +308,8 @@ class Shard:
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 
     async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
-        for _ in range(MOST_RUNS):
+        first = runner.assignment
+        for runs in range(1, MOST_RUNS + 1):
             try:
                 async with contextlib.AsyncExitStack() as turn:
                     await self._wait_for_turn(runner, turn)
@@ -316,6 +319,8 @@ class Shard:
                     return await self._run_job(runner)
             except Disturbed as error:
                 self.log.write(f"\n[tollgate: {error}, so this one waits and starts again]\n".encode())
+            # The tests that it took from a shared queue are gone, so it needs a queue of its own.
+            runner.assignment = replace(first, run=f"{first.run}-{first.shard}-{runs}")
             await self._prepare(runner)
         raise MachineFault(f"other jobs on this machine disturbed the job {MOST_RUNS} times")
 
