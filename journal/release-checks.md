@@ -56,3 +56,15 @@ The tester then broke the gate in three ways, and played seeds 0 to 199 of the s
 | Too few workers stop nothing. The referee's check was off, so that only the audit could notice. | 18 |
 | A result is taken from another worker. | 6 |
 | A result is taken for another tree. | 9 |
+
+## After the last fix
+
+The maintainer ran these on 817de996, the last commit that changed the source.
+
+| Check | Result |
+| --- | --- |
+| The 20 outside cases about jobs, infrastructure and tools | All hold. |
+| The [independent check's](independent-check.md) loads B and M, on seeds 32 and 35 | There was no breach, in 306 and 437 changes. B had no calm stretch for `no_crawl` to judge. |
+| [The storm](seeded-storms.md) | No run of 14,000 failed. |
+
+All 1,059 mutations had run on 7b9a7ad7, in about half an hour on ten cores. One went unnoticed: that each offer is a new run. It has a test now. On 817de996, eight about offers and witnesses ran, and each was noticed.

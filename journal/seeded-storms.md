@@ -9,6 +9,10 @@
 | 376eba0 | 6000000 | 2,000 for each of the three real ones | 2 | Seed 6001305, under `wide` and `classic` |
 | ce28cbd | 7000000 | 2,000 for each of four | 1 | The referee crashed on a failed build whose shards came from two offers, in seed 7001372 under `hostile`. It now reads the tree from either, and the seed passes. |
 | 238965e | 8000000 | 2,000 for each of four | 0 | |
+| 5422d8fc | 880000 | 9,000, of six kinds | 3 | [A policy's build of bare main served as a witness](bugs/new-witness-from-a-policy.md) |
+| adc16ec7 | 890000 | 9,200, of six kinds | 1 | [A build that started twice](bugs/new-build-starts-twice.md) |
+| b191ec58 | 910000 | 14,000, of six kinds | 0 | |
+| 817de996 | 920000 | 14,000, of six kinds | 0 | |
 
 Seed 6001305 was a fault of the model. Main is rewound past the parent of a queued change, and the model of the origin merged that change anyway. So a failed build's diff showed the dropped parent, which a later pass lacked.
 The real gate refuses that merge, as `test_a_commit_that_was_forced_off_main_does_not_come_back` shows with real git. The model now refuses it too, and the referee checks that no landing brings back such a commit.
