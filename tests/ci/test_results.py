@@ -231,12 +231,18 @@ async def test_builds_that_never_start_beside_a_healthy_main_pause_and_blame_nob
     [
         ("expected", "", False),
         ("error", "skipped", False),
+        ("error", "cancelled", False),
+        ("error", "", True),
         ("running", NOT_STARTED, False),
         ("running", "", True),
     ],
 )
 def test_a_check_that_was_left_out_says_nothing_of_the_tree(state, said, was_tried):
     assert CiRun("", "", (Check("lint", "passed"), Check("test", state, said=said))).was_tried == was_tried
+
+
+def test_a_check_that_a_skipped_one_cuts_short_has_not_hung():
+    assert not CiRun("", "", (Check("test", "running"), Check("e2e", "error", said="skipped"))).was_tried
 
 
 @pytest.mark.parametrize(("last", "ending"), [("running", "unbuildable"), ("passed", "merged")])

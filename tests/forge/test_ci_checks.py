@@ -89,7 +89,7 @@ async def test_an_ending_that_the_gate_never_saw_outlasts_any_rerun(new_team, fo
     for states in (firsts, *(dict.fromkeys(firsts, each) for each in ("pending", "success") * 2)):
         for name, state in states.items():
             new_team.report(commit, name, state)
-    assert await read(await follow(new_team, *firsts), commit) == {"a": "failed", "b": "error", "c": "passed"}
+    assert await read(await follow(new_team, *firsts), commit) == {"a": "failed", "b": "error", "c": "error"}
     assert await read(await follow(new_team, "b", more="error_is_failure = true"), commit) == {"b": "failed"}
 
 
@@ -174,14 +174,14 @@ async def test_gitea_actions_jobs_that_share_a_name_must_all_pass(
     if is_owner:
         gitea_team.lose_webhooks()
     commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(3)
-    await until(lambda: is_owner or len(checks._source._announced) == len(texts))
+    await until(lambda: is_owner or len(checks._source._runs.announced) == len(texts))
     del tasks["c"]
     runner.end(tasks.pop(first), "success")
     assert await read(checks, commit) == {"CI / test (push)": "running"}
     (new_leaders,) = await (await follow(gitea_team, "CI / test (push)", account="gitea-actions")).read(
         commit
     )
-    assert new_leaders.state == "running" or new_leaders.doubt
+    assert new_leaders.state == "running"
     runner.end(*tasks.values(), last)
     assert await read(checks, commit) == {"CI / test (push)": state}
 
@@ -206,7 +206,7 @@ async def test_a_second_workflow_that_could_write_the_status_unseen_is_refused(
     commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(1 if second else 2)
     checks = await follow(gitea_team, "CI / test (push)", account="gitea-actions")
     runner.end(tasks["a"], "success")
-    await until(lambda: checks._source._announced)
+    await until(lambda: checks._source._runs.announced)
     (result,) = await checks.read(commit)
     assert result.state == state
     assert second or f"{folder}/a.yml and {folder}/b.yml" in result.said
@@ -246,7 +246,7 @@ async def test_the_files_that_can_write_a_status_are_those_that_gitea_runs_for_i
     commit = gitea_team.project.branch(BRANCH, texts)
     source = (await follow(gitea_team, "any"))._source
     statuses = {"CI / test (push)", "CI / te (1) (push)", "/ test (push)", "Docs / test (push)"}
-    writers = await source._workflows.writers(commit, statuses)
+    writers = await source._runs.workflows.writers(commit, statuses)
     assert [texts[each.split()[0]] for each in writers["CI / test (push)"]] == NAMESAKES
     assert OTHERS[1] in [texts[each.split()[0]] for each in writers["CI / te (1) (push)"]]
     assert OTHERS[2] in [texts[each.split()[0]] for each in writers["/ test (push)"]]
@@ -289,7 +289,6 @@ async def test_jenkins_links_to_a_job_and_then_to_its_run_and_any_more_is_a_seco
     assert await read(await follow(gitea_team, *histories), commit) == histories
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one sound job may write the same statuses")
 @pytest.mark.parametrize(
     "pages",
     [

@@ -6,16 +6,17 @@ LISTED = {
     "forge/ci_reports.py": [
         ("an unknown ending is no pass", '_STATES.get(said, "error")', '_STATES.get(said, "passed")'),
         ("a failure outlasts a rerun", "in history if each.rules_out_a_pass", "in history if False"),
-        ("a status begins once", "len(begun - queued) <= 1 and ", ""),
-        ("only a run's own job is its queue", "begun - queued", "queued or begun"),
-        ("Jenkins's pass shows its run", "filter(_JENKINS_RUN.fullmatch, passed)", "()"),
-        ("and passes once", " and len(passed) <= 1", ""),
+        ("a status begins once", " and not starts_again", ""),
+        ("and is queued once", " and len(queued) <= 1", ""),
+        ("only a run's own job is its queue", " and first.groups() == then.groups()", ""),
+        ("and passes once", "all(each.url == passed.url for each in own) and ", ""),
+        ("a pass needs a start", 'if queued or "running" in states', "if True"),
         ("every run must have passed", 'if each.state == "running"', "if False"),
     ],
     "forge/ci_checks.py": [
         ("a reading counts one account", "if is_by(each, self._account)]", "]"),
         ("so does a webhook", " and is_by(result, self._account)", ""),
-        ("a webhook passes nothing", 'result = replace(result, state="running")', "pass"),
+        ("a webhook passes nothing", 'if result.doubt or result.state == "passed":', "if result.doubt:"),
         ("an overwritten failure lasts", " | lasting", ""),
     ],
     "forge/gitea/ci_source.py": [
@@ -23,9 +24,12 @@ LISTED = {
         ("a cancelled job has not failed", '"cancel": "cancelled", ', ""),
         ("a skipped job has not passed", ', "skip": "skipped"', ""),
         ("a link names no account", "writer.login if writer else", "writer.login if writer and not job else"),
-        ("every job of a name must pass", "in passed.keys() & waiting]", "in ()]"),
-        ("one workflow may write a status", "if len(files) > 1", "if False"),
         ("a rerun spoils its workflow", "rerun.add(each.run)", "pass"),
+        ("Jenkins's first status is no ending", "not earlier or ", ""),
+    ],
+    "forge/gitea/action_runs.py": [
+        ("every job of a name must pass", " and all(job.conclusion for job in jobs)", ""),
+        ("one workflow may write a status", "if len(files) > 1", "if False"),
     ],
     "forge/gitea/workflows.py": [
         ("a file that can't be parsed may run", "return _Unparsed(text)", "return _Workflow()"),
@@ -34,7 +38,7 @@ LISTED = {
     ],
     "forge/github/ci_source.py": [
         ("replaced check runs are read", "?filter=all", ""),
-        ("only the first attempt passes", "each.run_attempt == 1", "True"),
+        ("only the first attempt passes", "source.run_attempt == 1", "True"),
         ("only a push's run passes", 'self.event == "push" and ', ""),
         ("only on the gate's branch", ".startswith(CI_BRANCHES)", ""),
         ("a check run can be overwritten", "self._ci.check_runs_are_final", "True"),
@@ -43,7 +47,7 @@ LISTED = {
 }
 
 MUTATIONS = {
-    Mutation(file, *check): ["tests/forge/test_ci_checks.py"]
+    Mutation(file, *check): ["tests/forge/test_ci_checks.py", "tests/forge/test_ci_runs.py"]
     for file, checks in LISTED.items()
     for check in checks
 }

@@ -93,7 +93,10 @@ class Follower:
     def watch(self, followed: Followed, pushed_at: float) -> None:
         followed.pushed_at = pushed_at
         if self.forge:
-            self.forge.watch(followed.run.commit, functools.partial(self._read, followed))
+            is_adopted = pushed_at < self._began_at
+            self.forge.watch(
+                followed.run.commit, functools.partial(self._read, followed), is_adopted=is_adopted
+            )
         # The last leader may have stored a report, and not what follows from it.
         self._settle(followed)
 
@@ -205,7 +208,7 @@ def _as_check(result: CheckResult, *, is_final: bool) -> Check:
             Check(result.name, "error", url, result.doubt) if is_final else Check(result.name, "running", url)
         )
     if result.is_awaited:
-        return Check(result.name, "running", said=NOT_STARTED)
+        return Check(result.name, "running", url, NOT_STARTED)
     said = result.said if result.state == "error" else ""
     return Check(result.name, result.state, url, said, is_verified=result.state == "passed")
 

@@ -10,6 +10,8 @@ CheckState = Literal["expected", "running", "passed", "failed", "error"]
 CI_MACHINE = "the CI"
 # Said of a running check that only waits for its turn, and may never get one.
 NOT_STARTED = "not started"
+# A filter, a newer run or a person leaves a check so, whatever the tree holds.
+_NOT_RUN = (NOT_STARTED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
 
 
 class Check(Struct, frozen=True, gc=False):
@@ -40,8 +42,8 @@ class CiRun(Struct, frozen=True, gc=False):
 
     @property
     def was_tried(self) -> bool:
-        """Whether the CI took up a check that gave no verdict. Otherwise a filter may have left them out."""
-        return any(check.said not in ("skipped", NOT_STARTED) for check in self.having("running", "error"))
+        """Whether the CI ran a check that cost the build its verdict. An error cuts the others short."""
+        return any(check.said not in _NOT_RUN for check in self.having("error") or self.having("running"))
 
     def check(self, name: str) -> Check:
         return next(check for check in self.checks if check.name == name)

@@ -5,6 +5,7 @@ shows the failures that the gate never heard of. See journal/checks-from-the-for
 """
 
 import asyncio
+import time
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
@@ -17,6 +18,10 @@ from tollgate.runtime.tasks import race
 
 READ_AT_ONCE = 4
 MOST_STRAYS = 5
+# With no quota to spare, each poll still reads so many of the oldest builds, and the one unread for longest.
+ALWAYS_POLLED = 2
+# A workflow ends a moment after its last job, and no webhook tells the gate of that.
+SECOND_LOOK_SECONDS = 3.0
 
 
 @dataclass
@@ -25,6 +30,9 @@ class _Watch:
     results: dict[str, CheckResult] = field(default_factory=dict)
     # The checks that have passed, by a webhook or a reading.
     said_to_pass: set[str] = field(default_factory=set)
+    # The webhooks of its other checks may have gone to the last leader.
+    is_adopted: bool = False
+    read_at: float = 0.0
 
 
 class ForgeChecks:
@@ -42,9 +50,11 @@ class ForgeChecks:
     def notices(self) -> list[str]:
         return self._troubles.notices if self._watched else []
 
-    def watch(self, commit: str, on_results: Callable[[list[CheckResult]], None]) -> None:
+    def watch(
+        self, commit: str, on_results: Callable[[list[CheckResult]], None], *, is_adopted: bool = False
+    ) -> None:
         """`on_results` gets one result for each named check that has shown itself, whenever they change."""
-        self._watched.setdefault(commit, _Watch(on_results))
+        self._watched.setdefault(commit, _Watch(on_results, is_adopted=is_adopted))
 
     def forget(self, commit: str) -> None:
         self._watched.pop(commit, None)
@@ -55,7 +65,7 @@ class ForgeChecks:
 
     async def read(self, commit: str) -> list[CheckResult]:
         """Asks the forge now. Whoever watches the commit is told too."""
-        return self._note(commit, await self._ask(commit))
+        return self._note(commit, await self._ask(commit, is_last=True))
 
     async def strays(self, commit: str) -> list[str]:
         """Why some of what was reported on the commit does not count."""
@@ -84,9 +94,13 @@ class ForgeChecks:
             return
         if result.state == "passed":
             watch.said_to_pass.add(result.name)
-            if watch.said_to_pass.issuperset(self._names):
+            if watch.is_adopted or self._is_said_to_pass(watch):
                 self._due.put_nowait(commit)
-            result = replace(result, state="running")
+                asyncio.get_running_loop().call_later(SECOND_LOOK_SECONDS, self._due.put_nowait, commit)
+        elif result.doubt and result.rules_out_a_pass:
+            self._due.put_nowait(commit)
+        if result.doubt or result.state == "passed":
+            result = replace(result, state="running", doubt="")
         # Webhooks come in any order.
         if result.rules_out_a_pass or result.name not in watch.results:
             self._note(commit, [result])
@@ -101,12 +115,17 @@ class ForgeChecks:
     async def _poll(self) -> None:
         while True:
             await asyncio.sleep(self._poll_seconds)
-            for commit in [*self._watched]:
-                while commit in self._watched and not self._source.has_spare_quota:
-                    await asyncio.sleep(self._source.poll_gap_seconds)
-                if commit in self._watched:
+            watched = dict(self._watched)
+            stalest = min(watched, key=lambda commit: self._watched[commit].read_at, default=None)
+            for place, (commit, watch) in enumerate(watched.items()):
+                is_vital = place < ALWAYS_POLLED or commit == stalest or self._is_said_to_pass(watch)
+                if commit in self._watched and (is_vital or self._source.has_spare_quota):
+                    watch.read_at = time.monotonic()
                     await self._refresh(commit)
                     await asyncio.sleep(self._source.poll_gap_seconds)
+
+    def _is_said_to_pass(self, watch: _Watch) -> bool:
+        return watch.said_to_pass.issuperset(self._names)
 
     async def _refresh(self, commit: str) -> None:
         """If the forge fails, the next poll makes up for it."""
@@ -116,8 +135,9 @@ class ForgeChecks:
                 results = await self._ask(commit)
         self._note(commit, results)
 
-    async def _ask(self, commit: str) -> list[CheckResult]:
-        counted = [each for each in await self._source.history(commit) if is_by(each, self._account)]
+    async def _ask(self, commit: str, *, is_last: bool = False) -> list[CheckResult]:
+        history = await self._source.history(commit, is_last=is_last)
+        counted = [each for each in history if is_by(each, self._account)]
         histories = ([each for each in counted if each.name == name] for name in self._names)
         return [outcome(of_one_job(history)) for history in histories if history]
 

@@ -10,10 +10,16 @@ from msgspec.structs import replace
 # Each build is pushed to a branch whose name starts so.
 CI_BRANCHES = "tollgate-ci/"
 TWO_RUNS = "two runs share this name, so give each job its own"
+NO_START = "only a run whose start is on record can pass, so write `pending` first, with the same link"
 State = Literal["running", "passed", "failed", "error"]
 _STATES: dict[str, State] = {"pending": "running", "success": "passed", "failure": "failed"}
 # Jenkins links to a job's page while its run is queued. The run's own link is that with its number put in.
-_JENKINS_RUN = re.compile(r"(.+/job/[^/]+/)\d+/(display/redirect)?")
+JENKINS_RUN = re.compile(r"(.+/job/[^/]+/)\d+/(display/redirect)?")
+# The links of a run that is queued and of one that has begun. Those of one run have the same groups.
+_MOVING_LINKS = {
+    re.compile(r"(.+/job/[^/]+/)(display/redirect)?"): JENKINS_RUN,
+    re.compile(r"(.+#/?)buildrequests/\d+"): re.compile(r"(.+#/?)builders/\d+/builds/\d+"),
+}
 
 
 class CheckResult(Struct, frozen=True, kw_only=True):
@@ -27,9 +33,9 @@ class CheckResult(Struct, frozen=True, kw_only=True):
     by: str = ""
     # Tells apart the runs of one name, where the forge does.
     run: str = ""
-    # Why a pass may not be that of every job of its name. A webhook may yet settle that.
+    # Why it may not count, as the pass of only one job of its name. A later reading may settle that.
     doubt: str = ""
-    # It has yet to show itself, and counts as running while a workflow that may have it does.
+    # It counts as running, but waits for a runner or for other jobs.
     is_awaited: bool = False
 
     @property
@@ -47,8 +53,11 @@ class CheckSource(Protocol):
     @property
     def has_spare_quota(self) -> bool: ...
 
-    async def history(self, commit: str) -> list[CheckResult]:
-        """By any account and of any name, oldest first. Raises unless it is whole."""
+    async def history(self, commit: str, *, is_last: bool = False) -> list[CheckResult]:
+        """By any account and of any name, oldest first. Raises unless it is whole.
+
+        A reading that may be a build's last also finds out which checks are only awaited.
+        """
 
     def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:
         """With its commit."""
@@ -72,15 +81,32 @@ def is_by(result: CheckResult, account: str) -> bool:
 
 def of_one_job(history: Sequence[CheckResult]) -> list[CheckResult]:
     """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued."""
-    begun, passed = (
-        {each.url for each in history if each.state == state and each.url and not each.run}
-        for state in ("running", "passed")
+    plain = [each for each in history if not (each.run or each.is_awaited or each.rules_out_a_pass)]
+    passes = [each for each in plain if each.state == "passed"]
+    queued = [each for each in plain if _is_queue(each.url) and all(each.url != own.url for own in passes)]
+    own = [each for each in plain if each not in queued]
+    others = [each for each in history if each not in plain]
+    if not passes:
+        return others + (own or [replace(each, is_awaited=True) for each in queued])
+    passed, states = passes[0], [each.state for each in own]
+    # One `pending` may be overtaken by its own run's pass.
+    starts_again = states.count("running") > 1 and (
+        not passed.url or "running" in states[own.index(passed) :]
     )
-    begun.update(filter(_JENKINS_RUN.fullmatch, passed))
-    queued = {run.expand(r"\1\2") for run in map(_JENKINS_RUN.fullmatch, begun) if run}
-    is_one = len(begun - queued) <= 1 and len(passed) <= 1
-    why = f"{TWO_RUNS}. If one job's link moves as it starts, report by `POST /v1/checks`"
-    return [each if is_one else each.as_no_pass(why) for each in history]
+    is_one = all(each.url == passed.url for each in own) and len(queued) <= 1 and not starts_again
+    if not (is_one and all(_is_queue_of(each.url, passed.url) for each in queued)):
+        why = f"{TWO_RUNS}. If it is one job, give all its statuses one link, or report by `POST /v1/checks`"
+        return [*others, passed.as_no_pass(why)]
+    return [*others, passed if queued or "running" in states else replace(passed, doubt=NO_START)]
+
+
+def _is_queue(link: str) -> bool:
+    return any(queue.fullmatch(link) for queue in _MOVING_LINKS)
+
+
+def _is_queue_of(link: str, run: str) -> bool:
+    matches = ((queue.fullmatch(link), begun.fullmatch(run)) for queue, begun in _MOVING_LINKS.items())
+    return any(first and then and first.groups() == then.groups() for first, then in matches)
 
 
 def outcome(history: Sequence[CheckResult]) -> CheckResult:

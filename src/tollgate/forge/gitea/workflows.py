@@ -1,5 +1,6 @@
-"""Which of a commit's workflow files could write a status, where Gitea won't list the commit's runs."""
+"""Which of a commit's workflow files, and how many of their jobs, could write a status."""
 
+import math
 import re
 from collections.abc import AsyncIterator
 
@@ -60,6 +61,19 @@ class _Job(Struct):
         plain = re.split(r"(?s)\s*\$\{\{.*\}\}\s*", self.name or id)
         return ".*".join(map(re.escape, plain)) + (r"( \(.*\))?" if self.strategy else "")
 
+    @property
+    def most_legs(self) -> float:
+        matrix = self.strategy.get("matrix", {}) if isinstance(self.strategy, dict) else self.strategy or {}
+        if not (isinstance(matrix, dict) and all(isinstance(each, list) for each in matrix.values())):
+            return math.inf
+        axes = [len(values) for key, values in matrix.items() if key not in ("include", "exclude")]
+        return max(1, (math.prod(axes) if axes else 0) + len(matrix.get("include", ())))
+
+    @property
+    def names_each_leg(self) -> bool:
+        """Gitea adds a leg's values only to a name that has no expression."""
+        return self.most_legs == 1 or "${{" not in (self.name or "")
+
 
 class _Workflow(Struct):
     name: str | None = None
@@ -67,13 +81,21 @@ class _Workflow(Struct):
     jobs: dict[str, _Job] = {}
 
     def may_write(self, status: str, file: str) -> bool:
+        return self._may_take_a_build() and bool(self._writers(status, file))
+
+    def may_have_more(self, status: str, file: str, begun: int) -> bool:
+        first, *others = self._writers(status, file)
+        is_alone = first.names_each_leg and not others
+        return not is_alone and begun < sum(job.most_legs for job in self.jobs.values())
+
+    def _writers(self, status: str, file: str) -> list[_Job]:
         """A status is `WORKFLOW / JOB (push)`."""
         starts = [re.escape(f"{title} / ".lstrip()) for title in ([self.name] if self.name else ["", file])]
-        return self._may_take_a_build() and any(
-            re.fullmatch(rf"(?s){start}{job.pattern(id)} \(push\)", status)
-            for start in starts
+        return [
+            job
             for id, job in self.jobs.items()
-        )
+            if re.fullmatch(rf"(?s)({'|'.join(starts)}){job.pattern(id)} \(push\)", status)
+        ]
 
     def _may_take_a_build(self) -> bool:
         if isinstance(self.on, _Events):
@@ -98,9 +120,7 @@ class Workflows:
 
     async def writers(self, commit: str, statuses: set[str]) -> dict[str, list[str]]:
         """The paths of the files that could write each."""
-        for folder in FOLDERS:
-            if files := [(each, await self._read(commit, each)) async for each in self._in(commit, folder)]:
-                break
+        files = await self._files(commit)
         return {
             status: [
                 file.path + " (which the gate can't parse)" * isinstance(workflow, _Unparsed)
@@ -109,6 +129,22 @@ class Workflows:
             ]
             for status in statuses
         }
+
+    async def may_have_more(self, commit: str, status: str, begun: int) -> bool:
+        """Whether another job may yet write that status, when so many jobs of its run have begun."""
+        writers = [
+            (file, each) for file, each in await self._files(commit) if each.may_write(status, file.name)
+        ]
+        return not writers or any(
+            isinstance(each, _Unparsed) or each.may_have_more(status, file.name, begun)
+            for file, each in writers
+        )
+
+    async def _files(self, commit: str) -> list[tuple[_Entry, _Workflow | _Unparsed]]:
+        for folder in FOLDERS:
+            if files := [(each, await self._read(commit, each)) async for each in self._in(commit, folder)]:
+                break
+        return files
 
     async def _in(self, commit: str, folder: str) -> AsyncIterator[_Entry]:
         listing = f"{self._api.repo}/contents/{segment(folder)}?ref={commit}"

@@ -2,6 +2,7 @@
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.config import Ci
 from tollgate.forge.ci_reports import CI_BRANCHES, CheckResult, state_of
@@ -16,6 +17,8 @@ OVERWRITABLE = (
     "an App can overwrite a failed check run, so report by commit statuses,"
     " or set ci.check_runs_are_final if each attempt gets a new check run"
 )
+NO_JOB = "any workflow can write a commit status, so name the job itself in ci.checks"
+ANY_RUN = "a webhook does not say what began the run"
 
 
 class _App(Struct):
@@ -32,6 +35,7 @@ class _CheckRun(Struct):
     name: str
     head_sha: str
     conclusion: str | None
+    status: str = "in_progress"
     app: _App | None = None
     check_suite: _Suite | None = None
     html_url: str | None = None
@@ -85,7 +89,7 @@ class GitHubSource:
         self._api.app.forget()
         return ["Give the GitHub App the permission Actions: read and write, to see reruns and cancel runs."]
 
-    async def history(self, commit: str) -> list[CheckResult]:
+    async def history(self, commit: str, *, is_last: bool = False) -> list[CheckResult]:
         path = f"{self._api.repo}/commits/{commit}"
         runs, statuses = await both(
             self._api.all(f"{path}/check-runs?filter=all", list[_CheckRun], under="check_runs"),
@@ -99,18 +103,17 @@ class GitHubSource:
         ]
         if not self._is_actions:
             return results
-        if not (self._absent(results) or any(each.state == "passed" for each in results)):
+        if not (self._absent(results) or any(each.state != "running" for each in results)):
             return results
         # They are read last, so that they show any rerun that a pass came from.
         workflows = await self._workflow_runs(commit)
         suites = {str(each.id): each.check_suite.id for each in runs if each.check_suite}
         results = [vetted for each in results if (vetted := _vetted(each, suites.get(each.run), workflows))]
         if any(each.is_the_gates and each.status != "completed" for each in workflows):
-            # A job that needs others has no check run until they have ended.
-            results += [
+            results += (
                 CheckResult(name=name, state="running", is_awaited=True, by=ACTIONS)
-                for name in self._absent(results)
-            ]
+                for name in self._awaited(results)
+            )
         return results
 
     def in_webhook(self, body: bytes) -> tuple[str, CheckResult] | None:
@@ -119,7 +122,8 @@ class GitHubSource:
         if not (news.repository and self._api.is_own(news.repository.full_name)):
             return None
         if news.check_run:
-            return news.check_run.head_sha, self._of_run(news.check_run)
+            result = self._of_run(news.check_run)
+            return news.check_run.head_sha, replace(result, doubt=ANY_RUN * self._is_actions)
         return (news.sha, self._of_status(news, news.sender)) if news.context else None
 
     async def cancel(self, commit: str) -> None:
@@ -143,6 +147,15 @@ class GitHubSource:
         shown = {each.name for each in results if each.by == ACTIONS}
         return [name for name in self._ci.checks if name not in shown]
 
+    def _awaited(self, results: list[CheckResult]) -> list[str]:
+        """A job that needs others has no check run until they have ended, and may be a namesake.
+
+        So while a workflow runs, the last check to pass stays open.
+        """
+        named = [each for each in results if each.by == ACTIONS and each.name in self._ci.checks]
+        has_passed = all(each.state == "passed" for each in named)
+        return self._absent(results) or [named[-1].name] * has_passed
+
     async def _workflow_runs(self, commit: str) -> list[_WorkflowRun]:
         path = f"{self._api.repo}/actions/runs?head_sha={commit}"
         return await self._api.all(path, list[_WorkflowRun], under="workflow_runs")
@@ -151,7 +164,13 @@ class GitHubSource:
         said, by = run.conclusion or "pending", f"{run.app.slug}[bot]" if run.app else ""
         state = state_of(said, error_is_failure=False)
         return CheckResult(
-            name=run.name, state=state, url=run.html_url or "", said=said, by=by, run=str(run.id)
+            name=run.name,
+            state=state,
+            url=run.html_url or "",
+            said=said,
+            by=by,
+            run=str(run.id),
+            is_awaited=not run.conclusion and run.status != "in_progress",
         )
 
     def _of_status(self, status: _Status, writer: wire.Account | None) -> CheckResult:
@@ -165,13 +184,13 @@ class GitHubSource:
 
 
 def _vetted(result: CheckResult, suite: int | None, workflows: list[_WorkflowRun]) -> CheckResult | None:
-    """A pass by Actions counts only from the first attempt of a run that the gate's push started.
-
-    A commit status is in no suite, so any run may have made it.
-    """
-    if result.by != ACTIONS or result.state != "passed":
+    """A job counts only in a run that the gate's push started, and passes only at its first attempt."""
+    if result.by != ACTIONS:
         return result
-    sources = [each for each in workflows if suite in (None, each.check_suite_id)]
-    if not (sources and all(each.is_the_gates for each in sources)):
+    if not result.run:
+        return result.as_no_pass(NO_JOB)
+    if not (source := next((each for each in workflows if each.check_suite_id == suite), None)):
+        return None if result.state == "passed" else result
+    if not source.is_the_gates:
         return None
-    return result if all(each.run_attempt == 1 for each in sources) else result.as_no_pass("rerun")
+    return result if source.run_attempt == 1 else result.as_no_pass("rerun")

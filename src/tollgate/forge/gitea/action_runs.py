@@ -1,0 +1,178 @@
+"""The jobs of Gitea Actions that stand behind a commit's statuses.
+
+Jobs may share a name, and Gitea writes no status that repeats that name's last state. So only the jobs show
+which have yet to pass, or to get a runner.
+"""
+
+from collections.abc import Sequence
+from datetime import datetime
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from tollgate.forge.ci_reports import CI_BRANCHES, CheckResult, state_of
+from tollgate.forge.gitea import wire
+from tollgate.forge.gitea.api import GiteaApi
+from tollgate.forge.gitea.workflows import Workflows
+from tollgate.forge.interface import ForgeRefused
+
+UNTOLD = "no webhook of Gitea told this leader of its jobs, and several may have that name"
+NO_JOB = "no job of a run that the gate's push began has that name"
+REMEMBERED_RUNS = 50_000
+# A runner may take a job before Gitea has written its first status.
+EARLY_TASK_SECONDS = 60
+
+
+class Job(Struct):
+    name: str
+    status: str
+    head_branch: str = ""
+    conclusion: str = ""
+    run_id: int = 0
+    head_sha: str = ""
+    html_url: str = ""
+
+
+class _Run(Struct):
+    id: int
+    head_sha: str
+    status: str
+    event: str = ""
+    html_url: str = ""
+    # As `FILE@REF`.
+    path: str = ""
+
+
+class _Task(Struct):
+    """A job that a runner has taken."""
+
+    id: int
+    name: str
+    status: str
+    head_branch: str
+    url: str
+    created_at: datetime
+
+    @property
+    def job(self) -> Job:
+        if self.status == "running":
+            return Job(self.name, "in_progress", self.head_branch)
+        return Job(self.name, "completed", self.head_branch, self.status)
+
+
+class _Jobs(Struct):
+    jobs: list[Job] | None = None
+
+
+class _Runs(Struct):
+    workflow_runs: list[_Run] | None = None
+
+
+class _Tasks(Struct):
+    workflow_runs: list[_Task] | None = None
+
+
+class ActionRuns:
+    def __init__(self, api: GiteaApi) -> None:
+        self._api, self.workflows = api, Workflows(api)
+        # The id of each run that a webhook has told of, by its commit and the number in its link.
+        self.announced: dict[tuple[str, str], int] = {}
+
+    def announce(self, job: Job) -> None:
+        self.announced[job.head_sha, _number(job.html_url)] = job.run_id
+        if len(self.announced) > REMEMBERED_RUNS:
+            del self.announced[next(iter(self.announced))]
+
+    async def judge(self, commit: str, statuses: Sequence[CheckResult], since: float) -> list[CheckResult]:
+        """One result for each name among these starts and passes. The first was written at `since`."""
+        by_name = {each.name: each for each in sorted(statuses, key=lambda each: each.state == "passed")}
+        writers = await self.workflows.writers(commit, {*by_name})
+        numbers = {name: {_number(each.run) for each in statuses if each.name == name} for name in by_name}
+        if (listed := await self._listed(commit)) is None:
+            ids = {each: self.announced.get((commit, each)) for own in numbers.values() for each in own}
+            # A run whose statuses Gitea left out is unknown, so the commit must leave room for no other.
+            by_name = {name: _of_one_workflow(each, writers[name]) for name, each in by_name.items()}
+        else:
+            ids = {_number(run.html_url): run.id for run in listed if run.event == "push"}
+            for run in listed:
+                for name, files in writers.items():
+                    if any(f"/{run.path.partition('@')[0]}" in file for file in files):
+                        numbers[name].add(_number(run.html_url))
+        jobs = {number: await self._jobs(id) for number, id in ids.items() if id}
+        begun = await self._begun(ids.keys() - jobs.keys(), since)
+        results = []
+        for name, status in by_name.items():
+            own = [job for each in numbers[name] for job in _named(name, (jobs | begun).get(each, []))]
+            result = _by_jobs(status, own)
+            for known in (begun[each] for each in numbers[name] & begun.keys()):
+                if result.state == "passed" and await self.workflows.may_have_more(commit, name, len(known)):
+                    has_ended = all(job.conclusion for job in known)
+                    result = replace(result, doubt=UNTOLD) if has_ended else replace(result, state="running")
+            results.append(result)
+        return results
+
+    async def cancel(self, commit: str) -> None:
+        """The call came after release 1.27."""
+        if (self._api.version or (await self._api.get("/version", wire.Version)).version).startswith("1."):
+            return
+        runs = f"{self._api.repo}/actions/runs"
+        for run in (await self._api.get(f"{runs}?head_sha={commit}", _Runs)).workflow_runs or ():
+            if run.head_sha == commit and run.status != "completed":
+                try:
+                    await self._api.send("POST", f"{runs}/{run.id}/cancel")
+                except ForgeRefused as error:
+                    # It has just ended.
+                    if error.code != 409:
+                        raise
+
+    async def _listed(self, commit: str) -> list[_Run] | None:
+        """None unless the gate's account may list them, which on release 1.25 takes an owner."""
+        path = f"{self._api.repo}/actions/runs?head_sha={commit}"
+        runs = self._api.paged(path, _Runs, lambda page: page.workflow_runs)
+        try:
+            return [run async for run in runs if run.head_sha == commit]
+        except ForgeRefused as error:
+            await self._api.confirm(error, 403)
+            return None
+
+    async def _jobs(self, run: int) -> list[Job]:
+        path = f"{self._api.repo}/actions/runs/{run}/jobs"
+        return [job async for job in self._api.paged(path, _Jobs, lambda page: page.jobs)]
+
+    async def _begun(self, numbers: set[str], since: float) -> dict[str, list[Job]]:
+        """The jobs that have got a runner, of runs whose ids are unknown. The newest task comes first."""
+        found: dict[str, dict[int, Job]] = {number: {} for number in numbers}
+        path = f"{self._api.repo}/actions/tasks"
+        if numbers:
+            async for task in self._api.paged(path, _Tasks, lambda page: page.workflow_runs):
+                if task.created_at.timestamp() < since - EARLY_TASK_SECONDS:
+                    break
+                # A new task shifts the pages, so one may come twice.
+                found.get(_number(task.url), {})[task.id] = task.job
+        return {number: [*jobs.values()] for number, jobs in found.items()}
+
+
+def _number(link: str) -> str:
+    return link.rpartition("/actions/runs/")[2].partition("/")[0]
+
+
+def _named(status: str, jobs: Sequence[Job]) -> list[Job]:
+    """Of one run. A status is `WORKFLOW / JOB (push)`, trimmed, and both names may hold slashes."""
+    fitting = (job.name for job in jobs if f" {status}".endswith(f" / {job.name} (push)"))
+    name = max(fitting, key=len, default=None)
+    return [job for job in jobs if job.name == name and job.head_branch.startswith(CI_BRANCHES)]
+
+
+def _by_jobs(status: CheckResult, jobs: Sequence[Job]) -> CheckResult:
+    if status.rules_out_a_pass:
+        return status
+    if said := next((job.conclusion for job in jobs if job.conclusion not in ("", "success")), None):
+        return replace(status, state=state_of(said, error_is_failure=False), said=said)
+    if status.state == "passed" and all(job.conclusion for job in jobs):
+        return status if jobs else replace(status, doubt=NO_JOB)
+    return replace(status, state="running", is_awaited=all(job.status != "in_progress" for job in jobs))
+
+
+def _of_one_workflow(result: CheckResult, files: list[str]) -> CheckResult:
+    why = f"{' and '.join(files)} can each write this status, so give each workflow its own name"
+    return result.as_no_pass(why) if len(files) > 1 else result

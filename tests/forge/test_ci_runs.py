@@ -1,0 +1,174 @@
+"""A check on the forge passes only by runs that have begun and ended, and with no need of a webhook."""
+
+import json
+
+import pytest
+
+from tests.coordinator.rig import until
+from tests.forge import test_ci_checks
+from tests.forge.gitea_actions import LABEL, Runner
+from tests.forge.github import model
+from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
+from tollgate.forge.ci_reports import NO_START
+from tollgate.forge.gitea import ci_source
+from tollgate.forge.github.ci_source import GitHubSource
+
+gitea, follow, actions = test_ci_checks.gitea, test_ci_checks.follow, test_ci_checks.actions
+JOB = {"runs-on": LABEL, "steps": [{"run": "true"}]}
+PIPELINE = "acme/shop/pipeline/head"
+
+
+@pytest.fixture(params=["webhooks", "no webhooks", "an owner"])
+def follow_actions(request, gitea_team, follow):
+    """In each of the ways in which the gate learns of a run's jobs."""
+
+    async def follow_actions(*names):
+        if request.param == "an owner":
+            gitea_team._token = gitea_team.owner.new_token(gitea_team.repo, "all")
+        checks = await follow(gitea_team, *names, account="gitea-actions")
+        if request.param != "webhooks":
+            gitea_team.lose_webhooks()
+        checks.has_heard = lambda: request.param != "webhooks" or checks._source._runs.announced
+        return checks
+
+    return follow_actions
+
+
+@pytest.mark.parametrize(("last", "state"), [("success", "passed"), ("failure", "failed")])
+async def test_a_workflow_with_no_name_waits_for_every_leg_of_a_name(gitea_team, follow_actions, last, state):
+    runner, checks = Runner(gitea_team), await follow_actions(name := "/ on linux (push)")
+    legs = {"name": "on ${{ matrix.os }}", "strategy": {"matrix": {"os": ["linux"], "db": ["a", "b"]}}}
+    text = json.dumps({"on": "push", "jobs": {"test": JOB | legs}})
+    commit = gitea_team.project.branch(BRANCH, {".gitea/workflows/ci.yml": text})
+    runner.end(runner.take(1)["test"], "success")
+    await until(checks.has_heard)
+    (early,) = await checks.read(commit)
+    assert early.state == "running" or early.doubt
+    second = runner.take(1)["test"]
+    assert await read(checks, commit) == {name: "running"}
+    runner.end(second, last)
+    assert [(each.state, each.doubt) for each in await checks.read(commit)] == [(state, "")]
+
+
+@pytest.mark.parametrize("event", ["create", "push"])
+async def test_another_workflows_job_of_the_same_name_holds_no_pass(gitea_team, follow_actions, event):
+    runner, checks = Runner(gitea_team), await follow_actions("CI / build (push)")
+    texts = {
+        f".gitea/workflows/{name}.yml": json.dumps(
+            {"name": name, "on": on, "jobs": {name: JOB | {"name": "build"}}}
+        )
+        for name, on in (("CI", "push"), ("Release", event))
+    }
+    commit, tasks = gitea_team.project.branch(BRANCH, texts), runner.take(2)
+    runner.end(tasks["Release"], "skipped")
+    runner.end(tasks["CI"], "success")
+    await until(checks.has_heard)
+    assert [(each.state, each.doubt) for each in await checks.read(commit)] == [("passed", "")]
+
+
+async def test_a_job_that_no_runner_has_taken_is_only_awaited(gitea_team, follow_actions):
+    runner, checks = Runner(gitea_team), await follow_actions("CI / taken (push)", "CI / queued (push)")
+    commit = push_workflow(gitea_team, taken={}, queued={"runs-on": "none"})
+    runner.take(1)
+    await until(checks.has_heard)
+    assert [each.is_awaited for each in await checks.read(commit)] == [False, True]
+
+
+async def result_of(team, follow, statuses, name="test"):
+    for state, _, page in (each.partition(" ") for each in statuses.split(", ")):
+        status = {"context": name, "state": state, "target_url": page and f"https://ci.example/{page}"}
+        team.call(team.owner, "POST", f"/statuses/{team.project.root}", status)
+    (result,) = await (await follow(team, name)).read(team.project.root)
+    return result.doubt or ("awaited" if result.is_awaited else result.state)
+
+
+@pytest.mark.parametrize(
+    ("statuses", "expected"),
+    [
+        ("success 1", NO_START),
+        ("success 1, pending 1", "passed"),
+        ("pending 1, success 1, pending 1", "error"),
+        ("pending 1, pending 1, success 1", "passed"),
+        ("pending, pending, success", "error"),
+        ("pending job/a/", "awaited"),
+        ("pending job/7/, success job/7/", "passed"),
+        ("pending #/buildrequests/1", "awaited"),
+        ("pending #/buildrequests/1, pending #/builders/2/builds/3, success #/builders/2/builds/3", "passed"),
+        ("pending #builders/2/builds/3, success #builders/2/builds/3, pending #buildrequests/1", "passed"),
+        ("pending #/buildrequests/1, pending #/buildrequests/2, success #/builders/2/builds/3", "error"),
+    ],
+)
+async def test_a_status_passes_by_one_run_that_has_begun(gitea_team, follow, statuses, expected):
+    assert await result_of(gitea_team, follow, statuses) == expected
+
+
+LIKE_A_SOUND_RUN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound run posts the same")
+
+
+@pytest.mark.parametrize(
+    ("states", "settling_seconds", "expected"),
+    [
+        ("success", -5, "running"),
+        ("success success", -5, "passed"),
+        ("pending success", 60, "running"),
+        ("pending success", -5, "passed"),
+        ("pending pending success", 60, "passed"),
+        ("pending warning", 60, "failed"),
+        pytest.param("pending pending success", 60, "running", marks=LIKE_A_SOUND_RUN, id="a later checkout"),
+    ],
+)
+async def test_jenkins_passes_by_its_ending_and_not_by_its_checkout(
+    gitea_team, follow, monkeypatch, states, settling_seconds, expected
+):
+    monkeypatch.setattr(ci_source, "SETTLING_SECONDS", settling_seconds)
+    statuses = ", ".join(["pending job/a/", *(f"{state} job/a/1/" for state in states.split())])
+    assert await result_of(gitea_team, follow, statuses, PIPELINE) == expected
+
+
+async def test_a_build_stays_open_while_a_workflow_may_yet_start_a_namesake(github_team, follow, actions):
+    for name, conclusion in (("build", None), ("lint", "success"), ("test", "success")):
+        github_team.repo.save_job(actions, name, conclusion)
+    checks = await follow(github_team, "lint", "test", account="github-actions")
+    assert await read(checks, actions["head_sha"]) == {"lint": "passed", "test": "running"}
+    actions["status"] = "completed"
+    assert await read(checks, actions["head_sha"]) == {"lint": "passed", "test": "passed"}
+
+
+async def test_a_status_that_any_workflow_could_write_passes_nothing(github_team, follow, actions):
+    github_team.repo.set_status(actions["head_sha"], "test", "success", model.ACTIONS)
+    actions["status"] = "completed"
+    checks = await follow(github_team, "test", account="github-actions")
+    assert await read(checks, actions["head_sha"]) == {"test": "error"}
+
+
+@pytest.mark.parametrize("conclusion", ["skipped", "failure"])
+async def test_a_job_of_a_run_that_no_push_began_ends_no_build(github_team, follow, actions, conclusion):
+    repo, commit = github_team.repo, actions["head_sha"]
+    states = watch(checks := await follow(github_team, "test", account="github-actions"), commit)
+    repo.save_job(repo.start_workflow(commit, BRANCH, "create"), "test", conclusion)
+    await until(lambda: states)
+    repo.save_job(actions, "test", "success")
+    actions["status"] = "completed"
+    assert await read(checks, commit) == {"test": "passed"}
+
+
+async def test_a_queued_check_run_is_only_awaited(github_team, follow, actions):
+    github_team.repo.save_job(actions, "test", None)["status"] = "queued"
+    (result,) = await (await follow(github_team, "test", account="github-actions")).read(actions["head_sha"])
+    assert result.is_awaited
+
+
+@pytest.mark.parametrize("way", ["webhooks", "polling"])
+async def test_a_pass_reaches_a_new_leader_that_has_no_quota_to_spare(
+    github_team, follow, actions, monkeypatch, way
+):
+    monkeypatch.setattr(GitHubSource, "has_spare_quota", False)
+    github_team.repo.save_job(actions, "lint", None)["conclusion"] = "success"
+    poll_seconds, told = 3600 if way == "webhooks" else 0.05, []
+    checks = await follow(github_team, "lint", "test", account="github-actions", poll_seconds=poll_seconds)
+    if way == "polling":
+        github_team.lose_webhooks()
+    checks.watch(actions["head_sha"], told.extend, is_adopted=True)
+    actions["status"] = "completed"
+    github_team.repo.save_job(actions, "test", "success")
+    await until(lambda: [each.state for each in told[-2:]] == ["passed", "passed"])
