@@ -1,6 +1,6 @@
 """What a checkout costs a worker whose builds alternate between two trees, and its job's first `git status`.
 
-python -m benchmarks.checkout_cost [--files N] [--differing N] [--workers N] [--shared] [--dir PATH]
+python -m benchmarks.checkout_cost [--files N] [--differing N] [--workers N] [--dir PATH]
 """
 
 import asyncio
@@ -18,7 +18,6 @@ import click
 from tests.packs.rig import open_network
 from tests.worker.machine import Machine
 from tollgate.base.config import Checkout
-from tollgate.worker.checkout.workspace import Workspace
 
 ROUNDS = 8
 TIMED_STATUS = "bash -c 'TIMEFORMAT=%R; time git status --porcelain'"
@@ -35,20 +34,19 @@ def clocks() -> tuple[float, float]:
     return time.monotonic(), sum(os.times()[:4])
 
 
-async def measure(folder: Path, files: int, differing: int, workers: int, shared: bool) -> None:
+async def measure(folder: Path, files: int, differing: int, workers: int) -> None:
     async with open_network(folder) as network:
-        await network.elect(Checkout(shared=shared))
+        await network.elect(Checkout())
         host, first, draw = network.host, Machine(network, folder / "machine"), random.Random(1)
         machines = [first.neighbour(f"worker-{number}") for number in range(workers)]
         host.set_main(base := host.commit(host.first, texts(range(files), "main")))
         edited = draw.sample(range(files), differing)
         commits = [host.commit(base, texts(edited, version)) for version in "abc"]
         supplies = [await first.supply(each) for each in commits]
-        check_out = machines[0].sandbox.layers.check_out if shared else Workspace.check_out
         rows = []
         for supply in [supplies[0], *supplies[1:] * (ROUNDS // 2)]:
             began, cpu_before = clocks()
-            await asyncio.gather(*(check_out(each.workspace, supply, None) for each in machines))
+            await asyncio.gather(*(each.workspace.check_out(supply) for each in machines))
             written, cpu_after = clocks()
             rows.append((written - began, cpu_after - cpu_before))
             # Git's work depends on where in a second a checkout falls.
@@ -71,7 +69,6 @@ def megabytes(folders: list[Path]) -> int:
 @click.option("--files", default=500_000, show_default=True)
 @click.option("--differing", default=100, show_default=True)
 @click.option("--workers", default=1, show_default=True, help="They all check out at once.")
-@click.option("--shared", is_flag=True)
 @click.option("--dir", type=click.Path(exists=True), help="A folder on the file system to measure.")
 def main(dir: str | None, **options) -> None:
     with tempfile.TemporaryDirectory(dir=dir) as folder:

@@ -39,7 +39,8 @@ def test_the_example_shows_the_real_defaults():
 
 @pytest.mark.parametrize("page", [EXAMPLE, ROOT / "docs" / "configuration.md"], ids=lambda page: page.name)
 def test_every_key_is_documented(page):
-    assert not KEYS - set(re.findall(r"\w+", page.read_text()))
+    # `shared` may no longer be set.
+    assert not KEYS - {"shared"} - set(re.findall(r"\w+", page.read_text()))
 
 
 def test_a_path_starts_from_the_files_directory_and_a_url_is_left_alone(tmp_path):
@@ -133,3 +134,11 @@ def test_a_number_that_the_system_cannot_hold_is_refused(table, key, value):
     text = '[repo]\nurl = "/srv/repo.git"\n[[jobs]]\ncommand = "true"\n'
     with pytest.raises(TollgateError, match=key):
         parse_config(text, "a file", {table: {key: value}})
+
+
+@pytest.mark.parametrize("table", ["[checkout]", '[[gates]]\nname = "b"\nbranch = "b"\n[gates.checkout]'])
+def test_a_shared_checkout_is_refused_with_its_remedy(table):
+    text = f'[repo]\nurl = "x"\n[[jobs]]\ncommand = "true"\n{table}\nshared = '
+    parse_config(text + "false", "the file")
+    with pytest.raises(TollgateError, match="delete `shared`"):
+        parse_config(text + "true", "the file")

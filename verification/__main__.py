@@ -71,7 +71,6 @@ def parser() -> argparse.ArgumentParser:
     sub.add_argument("--coordinators", type=int, default=3, help="the gate's")
     sub.add_argument("--workers", type=int, default=96, help="the gate's")
     sub.add_argument("--rerun-lost-shards", action="store_true", help="the gate's")
-    sub.add_argument("--shared-checkout", action="store_true", help="set `checkout.shared`")
     sub.add_argument("--nodes-per-process", type=int, help="workers that share a process")
 
     sub = command("forge", lambda options: report(forge_trial.run(options), {}), "try a gate on a Gitea")

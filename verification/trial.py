@@ -47,8 +47,6 @@ def _configuration(options) -> str:
         tables["[[jobs]]"]["hang_after_seconds"] = SHORTEST_HANG_SECONDS
     if options.named_tests:
         tables["[[jobs]]"]["test_pattern"] = r"^FAILED (?P<test>\S+)"
-    if options.shared_checkout:
-        tables["[checkout]"] = {"shared": True}
     lines = []
     for name, table in tables.items():
         lines += [name, *(f"{key} = {json.dumps(value)}" for key, value in table.items() if value)]

@@ -33,13 +33,12 @@ def test_a_job_that_tests_what_changed_sees_every_change(gate, project):
     gate.check_promises()
 
 
-def test_the_worker_processes_of_a_machine_share_one_checkout(gate, project):
+def test_the_worker_processes_of_a_machine_each_have_a_whole_checkout(gate, project):
     gate.job = 'test -z "$(git status --short)" && test ! -e broken && git rm -qr .'
-    api = gate.up("--workers", 4, "--workers-per-machine", 4, settings="[checkout]\nshared = true\n")
+    api = gate.up("--workers", 4, "--workers-per-machine", 4)
     changes = [api.approve(project.branch(name, {name: ""})) for name in ("a", "broken", "c", "d")]
     assert api.endings(*changes) == ["merged", "failed", "merged", "merged"]
     assert len({node.pid for node in gate.cluster.nodes("worker")}) == 4
-    assert len(list(gate.folder.glob("nodes/*/.layers/*/checkout"))) == 1
     gate.check_promises()
 
 

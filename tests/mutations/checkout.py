@@ -7,7 +7,6 @@ SOURCES, LEFTOVERS = "tests/worker/test_sources.py", "tests/worker/test_leftover
 HOSTS, LFS = "tests/worker/test_hosts.py", "tests/worker/test_lfs_servers.py"
 DROPPED = "tests/worker/test_dropped_content.py"
 CLONE = "tests/worker/test_like_a_clone.py"
-SHARED = "tests/worker/test_shared_checkouts.py"
 IS_NEW = "wanted.is_new or not wanted.via"
 
 # As (file, tests that answer for it, name, code, what stands there without it).
@@ -264,17 +263,6 @@ LISTED = (
         "if tree in self.unknown:",
         "if False:",
     ),
-    ("worker/checkout/upper.py", SHARED, "a deleted file is hidden", "in difference.hidden:", "in ():"),
-    ("worker/checkout/upper.py", SHARED, "new attributes need a layer", "plan.attributes_changed", "False"),
-    (
-        "worker/checkout/layers.py",
-        SHARED,
-        "a layer in use stays",
-        "workspace, True)",
-        "workspace, False)",
-    ),
-    ("worker/checkout/layer.py", SHARED, "a reboot ends its record", "seal != _seal(content)", "False"),
-    ("worker/checkout/layer.py", SHARED, "a touched layer gives no result", "found.stdout or ", ""),
 )
 
 MUTATIONS = {Mutation(file, *check): [suite] for file, suite, *check in LISTED}

@@ -178,20 +178,16 @@ def in_shell(command, folder):
 
 
 @pytest.mark.parametrize(
-    ("commands", "shared"),
-    [(each, False) for each in (TIMES, REMOTE[:9], REMOTE[9:], BASE, GIT, RUNNERS)]
-    + [(each, True) for each in (BASE, GIT, RUNNERS + TIMES[-2:] + REMOTE[-4:])],
-    ids=["times", "remote", "more remote", "base", "git", "runners", "shared base", "shared git", "shared"],
+    "commands",
+    [TIMES, REMOTE[:9], REMOTE[9:], BASE, GIT, RUNNERS],
+    ids=["times", "remote", "more remote", "base", "git", "runners"],
 )
 async def test_a_command_does_the_same_in_a_clone_and_in_a_reused_checkout(
-    machine, server, tmp_path, home, commands, shared
+    machine, server, tmp_path, home, commands
 ):
     project, machine = Project(machine.host, server, tmp_path), Machine(machine.network, tmp_path / "other")
     server.logins.clear()
     (outside := tmp_path / "outside").mkdir()
-    if shared:
-        await machine.network.elect(Checkout(shared=True), url=server.origin)
-        await machine.neighbour("first").run("true", project.older)
     in_clone, in_checkout = {}, {}
     for command in commands:
         job = f"export OUTSIDE={outside}; ({command}) 2>/dev/null; echo status $?"

@@ -185,10 +185,8 @@ class Checkout(Section, frozen=True, kw_only=True):
     # All of main's history, and the origin's tags. It is off since each machine then keeps a copy. Turn it on
     # for jobs that run `git log` or `git describe`. Nothing was measured, and no journal entry weighs it.
     history: bool = False
-    # A machine's workers share one checkout, so 32 cost about what one does. It is off since unchanged files
-    # then keep old times, and Make or Cargo could pass a broken change on stale output. Turn it on if your
-    # tools go by content, as Bazel and Go do. The gate can't see that, and new times need an inode for each
-    # file of each job, which costs more than a checkout of its own. See journal/shared-checkouts.md.
+    # A configuration may not set this. It is here since a leader of 0.5.0 may send it to a worker, which
+    # ignores it. See journal/shared-checkouts.md.
     shared: bool = False
     # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
     local_folders: tuple[str, ...] = ()
@@ -568,9 +566,15 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
                 table = table[0]
             if isinstance(table, dict):
                 table.update(values)
-        return msgspec.convert(tables, Config)
+        config = msgspec.convert(tables, Config)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise TollgateError(f"{source}: {explain(error)}") from None
+    if config.checkout.shared or any(gate.checkout and gate.checkout.shared for gate in config.gates):
+        raise TollgateError(
+            f"{source}: delete `shared` under [checkout], since a shared checkout could pass a broken change."
+            " Each worker needs the disk for a checkout of its own"
+        )
+    return config
 
 
 def load_config(path: Path, overrides: Overrides | None = None) -> Config:

@@ -12,7 +12,6 @@ from pathlib import Path
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.packs.room import is_nearly_full
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.layers import Layers
 from tollgate.worker.checkout.leftovers import clear
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
@@ -70,7 +69,6 @@ class Quarters:
         self._workspaces.pop(folder, None)
         if (workspace := self._workspace_in(folder)).checkout.exists():
             await to_the_end(workspace.erase)
-            await Layers(folder.resolve()).drop_idle(workspace.cache)
 
     def _workspace_in(self, folder: Path) -> Workspace:
         host = self._host

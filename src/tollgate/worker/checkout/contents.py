@@ -22,7 +22,6 @@ from tollgate.worker.checkout.lfs_content import LfsContent
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.tree_settings import Declared, declared_in, limit_urls, read_config
 from tollgate.worker.checkout.trees import Difference, Trees
-from tollgate.worker.checkout.upper import Lower, UpperTree
 from tollgate.worker.checkout.worktree import Memory, WorkTree
 
 MOST_SUBMODULES = 1000
@@ -35,8 +34,6 @@ class Places(NamedTuple):
     loans: Path
     account: pwd.struct_passwd | None
     lock: int
-    # The repositories of the shared checkout that this one adds to, if any, by their paths in it.
-    lower: Mapping[Path, Lower]
 
     def loan_of(self, path: Path) -> Path:
         return folder_for(self.loans, str(path))
@@ -64,7 +61,6 @@ class Contents:
         # For the content that the base lacks. A cache may have it long after its server has dropped it, and
         # main could then not be cloned.
         self.confirmations: list[ConfirmCommit | ConfirmLfs] = []
-        self.repositories: dict[Path, Lower] = {}
         self._cache = cache
         self._ticket, self._through_cell = supply
         self._settings = supply.ticket.checkout
@@ -81,10 +77,7 @@ class Contents:
             await self._confirm(ConfirmCommit(via=via, commit=wanted.commit))
         loan, history = await self._borrow(wanted)
         state = folder_for(places.state, str(wanted.path))
-        relative = wanted.path.relative_to(places.workdir)
-        make = partial(UpperTree, places.lower[relative], self._cache) if places.lower else WorkTree
-        work = make(wanted.path, state, memory, places.account, places.lock)
-        self.repositories[relative] = Lower(memory, work.index, loan.folder)
+        work = WorkTree(wanted.path, state, memory, places.account, places.lock)
         with contextlib.ExitStack() as stack:
             trees, tree, root = await to_the_end(partial(self._begin, work, loan, via, history, stack))
             bases = [base for base in wanted.bases if base in history.commits]

@@ -10,7 +10,7 @@ import errno
 import fcntl
 import os
 import pwd
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
 
@@ -31,7 +31,6 @@ from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.leftovers import clear, holds_mount, remove
 from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
 from tollgate.worker.checkout.threads import to_the_end
-from tollgate.worker.checkout.upper import Lower, Misfit
 from tollgate.worker.checkout.worktree import Memory
 
 log = structlog.get_logger()
@@ -57,7 +56,6 @@ class Workspace:
         self.folder = folder.absolute()
         self.checkout = self.folder / "checkout"
         self._state = self.folder / "checkout.state"
-        self.give_up_more_room: Callable[[], Awaitable[None]] = partial(asyncio.sleep, 0)
         self._memory = Memory()
         # Of the last checkout.
         self._settings: Checkout | None = None
@@ -65,18 +63,9 @@ class Workspace:
         self._contents: Contents | None = None
 
     @property
-    def repositories(self) -> dict[Path, Lower]:
-        """Those of the last checkout, by their paths in it."""
-        return self._contents.repositories if self._contents else {}
-
-    @property
     def _loans_folder(self) -> Path:
         """Hard links must be on the cache's own file system, and a job may read there but not write."""
         return folder_for(self.cache.git_dir / "loans", str(self.checkout))
-
-    def remember(self, memory: Memory, settings: Checkout) -> None:
-        """What another process knew of this checkout."""
-        self._memory, self._settings = memory, settings
 
     async def fetch(self, supply: Supply) -> None:
         """Brings the ticket's tree and base into the machine's cache."""
@@ -88,17 +77,12 @@ class Workspace:
             await self.give_up_all_room()
             await self._fetch(supply)
 
-    async def check_out(
-        self, supply: Supply, user: str | None = None, lower: Mapping[Path, Lower] | None = None
-    ) -> str:
-        """Returns the hash of the tree now in `checkout`. With `user`, git runs as that account.
-
-        With `lower`, it writes only what those repositories lack, or raises `Misfit`.
-        """
+    async def check_out(self, supply: Supply, user: str | None = None) -> str:
+        """Returns the hash of the tree now in `checkout`. With `user`, git runs as that account."""
         account = pwd.getpwnam(user) if user else None
         try:
             async with self._locked() as lock:
-                places = Places(self.checkout, self._state, self._loans_folder, account, lock, lower or {})
+                places = Places(self.checkout, self._state, self._loans_folder, account, lock)
                 for tries_left in reversed(range(TRIES)):
                     if await self._try(places, supply, last=not tries_left):
                         break
@@ -150,8 +134,6 @@ class Workspace:
             return False
         await to_the_end(self.erase)
         if is_full(self.folder):
-            await self.give_up_more_room()
-        if is_full(self.folder):
             await self.cache.give_up_room()
         # Not before, since the log may be on that disk.
         log.warning("the disk was full, so a checkout was deleted", checkout=str(self.checkout))
@@ -160,7 +142,6 @@ class Workspace:
     async def give_up_all_room(self) -> None:
         """Deletes the idle checkout and the machine's cache, which may hold much that no build needs now."""
         await to_the_end(self.erase)
-        await self.give_up_more_room()
         await self.cache.give_up_room()
 
     async def _fetch(self, supply: Supply) -> None:
@@ -170,7 +151,6 @@ class Workspace:
         """Returns False once it has mended something, so that another try may succeed."""
         settings = supply.ticket.checkout
         reused = bool(self._memory.root) and self._settings == settings and not holds_mount(self.checkout)
-        reused = reused and not places.lower
         if not reused:
             await to_the_end(self.erase)
         contents = Contents(self.cache, supply, places)
@@ -178,9 +158,6 @@ class Workspace:
         try:
             await contents.write(self._memory)
         except (GitFailed, OSError, DiskFull) as error:
-            if places.lower:
-                # Only a whole checkout may blame a tree.
-                raise Misfit(str(error)) from None
             await self._mend(error, reused=reused, last=last)
             await self._fetch(supply)
             return False

@@ -66,21 +66,21 @@ class WorkTree:
         self.memory = memory
         # Filled here, and moved into the work tree last.
         self.git_dir = state / "git"
-        self.index = state / "index" / "index"
+        self._index = state / "index" / "index"
         self._account = account
         self._lock = lock
         self._began_ns = 0
 
     async def git(self, *arguments: str, stdin: bytes = b"") -> bytes:
         try:
-            return await self._git(self.index, *arguments, stdin=stdin)
+            return await self._git(self._index, *arguments, stdin=stdin)
         finally:
             # A checkout that was cancelled is still of use to the next.
             self.memory.index = self._index_stamp()
 
     async def git_with(self, files: Mapping[str, Entry]) -> Run:
         """Git with another index, which has only these."""
-        (index := self.index.with_name("other")).unlink(missing_ok=True)
+        (index := self._index.with_name("other")).unlink(missing_ok=True)
         index.with_suffix(".lock").unlink(missing_ok=True)
         rows = (f"{mode:o} {id.hex()}\t{path}\0" for path, (mode, id) in files.items())
         await self._git(index, "update-index", "-z", "--index-info", stdin=os.fsencode("".join(rows)))
@@ -97,7 +97,7 @@ class WorkTree:
         # The clock may have been set back.
         since_ns = min(self.memory.handed_over_ns, self._began_ns)
         folder, removed_any = await to_the_end(partial(self._sweep, trees, tree, root))
-        if removed_any and self.memory.tree and self.index.stat().st_size > LARGE_INDEX_BYTES:
+        if removed_any and self.memory.tree and self._index.stat().st_size > LARGE_INDEX_BYTES:
             await self._forget_deleted(self.memory.tree, tree)
         # Unlike `read-tree`, this looks at the files in parallel.
         await self.git("checkout", "--force", "--quiet")
@@ -112,7 +112,7 @@ class WorkTree:
             self.path.unlink()
         if not self.memory.root:
             remove(self.path)
-        for folder in (self.path, self.index.parent):
+        for folder in (self.path, self._index.parent):
             folder.mkdir(parents=True, exist_ok=True)
             self.give_away(folder)
         return opened(str(self.path))
@@ -122,7 +122,7 @@ class WorkTree:
         memory, written_ns = self.memory, self._disk_time()
         assert memory.root, "it was written first"
         # Git-lfs fills its files last.
-        files, late = IndexedFiles(self.index, root, self._lock), set(memory.lfs_pointers)
+        files, late = IndexedFiles(self._index, root, self._lock), set(memory.lfs_pointers)
         dated = files.set_times(self._began_ns, written_ns, late)
         self._move_git_dir_in()
         memory.root.settle(root, dated.folders)
@@ -143,12 +143,12 @@ class WorkTree:
             for path in reversed([self.git_dir, *self.git_dir.rglob("*")]):
                 self.give_away(path)
         # Git replaces an index and never edits one. If anything else does, the stamp shows it.
-        os.link(self.index, self.git_dir / "index", follow_symlinks=False)
+        os.link(self._index, self.git_dir / "index", follow_symlinks=False)
         self.git_dir.rename(self.path / ".git")
 
     def _sweep(self, trees: Trees, tree: bytes, root: int) -> tuple[Folder, bool]:
         memory = self.memory
-        self.index.with_suffix(".lock").unlink(missing_ok=True)
+        self._index.with_suffix(".lock").unlink(missing_ok=True)
         self.give_away(self.git_dir)
         with opened(str(self.git_dir)) as new_folder:
             permissions = Permissions.of(new_folder)
@@ -157,7 +157,7 @@ class WorkTree:
         memory.root = None
         # Attributes decide line endings, but git doesn't rewrite a file when only they change.
         if plan.attributes_changed or memory.index != self._index_stamp():
-            self.index.unlink(missing_ok=True)
+            self._index.unlink(missing_ok=True)
             memory.tree = None
         sweep = Sweep(trees, memory.handed_over_ns, permissions, self._missed_by_git(root))
         sweep.run(self.path, folder)
@@ -166,10 +166,10 @@ class WorkTree:
 
     def _missed_by_git(self, root: int) -> set[str]:
         """The files that a job has changed, of those where git could not tell."""
-        if not self.index.exists():
+        if not self._index.exists():
             return set()
-        files, second = IndexedFiles(self.index, root, self._lock), self.memory.doubted_second
-        if not times_show_edits(self.index.parent):
+        files, second = IndexedFiles(self._index, root, self._lock), self.memory.doubted_second
+        if not times_show_edits(self._index.parent):
             touched = files.touched(None)
         elif second:
             touched = files.touched(second)
@@ -180,12 +180,12 @@ class WorkTree:
         return touched
 
     def _renew_index(self) -> None:
-        os.utime(self.index, follow_symlinks=False)
+        os.utime(self._index, follow_symlinks=False)
         self.memory.index = self._index_stamp()
 
     def _index_stamp(self) -> tuple[int, int, int] | None:
         with contextlib.suppress(FileNotFoundError):
-            found = self.index.lstat()
+            found = self._index.lstat()
             return found.st_ino, found.st_size, found.st_mtime_ns
         return None
 

@@ -30,7 +30,7 @@ MS_BIND, MS_REC = 1 << 12, 1 << 14
 NS_GET_USERNS = 0xB701
 # A larger file is read-only, where a smaller one would be copied.
 LARGEST_COPY_BYTES = 2**20
-NEVER_SKIPPED = ("stage", "use_layer", "lay_over")
+NEVER_SKIPPED = ("stage", "use_layer")
 GOLDEN_RATIO = 0.618034
 _libc = ctypes.CDLL(None, use_errno=True)
 
@@ -231,16 +231,6 @@ class _Mounter:
     def swap(self, folder: str) -> None:
         """Shows the layer alone, which the job may write."""
         _bind(str(self._layer), folder)
-
-    def lay_over(self, folder: str) -> None:
-        """Shows the layer beneath what `folder` holds. Whatever the job writes stays in `folder`."""
-        (work := self._new_name(self._disk)).mkdir()
-        options = f"lowerdir={self._layer},upperdir={self._original(folder)},workdir={work},volatile"
-        for option in self._options_in(self._disk):
-            with contextlib.suppress(OSError):
-                _mount("overlay", folder, "overlay", options=options + option)
-                return
-        raise RuntimeError("the kernel refuses an overlay on this disk")
 
     def _options_in(self, place: Path | None) -> list[str]:
         """An overlay marks folders with attributes, and is mounted even where it can't set them.

@@ -15,7 +15,6 @@ import stat
 import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
-from functools import cached_property
 from pathlib import Path
 
 import psutil
@@ -35,7 +34,6 @@ from tollgate.runtime.private_paths import (
     remember_private,
     token_folders,
 )
-from tollgate.worker.checkout.layers import Layers
 from tollgate.worker.checkout.leftovers import clear, remove
 from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
 from tollgate.worker.checkout.threads import to_the_end
@@ -129,7 +127,6 @@ class Sandbox:
     def for_gate(self, gate: str, tenant: Tenant, dir: Path, own_caches: Path | None) -> "Sandbox":
         """Both folders are inside this sandbox's own, and so are hidden from jobs."""
         other = copy.copy(self)
-        vars(other).pop("layers", None)
         other._gate, other._tenant, other._dir, other._own_caches = gate, tenant, dir.resolve(), own_caches
         return other
 
@@ -163,22 +160,6 @@ class Sandbox:
                 return None
             errors.seek(0)
             return " ".join(os.fsdecode(errors.read()).split())
-
-    @cached_property
-    def layers(self) -> Layers | None:
-        """None if jobs can't have overlays here. Each then gets a whole checkout, which only costs more."""
-        why: str | None = "jobs are not isolated"
-        if self._isolation.enabled:
-            self._dir.mkdir(exist_ok=True)
-            trial = Path(tempfile.mkdtemp(dir=self._dir))
-            for folder in (lower := trial / "lower", upper := trial / "upper"):
-                folder.mkdir()
-            (mounts := self._mounts((), trial)).allow(Access.WRITE, [upper])
-            why = self._why_no_start(mounts.steps() + _overlay(lower, upper))
-            _delete(trial)
-        if why is not None:
-            log.warning("workers can't share a checkout on this machine", why=why)
-        return Layers(self._dir) if why is None else None
 
     def secrets(self, command: str = "") -> set[str]:
         """Every credential that this worker knows of now, for masking in the output of `command`."""
@@ -216,18 +197,12 @@ class Sandbox:
 
     @contextlib.asynccontextmanager
     async def launch(
-        self,
-        checkout: Path,
-        shared: Iterable[Path],
-        *,
-        other_accounts: bool = False,
-        layer: Path | None = None,
+        self, checkout: Path, shared: Iterable[Path], *, other_accounts: bool = False
     ) -> AsyncIterator[Launch]:
         """The job may write `checkout` and read `shared`. It must be gone before the block ends.
 
         With `other_accounts`, any account in the sandbox can reach the checkout. That makes it a mount of its
-        own, so it is only for a job that needs it. See journal/other-accounts.md. A `layer` has the files
-        that `checkout` lacks.
+        own, so it is only for a job that needs it. See journal/other-accounts.md.
         """
         # The checkout lies there between jobs, and during one if no slot is on its disk.
         close_to_others(checkout.parent, self.user)
@@ -255,7 +230,6 @@ class Sandbox:
                 mounts.allow(Access.OWN, [slot.folder])
             mounts.allow(Access.WRITE, [slot.checkout if opens else slot.folder])
             steps = mounts.steps() + [("open_up", str(slot.folder), "")] * opens
-            steps += _overlay(layer, slot.checkout) if layer else []
             yield Launch(
                 self._launcher(slot.checkout),
                 slot.checkout,
@@ -313,10 +287,6 @@ class Sandbox:
         mounts.fix_links(link for path in self._isolation.show for link in links_to(path.absolute()))
         mounts.allow(Access.READ, shared)
         return mounts
-
-
-def _overlay(lower: Path, upper: Path) -> list[Step]:
-    return [("use_layer", str(lower), ""), ("lay_over", str(upper), "")]
 
 
 def claims_file() -> Path:

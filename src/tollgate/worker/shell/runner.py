@@ -15,8 +15,6 @@ import psutil
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
-from tollgate.worker.checkout.layer import Layer
-from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
@@ -66,8 +64,6 @@ class ShellRunner(Runner):
         self._needs: list[int] = []
         self._other_accounts = False
         self._replayed: set[str] = set()
-        self._layers = sandbox.layers if assignment.supply.ticket.checkout.shared else None
-        self._layer: Layer | None = None
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -93,11 +89,7 @@ class ShellRunner(Runner):
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self.workspace.folder)
         self._check = SEES_ITS_TREE
-        supply, user = self.assignment.supply, self.sandbox.user
-        if not self._layers:
-            return await self.workspace.check_out(supply, user)
-        self._layer = await self._layers.check_out(self.workspace, supply, user)
-        return supply.ticket.tree
+        return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
@@ -124,8 +116,6 @@ class ShellRunner(Runner):
         try:
             verdict = await self._run_to_verdict(print_output)
             room.look()
-            if self._layer:
-                await to_the_end(self._layer.require_untouched)
             if not verdict.passed and (disk := await room.other_full_disk()):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
             if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
@@ -149,8 +139,6 @@ class ShellRunner(Runner):
             return verdict
         finally:
             watching.cancel()
-            if self._layers:
-                self._layers.release(self.workspace)
             may_blame = room.had_ample_room or self.assignment.attempt >= PATIENT_ATTEMPTS
             await self.workspace.after_job(
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
@@ -190,12 +178,7 @@ class ShellRunner(Runner):
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
-        async with self.sandbox.launch(
-            self._checkout,
-            shared,
-            other_accounts=self._other_accounts,
-            layer=self._layer.checkout if self._layer else None,
-        ) as launch:
+        async with self.sandbox.launch(self._checkout, shared, other_accounts=self._other_accounts) as launch:
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
