@@ -18,10 +18,12 @@ FOLDER = "refs/heads/tollgate-ci/"
 class Pushed(NamedTuple):
     branch: str
     commit: str
+    is_repeat: bool = False
 
     @property
     def kind(self) -> str:
-        return self.branch.split("/")[1]
+        """The build's, which the branch of a control's second run does not show."""
+        return "main" if self.is_repeat else self.branch.split("/")[1]
 
     @property
     def build(self) -> int:
@@ -42,11 +44,20 @@ class FakeCi:
         self.judge: Judge = honest
         # Those whose builds a restore may have lost. The gate must know every other that it has pushed.
         self.restored_over: list[Pushed] = []
+        self._controls = set[int]()
         site.config = replace(site.config, jobs=(), ci=Ci(checks=("test",), max_builds=2))
 
     def branches(self) -> list[Pushed]:
         listed = self.host.git("for-each-ref", "--format=%(refname:lstrip=2) %(objectname)", FOLDER)
-        return [Pushed(*line.split()) for line in listed.splitlines()]
+        found = [Pushed(*line.split()) for line in listed.splitlines()]
+        self._controls.update(
+            each.build
+            for each in found
+            if each.branch.startswith("tollgate-ci/main/") and "check" not in each.branch
+        )
+        return [
+            each._replace(is_repeat=each.kind == "chain" and each.build in self._controls) for each in found
+        ]
 
     async def next(self, after: Pushed | None = None, kind: str | None = "chain") -> Pushed:
         found: list[Pushed] = []
@@ -67,6 +78,13 @@ class FakeCi:
         return await self.next()
 
     async def report(self, pushed: Pushed, state: str, name: str = "test", **more: Any) -> CheckReceipt:
+        """As the manual's script does: with a `run`, whose start precedes its pass."""
+        more = {"run": "1"} | more
+        if state == "passed":
+            await self.post(pushed, "running", name, run=more["run"])
+        return await self.post(pushed, state, name, **more)
+
+    async def post(self, pushed: Pushed, state: str, name: str = "test", **more: Any) -> CheckReceipt:
         report = CheckReport(commit=pushed.commit, name=name, state=state, **more)
         return await self.site.ask(lambda service: service.leader.service.require_inbox().report(report))
 

@@ -5,7 +5,6 @@ from unittest import mock
 import pytest
 
 from tollgate.ci.inbox import Inbox
-from tollgate.ci.one_run import REPEAT_SECONDS
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
 
@@ -13,22 +12,21 @@ ONE, TWO = "https://ci/1", "https://ci/2"
 
 
 @pytest.mark.parametrize(
-    ("first", "seconds", "then", "ending"),
+    ("first", "then", "ending"),
     [
-        ("a", 0, [("running", "b"), ("passed", "b")], "lost"),
-        ("a", 0, [("passed", "b")], "lost"),
-        ("a", 0, [("passed", None)], "lost"),
-        ("a", 0, [("failed", "b")], "failed"),
-        ("a", REPEAT_SECONDS, [("running", "a"), ("passed", "a")], "passed"),
-        (None, REPEAT_SECONDS, [("running", None), ("passed", None)], "lost"),
-        (None, 0, [("running", None), ("passed", None)], "passed"),
+        ("a", [("running", "b"), ("passed", "b")], "lost"),
+        ("a", [("passed", "b")], "lost"),
+        ("a", [("passed", None)], "lost"),
+        ("a", [("failed", "b")], "failed"),
+        ("a", [("running", "a"), ("passed", "a")], "passed"),
+        (None, [("running", "a"), ("passed", "a")], "lost"),
+        (None, [("running", None), ("passed", None)], "lost"),
     ],
 )
-async def test_a_rerun_with_the_same_link_hides_no_lost_failure(site, ci, first, seconds, then, ending):
-    await ci.report(pushed := await ci.begin(), "running", url=ONE, run=first)
-    site.current.leader.engine.now._offset += seconds
+async def test_a_rerun_with_the_same_link_hides_no_lost_failure(ci, first, then, ending):
+    await ci.post(pushed := await ci.begin(), "running", url=ONE, run=first)
     for state, run in then:
-        await ci.report(pushed, state, url=ONE, run=run)
+        await ci.post(pushed, state, url=ONE, run=run)
     assert (await ci.ended(pushed)).state == ending
 
 
@@ -43,7 +41,7 @@ async def test_a_second_ending_after_a_pass_pauses_the_gate_once(site, ci, failo
     for harmless in ("passed", "running", "error"):
         await ci.report(pushed, harmless, url=ONE)
     assert not site.current.leader.engine.state.pauses
-    await ci.report(pushed, state, url=url)
+    await ci.report(pushed, state, url=url, run=url[-1])
     await ci.report(pushed, "failed", url="https://ci/3")
     await site.approve(site.host.change("b"))
     await ci.report(second := await ci.next(pushed), "passed")
@@ -70,20 +68,18 @@ async def test_a_run_that_has_yet_to_report_keeps_its_change_from_landing(site, 
     assert (await site.change(1)).state != "merged"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeated request looks just the same")
 async def test_the_first_of_two_jobs_with_one_link_and_no_run_passes_nothing(ci):
     pushed = await ci.begin()
     for _job in range(2):
-        await ci.report(pushed, "running", url=ONE)
-    await ci.report(pushed, "passed", url=ONE)
-    await ci.report(pushed, "failed", url=ONE)
+        await ci.post(pushed, "running", url=ONE)
+    await ci.post(pushed, "passed", url=ONE)
+    await ci.post(pushed, "failed", url=ONE)
     assert (await ci.ended(pushed)).state != "passed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows a run that has not reported")
 async def test_a_rerun_hides_no_failed_run_that_the_gate_never_heard_of(site, ci):
     pushed = await ci.begin()
     with mock.patch.object(Inbox, "report", side_effect=ConnectionError), pytest.raises(ConnectionError):
         await ci.report(pushed, "failed", url=ONE, run="first")
-    await ci.report(pushed, "passed", url=TWO, run="rerun")
+    await ci.post(pushed, "passed", url=TWO, run="rerun")
     assert (await ci.ended(pushed)).state != "passed"

@@ -20,6 +20,10 @@ from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
 
 
+def quiet_forge():
+    return mock.Mock(ForgeChecks, poll_seconds=3600, **{"read_again.return_value": []})
+
+
 @pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
 @pytest.mark.parametrize("max_builds", [1, 6, 120])
 async def test_good_changes_land_and_a_broken_one_fails(site, ci, policy, max_builds):
@@ -70,13 +74,13 @@ async def test_the_core_takes_no_pass_that_the_checks_do_not_show(site, ci):
     assert (await ci.build(pushed)).state == "running"
 
 
-async def test_a_check_that_is_run_again_must_pass_again(ci):
+@pytest.mark.parametrize(("run", "ending"), [("1", "passed"), ("2", "lost")])
+async def test_a_start_undoes_a_checks_pass_only_if_it_is_another_runs(ci, run, ending):
     pushed = await ci.begin(checks=("test", "lint"))
     await ci.report(pushed, "passed")
-    await ci.report(pushed, "running")
+    await ci.report(pushed, "running", run=run)
     await ci.report(pushed, "passed", "lint")
-    await ci.report(pushed, "failed")
-    assert (await ci.ended(pushed)).state == "failed"
+    assert (await ci.ended(pushed)).state == ending
 
 
 @pytest.mark.parametrize(("first", "ending"), [("failed", "failed"), ("error", "lost")])
@@ -95,28 +99,27 @@ async def test_a_rerun_by_hand_makes_no_pass(site, ci, first, ending, failover):
 @pytest.mark.parametrize(
     ("reports", "ending"),
     [
-        ([("passed", "https://ci/1")], "passed"),
-        ([("passed", None)], "passed"),
-        ([("passed", "https://ci/2")], "lost"),
-        ([("running", "https://ci/1"), ("passed", "https://ci/1")], "lost"),
-        ([("failed", "https://ci/2")], "failed"),
+        ([("passed", "1")], "passed"),
+        ([("passed", None)], "lost"),
+        ([("passed", "2")], "lost"),
+        ([("running", "2"), ("passed", "2")], "lost"),
+        ([("failed", "2")], "failed"),
     ],
 )
 async def test_a_rerun_does_not_hide_a_failure_that_no_leader_heard_of(site, ci, reports, ending):
     pushed = await ci.begin()
-    await ci.report(pushed, "running", url="https://ci/1")
+    await ci.report(pushed, "running")
     await site.current.kill()
     await site.elect()
-    for state, url in reports:
-        await ci.report(pushed, state, url=url)
+    for state, run in reports:
+        await ci.post(pushed, state, run=run)
     assert (await ci.ended(pushed)).state == ending
 
 
 async def test_two_jobs_that_report_under_one_name_pass_nothing(ci):
     pushed = await ci.begin()
-    for state, url in (("running", "https://ci/1"), ("running", None), ("running", "https://ci/2")):
-        await ci.report(pushed, state, url=url)
-    await ci.report(pushed, "passed", url="https://ci/1")
+    for state, run in (("running", "1"), ("running", "2"), ("passed", "1")):
+        await ci.post(pushed, state, run=run)
     lost = await ci.ended(pushed)
     assert lost.state == "lost" and "give each job its own" in lost.note
 
@@ -252,7 +255,8 @@ async def test_only_the_first_and_last_tries_of_a_hang_take_the_whole_timeout(si
     await site.approve(site.host.change("slow"))
     leader = site.current.leader
     while len(limits) < 6:
-        pushed = await ci.next(pushed, kind=None)
+        await until(lambda: pushed not in ci.branches())  # noqa: B023
+        pushed = await ci.next(kind=None)
         followed = leader.pool._follower.builds[pushed.build]
         await until(lambda: followed.pushed_at < math.inf)  # noqa: B023
         if pushed.kind == "main":
@@ -267,7 +271,7 @@ async def test_only_the_first_and_last_tries_of_a_hang_take_the_whole_timeout(si
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reports are those of a broken change")
-async def test_an_outage_that_controls_hide_by_running_no_test_fails_no_good_change(ci):
+async def test_an_outage_that_controls_hide_by_replaying_results_fails_no_good_change(ci):
     outage = iter(["failed"] * 50)
     ci.judge = lambda pushed, _: "passed" if pushed.kind == "main" else next(outage, "passed")
     await ci.begin()
@@ -287,7 +291,7 @@ async def test_a_ci_that_loses_most_builds_of_good_trees_fails_none_for_it(site,
     [("passed", [], "passed"), ("passed", ["failed"], "failed"), ("error", [], "lost")],
 )
 async def test_the_forge_is_read_before_a_posted_report_ends_a_build(site, ci, posted, on_forge, ending):
-    pushed, forge = await ci.begin(), mock.Mock(ForgeChecks)
+    pushed, forge = await ci.begin(), quiet_forge()
     forge.strays.return_value = []
     forge.read.return_value = [CheckResult(name="test", state=state) for state in on_forge]
     site.current.leader.pool.read_from(forge)
@@ -304,7 +308,7 @@ async def test_a_tree_that_the_ci_sometimes_runs_fails_by_its_tests(site, ci):
 
 
 async def test_a_pass_whose_fellow_jobs_the_forge_does_not_show_loses_the_build(site, ci):
-    pushed, forge, leader = await ci.begin(), mock.Mock(ForgeChecks), site.current.leader
+    pushed, forge, leader = await ci.begin(), quiet_forge(), site.current.leader
     forge.strays.return_value = []
     forge.read.return_value = [CheckResult(name="test", state="passed", doubt="no webhook came")]
     leader.pool.read_from(forge)
@@ -319,7 +323,7 @@ async def test_a_pass_whose_fellow_jobs_the_forge_does_not_show_loses_the_build(
 @pytest.mark.parametrize(("url", "ending"), [("https://ci/1", "passed"), ("https://ci/2", "lost")])
 async def test_a_new_leader_does_not_doubt_the_very_pass_that_the_last_had_verified(site, ci, url, ending):
     def forge_shows(*results):
-        forge, pool = mock.Mock(ForgeChecks), site.current.leader.pool
+        forge, pool = quiet_forge(), site.current.leader.pool
         forge.strays.return_value, forge.read.return_value = [], [*results]
         pool.read_from(forge)
         pool._follower._read(pool._follower.builds[pushed.build], [*results])

@@ -11,6 +11,7 @@ LISTED = {
     "core/verdicts/ci_losses.py": [
         ("losses and passes take turns", "each.started_index > index", "each.ended_index > index"),
         ("a CI's own losses call for more", "** losses <= BY_CHANCE", "** losses <= 1"),
+        ("a control must pass twice", "bool(build.subject or build.is_of_ladder)", "False"),
         ("it takes four turns", "ROUNDS = 4", "ROUNDS = 3"),
         ("an ignored build blames no tree", "filter(_was_tried, ", "filter(None, "),
         ("a hang's last try is whole", "< LEAST_LOSSES - 1", "< LEAST_LOSSES"),
@@ -21,8 +22,6 @@ LISTED = {
         ("a refusal is one tree's", "isinstance(error, PushRefused) and (half", "False and (half"),
     ],
     "ci/follower.py": [
-        ("a rerun is noticed after a failover", "is_late or is_inherited", "is_late"),
-        ("and under one leader", "(is_late or is_inherited)", "is_inherited"),
         ("jobs may not share a name", "one_run.vetted(followed.run, check)", "check"),
         ("a posted pass waits for the forge", "(is_read or not self.forge)", "True"),
         ("a doubtful pass is none", "if result.doubt:", "if False:"),
@@ -30,11 +29,15 @@ LISTED = {
         ("a link is http", "if _LINK.fullmatch(url) else", "if True else"),
     ],
     "ci/one_run.py": [
-        ("`run` tells runs apart", "_differ(known.run, posted.run) or ", ""),
-        ("a pass must name the run that began", "known.run and not posted.run", "False"),
+        ("`run` tells runs apart", "_differ(known.run, posted.run)", "False"),
+        ("a pass must name the run that began", "not posted.run or ", ""),
+        ("a pass needs a start", "and not known.run", "and False"),
+    ],
+    "ci/late_reports.py": [
+        ("a second ending pauses", "self._listener.pause(reason)", "pass"),
+        ("a doubted pass lands nothing", 'build.ci.having("failed", "error") or ', ""),
     ],
     "ci/inbox.py": [
-        ("a second ending pauses", "self._listener.pause(reason)", "pass"),
         ("a report is stored before its answer", "await self._listener.stored()", "pass"),
     ],
     "ci/executor.py": [

@@ -16,14 +16,18 @@ def check_ci(events: Sequence[Event], history: History, findings: Findings) -> N
     for event in events:
         if event["type"] == "check_reported":
             reports[event["build"], event["check"]["name"]].append(event)
-    commits = set[str]()
+    repeats = {event["build"]: event for event in events if event["type"] == "ci_repeated"}
+    commits = {each["ci"]["commit"] for each in repeats.values()}
     for id, build in history.builds.items():
         if not (run := _run_of(build)):
             continue
         findings.require("shards", run["commit"] not in commits, f"build {id} has another build's commit")
         commits.add(run["commit"])
         for name in (each["name"] for each in run["checks"] if build.state == "passed"):
-            in_time = (each for each in reports[id, name] if each["index"] < build.endings[0]["index"])
+            since = repeats[id]["index"] if id in repeats else 0
+            in_time = (
+                each for each in reports[id, name] if since < each["index"] < build.endings[0]["index"]
+            )
             states = [each["check"]["state"] for each in in_time]
             passed = states[-1:] == ["passed"] and {*states} <= {"running", "passed"}
             findings.require("shards", passed, f"build {id} passed, but its check {name} reported {states}")

@@ -9,12 +9,12 @@ from typing import NamedTuple, get_args
 
 from tollgate.base.config import Ci
 from tollgate.base.errors import Unavailable
+from tollgate.ci.preparer import Prepared
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import BuildKind
 from tollgate.forge.ci_reports import CI_BRANCHES
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
-from tollgate.pool.executor import ReadyBuild
 
 
 class Branch(NamedTuple):
@@ -46,15 +46,16 @@ class Branches:
         # With the host's refusal.
         self.undeletable: dict[str, str] = {}
 
-    def prepare(self, ready: ReadyBuild) -> CiRun:
+    def prepare(self, ready: Prepared) -> CiRun:
         """A status belongs to a commit, so the nonce keeps one build's from counting for another.
 
         The message has no text of an author's, and their commits are no parents, so `[skip ci]` does nothing.
+        A control's second run is named as a change's build is.
         """
         build = ready.build
-        branch = _name(build.kind, self._mirror.repo.branch, build.id)
+        branch = _name("chain" if build.ci else build.kind, self._mirror.repo.branch, build.id)
         message = f"Tollgate build {build.id}\n\nNonce: {branch.rpartition('-')[2]}\n"
-        commit = self._mirror.objects.write_commit(ready.dispatch.tree, ready.bases[:1], message)
+        commit = self._mirror.objects.write_commit(ready.tree, [ready.parent], message)
         return CiRun(commit, branch, tuple(map(Check, self._ci.checks)))
 
     @property

@@ -1,6 +1,6 @@
 """Gives builds to a team's CI, for one term: each is put on record, and then pushed as a branch of its own.
 
-    ready ─> queue ─> record ─> push ─> the CI ─> forge or inbox ─> follower ─> core
+  prepare ─> queue ─> record ─> push ─> the CI ─> forge or inbox ─> follower ─> core
                                                                                  │
                                           cancel the run, delete the branch <─ release
 
@@ -22,7 +22,9 @@ from tollgate.ci.branches import Branch, Branches
 from tollgate.ci.cancels import Cancels, run_command
 from tollgate.ci.follower import CiListener, Followed, Follower
 from tollgate.ci.inbox import Inbox
-from tollgate.core.ci_runs import Check, CiRun
+from tollgate.ci.late_reports import LateReports
+from tollgate.ci.preparer import Prepared, Preparer
+from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.core.verdicts import ci_losses
@@ -32,7 +34,7 @@ from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.pool.executor import ReadyBuild
 from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
-from tollgate.runtime.tasks import race
+from tollgate.runtime.tasks import Background, race
 
 log = structlog.get_logger()
 
@@ -43,6 +45,7 @@ FIRST_SWEEP_SECONDS, LAST_SWEEP_SECONDS = 2.0, 60.0
 # A listing may come from a replica that lacks the last pushes.
 LAG_SECONDS = 10.0
 REFUSED = "the host refused the tree"
+DEFECTIVE = "no clone could check the tree out"
 DRY_RUN = "a dry run pushes nothing, so the CI gets no builds"
 
 
@@ -57,22 +60,28 @@ class CiExecutor:
         mirror: Mirror,
         origin: Origin,
         holds_branch: Callable[[], bool],
+        preparer: Preparer,
+        late: LateReports,
     ) -> None:
         self._state, self._listener, self._mirror, self._holds_branch = state, listener, mirror, holds_branch
         self.live = ci.max_builds if origin.takes_pushes else 0
         self._branches = Branches(ci, mirror, origin)
-        self._follower = Follower(ci, listener)
-        self.inbox = Inbox(ci, self._follower, listener)
+        self._follower = Follower(ci, listener, self._repeats)
+        self.late, self.inbox = late, Inbox(ci, self._follower, late, listener)
+        self._preparer, self._tasks = preparer, Background()
+        self._preparing: dict[int, asyncio.Task[None]] = {}
         self._cancels = Cancels()
         if ci.cancel_command:
             self._cancels.ways.append(functools.partial(run_command, ci.cancel_command))
-        self._queued: dict[int, ReadyBuild] = {}
+        self._queued: dict[int, Prepared] = {}
+        # Each keeps the room that its first run had.
+        self._to_repeat: dict[int, Prepared] = {}
         self._woken = asyncio.Event()
         self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
         self._trouble: str | None = None
 
     def read_from(self, forge: ForgeChecks) -> None:
-        self._follower.forge, forge.on_unwatched = forge, self.inbox.heard_late
+        self._follower.forge, self.late.forge, forge.on_unwatched = forge, forge, self.late.heard
         self._cancels.ways.append(lambda branch: forge.cancel(branch.commit))
 
     @property
@@ -98,8 +107,7 @@ class CiExecutor:
                 self.inbox.expect(build.ci.commit, build)
         for build in builds if self.live else ():
             if build.ci and (tree := self._state.candidates[build.candidate].tree):
-                running = {check.name for check in build.ci.having("running")}
-                self._follow(build, tree).inherited = running
+                self._follow(build, tree).is_adopted = True
 
     def _follow(self, build: Build, tree: str) -> Followed:
         followed = Followed(build, tree, hang_seconds=ci_losses.hang_seconds(self._state, build))
@@ -107,11 +115,28 @@ class CiExecutor:
         return followed
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
-        self._queued |= {each.build.id: each for each in builds if each.build.state == "waiting"}
+        for each in builds:
+            if each.build.state == "waiting" and each.build.id not in self._preparing:
+                self._prepare(self._queued, each.build, each.dispatch.tree, each.bases[0])
         self._woken.set()
 
+    def _repeats(self, followed: Followed) -> bool:
+        if must := ci_losses.must_repeat(self._state, followed.build):
+            self._prepare(self._to_repeat, followed.build, followed.tree, followed.build.base)
+        return must
+
+    def _prepare(self, queue: dict[int, Prepared], build: Build, tree: str, base: str) -> None:
+        async def prepare() -> None:
+            queue[build.id] = await self._preparer.prepare(build, tree, base)
+            self._woken.set()
+
+        self._preparing[build.id] = self._tasks.start(prepare())
+
     def release(self, build: int) -> None:
+        if preparing := self._preparing.pop(build, None):
+            preparing.cancel()
         self._queued.pop(build, None)
+        self._to_repeat.pop(build, None)
         # Otherwise its push, or a sweep, has yet to tell whether there is a branch.
         if (followed := self._follower.drop(build)) and followed.pushed_at < math.inf:
             self._retire(followed.run)
@@ -134,7 +159,13 @@ class CiExecutor:
 
     async def run(self) -> None:
         self._listener.pool_changed(self.live, 1)
-        await race(self._keep_pushing(), self._follower.run(), self._cancels.run())
+        await race(
+            self._keep_pushing(),
+            self._follower.run(),
+            self._cancels.run(),
+            self._tasks.run(),
+            self.late.run(),
+        )
 
     async def _keep_pushing(self) -> None:
         while True:
@@ -148,7 +179,7 @@ class CiExecutor:
             try:
                 if self._listener.now() >= self._sweep_at:
                     await self._sweep()
-                if self._branches.unwanted or (self._queued and self._room > 0):
+                if self._branches.unwanted or self._to_repeat or (self._queued and self._room > 0):
                     await self._push()
                     self._woken.set()
                 self._trouble = None
@@ -173,7 +204,7 @@ class CiExecutor:
     def _compare(self, followed: Followed, *, is_there: bool) -> None:
         build, run, now = followed.build, followed.run, self._listener.now()
         if followed.pushed_at == math.inf and is_there:
-            self._follower.watch(followed, min(build.started_at or 0, now))
+            self._follower.watch(followed, now if run.earlier else min(build.started_at or 0, now))
         elif followed.pushed_at == math.inf:
             self._listener.build_lost(build.id, f"its push to {run.branch} did not arrive", None)
         elif not (is_there or run.has_begun) and now > followed.pushed_at + LAG_SECONDS:
@@ -206,15 +237,31 @@ class CiExecutor:
         self._sweep_at = 0.0
 
     def _next_batch(self) -> list[Followed]:
-        room, batch = min(self._room, self._branches.room), []
-        for id in heapq.nsmallest(room, self._queued, lambda id: (self._queued[id].build.priority, id)):
-            ready = self._queued.pop(id)
-            try:
-                run = self._branches.prepare(ready)
-            except Unavailable as error:
-                self._listener.build_lost(id, f"its commit could not be made: {error}", None)
-                continue
-            if self._listener.sent_to_ci(id, run):
-                self.inbox.expect(run.commit, ready.build)
-                batch.append(self._follow(ready.build, ready.dispatch.tree))
-        return batch
+        due = [self._to_repeat.pop(id) for id in [*self._to_repeat][: self._branches.room]]
+        room = min(self._room, self._branches.room - len(due))
+        first = heapq.nsmallest(room, self._queued, lambda id: (self._queued[id].build.priority, id))
+        return [*filter(None, map(self._put_on_record, [*due, *map(self._queued.pop, first)]))]
+
+    def _put_on_record(self, ready: Prepared) -> Followed | None:
+        """Returns it if it is to be pushed."""
+        build = ready.build
+        if ready.trouble:
+            self._listener.build_lost(build.id, ready.trouble, None)
+            return None
+        try:
+            run = self._branches.prepare(ready)
+        except Unavailable as error:
+            self._listener.build_lost(build.id, f"its commit could not be made: {error}", None)
+            return None
+        if build.ci and self._follower.drop(build.id):
+            self._retire(build.ci)
+        if not self._listener.sent_to_ci(build.id, run):
+            self._listener.build_lost(build.id, "its first run no longer counts", None)
+            return None
+        self.inbox.expect(run.commit, build)
+        followed = self._follow(build, ready.tree)
+        if not ready.defect:
+            return followed
+        self._listener.check_reported(build.id, Check(run.checks[0].name, "error", said=DEFECTIVE))
+        self._listener.build_aborted(build.id, ready.defect, CI_MACHINE)
+        return None

@@ -4,8 +4,8 @@ import asyncio
 import functools
 import math
 import re
-from collections.abc import Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ RETRY_SECONDS = 5.0
 # A CI that reports by itself may be waiting to try again, after a time with no leader.
 ADOPTION_SECONDS = 60.0
 DOUBT_SECONDS = 30.0
+UNREADABLE_SECONDS = 60.0
 LONGEST_REST_SECONDS = 15.0
 SILENCE_NOTICE_SECONDS = 120.0
 MOST_TEST_CHARACTERS = 200
@@ -39,6 +40,7 @@ class CiListener(Protocol):
     def pool_changed(self, live_workers: int, machines: int) -> None: ...
     def sent_to_ci(self, build: int, run: CiRun) -> bool: ...
     def check_reported(self, build: int, check: Check) -> None: ...
+    def pass_doubted(self, build: int, late: Check) -> None: ...
     def symptom_seen(self, build: int, symptom: Symptom) -> None: ...
     def shard_ended(self, build: int, result: ShardResult) -> None: ...
     def build_lost(self, build: int, why: str, machine: str | None) -> None: ...
@@ -53,10 +55,12 @@ class Followed:
     tree: str
     # Infinite until the origin is known to have its branch.
     pushed_at: float = math.inf
-    # The checks that were running when this leader took over, and have not ended since.
-    inherited: set[str] = field(default_factory=set)
-    # When this leader first heard that each was running.
-    began_at: dict[str, float] = field(default_factory=dict)
+    # The last leader pushed it.
+    is_adopted: bool = False
+    # A control that has passed once, and whose second run has yet to be pushed.
+    awaits_repeat: bool = False
+    # Since when the forge has failed to give its results.
+    unreadable_at: float = math.inf
     # Finite for a retry of a tree that hung.
     hang_seconds: float = math.inf
     # Why the last report that was refused does not count.
@@ -71,8 +75,9 @@ class Followed:
 
 
 class Follower:
-    def __init__(self, ci: Ci, listener: CiListener) -> None:
-        self._ci, self._listener = ci, listener
+    def __init__(self, ci: Ci, listener: CiListener, repeats: Callable[[Followed], bool]) -> None:
+        """`repeats` is asked at each pass, and starts another run if the build needs one."""
+        self._ci, self._listener, self._repeats = ci, listener, repeats
         self.forge: ForgeChecks | None = None
         # By id, until its ending is stored.
         self.builds: dict[int, Followed] = {}
@@ -93,10 +98,8 @@ class Follower:
     def watch(self, followed: Followed, pushed_at: float) -> None:
         followed.pushed_at = pushed_at
         if self.forge:
-            is_adopted = pushed_at < self._began_at
-            self.forge.watch(
-                followed.run.commit, functools.partial(self._read, followed), is_adopted=is_adopted
-            )
+            tell = functools.partial(self._read, followed)
+            self.forge.watch(followed.run.commit, tell, is_adopted=followed.is_adopted)
         # The last leader may have stored a report, and not what follows from it.
         self._settle(followed)
 
@@ -107,14 +110,7 @@ class Follower:
         return followed
 
     def posted(self, followed: Followed, check: Check, tests: Sequence[str]) -> None:
-        now, is_inherited, starts_again = self._listener.now(), check.name in followed.inherited, False
-        if check.state == "running":
-            is_late = now > followed.began_at.setdefault(check.name, now) + one_run.REPEAT_SECONDS
-            starts_again = (is_late or is_inherited) and not tests
-        known, check = followed.run.check(check.name), one_run.vetted(followed.run, check)
-        check = one_run.unless_rerun(known, check, starts_again=starts_again, is_inherited=is_inherited)
-        if check.state != "running":
-            followed.inherited.discard(check.name)
+        check = one_run.vetted(followed.run, check)
         if check.state in ("running", "failed"):
             named = dict.fromkeys(" ".join(test.split())[:MOST_TEST_CHARACTERS] for test in tests)
             for test in [*filter(None, named)][:MAX_SYMPTOMS]:
@@ -123,6 +119,9 @@ class Follower:
         self._note(followed, [check])
 
     def _read(self, followed: Followed, results: list[CheckResult]) -> None:
+        if followed.awaits_repeat:
+            # The build may have another commit by now.
+            return
         now = self._listener.now()
         # The webhooks of a run that has ended may have gone to the last leader.
         verified = {(each.name, each.url) for each in followed.run.checks if each.is_verified}
@@ -146,9 +145,12 @@ class Follower:
         """If the forge counts, only a failure ends a build before the forge `is_read`."""
         build, run = followed.build, followed.run
         if (run.has_passed and (is_read or not self.forge)) or run.having("failed"):
+            if run.has_passed and (followed.awaits_repeat or self._repeats(followed)):
+                followed.awaits_repeat = True
+                return
             result = ShardResult(
                 shard=0,
-                worker=run.branch,
+                worker=(run.earlier or run).branch,
                 tree=followed.tree,
                 outcome="passed" if run.has_passed else "failed",
                 seconds=self._seconds(followed),
@@ -166,12 +168,24 @@ class Follower:
     async def run(self) -> None:
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            for followed in filter(self._is_due, [*self.builds.values()]):
+            due = [*filter(self._is_due, self.builds.values())]
+            for followed in filter(self._is_due, due):
                 try:
                     await self._give_up(followed)
-                except TollgateError:
-                    # A forge that can't be read may hold any result, so the build waits.
-                    await asyncio.sleep(RETRY_SECONDS)
+                    followed.unreadable_at = math.inf
+                except TollgateError as error:
+                    self._note_unreadable(followed, error)
+            if any(each.unreadable_at < math.inf for each in due):
+                await asyncio.sleep(RETRY_SECONDS)
+
+    def _note_unreadable(self, followed: Followed, error: TollgateError) -> None:
+        """The forge may hold any result, so the build waits, and its loss blames nobody."""
+        now = self._listener.now()
+        followed.unreadable_at = min(followed.unreadable_at, now)
+        if now > max(
+            followed.pushed_at + self._ci.timeout_seconds, followed.unreadable_at + UNREADABLE_SECONDS
+        ):
+            self._listener.build_lost(followed.build.id, f"its results can't be read: {error}", None)
 
     def _is_due(self, followed: Followed) -> bool:
         ci, run, now = self._ci, followed.run, self._listener.now()
@@ -179,7 +193,8 @@ class Follower:
         limit = timeout if run.has_begun else ci.start_seconds or ci.timeout_seconds
         is_late = now > max(followed.pushed_at + limit, self._began_at + min(limit, ADOPTION_SECONDS))
         is_late |= now >= followed.doubted_at + DOUBT_SECONDS
-        return followed.build.live and (is_late or run.has_passed or bool(run.having("error")))
+        is_due = bool(run.having("error")) or ((is_late or run.has_passed) and not followed.awaits_repeat)
+        return followed.build.live and is_due
 
     async def _give_up(self, followed: Followed) -> None:
         """A webhook may be lost. And one check is often skipped or cancelled because another has failed."""

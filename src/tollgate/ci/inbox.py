@@ -7,41 +7,26 @@ from tollgate.base.config import Ci
 from tollgate.base.errors import NotFound, TollgateError
 from tollgate.ci import one_run, wording
 from tollgate.ci.follower import CiListener, Follower, link
+from tollgate.ci.late_reports import LateReports
 from tollgate.core.ci_runs import Check, CheckState, CiRun
 from tollgate.core.model import Build
-from tollgate.forge.ci_reports import CheckResult
 
 REMEMBERED_BUILDS, REMEMBERED_TRIALS = 200_000, 100
-# So many of the last builds are kept whole, to compare late reports with their results.
-RECENT_BUILDS = 10_000
 
 T = TypeVar("T")
 
 
 class Inbox:
-    def __init__(self, ci: Ci, follower: Follower, listener: CiListener) -> None:
+    def __init__(self, ci: Ci, follower: Follower, late: LateReports, listener: CiListener) -> None:
         self._checks, self._follower, self._listener = tuple(map(Check, ci.checks)), follower, listener
-        # All are by commit, oldest first.
-        self._recent: dict[str, Build] = {}
+        self._late = late
+        # Both are by commit, oldest first.
         self._builds: dict[str, int] = {}
         self._trials: dict[str, CiRun] = {}
 
     def expect(self, commit: str, build: Build) -> None:
         _remember(self._builds, commit, build.id, REMEMBERED_BUILDS)
-        _remember(self._recent, commit, build, RECENT_BUILDS)
-
-    def heard_late(self, commit: str, result: CheckResult) -> None:
-        """By the forge's webhook. Where the forge lists the runs, each one's pass has been waited for."""
-        if result.state == "failed" or not result.run:
-            self._compare(commit, Check(result.name, result.state, link(result.url)))
-
-    def _compare(self, commit: str, late: Check) -> None:
-        build = self._recent.get(commit)
-        if not (build and build.ci and build.state == "passed"):
-            return
-        for passed in build.ci.checks:
-            if passed.name == late.name and (reason := one_run.second_ending(build.id, passed, late)):
-                self._listener.pause(reason)
+        self._late.expect(build)
 
     def trial(self, commit: str) -> CiRun:
         """For `tollgate check`: what was reported on a commit of its own since the first call."""
@@ -50,14 +35,16 @@ class Inbox:
     async def report(self, report: CheckReport) -> CheckReceipt:
         """It answers once the report is stored. Even a refusal needs a leader that still leads."""
         try:
-            return self._take(report)
+            return await self._take(report)
         finally:
             await self._listener.stored()
 
-    def _take(self, report: CheckReport) -> CheckReceipt:
+    async def _take(self, report: CheckReport) -> CheckReceipt:
         commit, state = report.commit.lower(), cast(CheckState, report.state)
         check = Check(report.name, state, link(report.url or ""), run=report.run or "")
         build = self._builds.get(commit)
+        if not build and commit not in self._trials and (earlier := await self._late.build_of(commit)):
+            build = earlier.id
         followed = self._follower.builds.get(build or 0)
         if Check(check.name) not in self._checks:
             if followed:
@@ -65,10 +52,10 @@ class Inbox:
             raise TollgateError(
                 f"{check.name!r} is not in ci.checks, which has {wording.names(self._checks)}"
             )
-        if followed and followed.build.live:
+        if followed and followed.build.live and followed.run.commit == commit:
             self._follower.posted(followed, check, report.tests or ())
             return CheckReceipt(build=build, counted=True)
-        self._compare(commit, check)
+        self._late.posted(commit, check)
         if commit in self._trials:
             self._trials[commit] = self._trials[commit].after(one_run.vetted(self._trials[commit], check))
         elif not build:

@@ -1,7 +1,7 @@
 """A check stands for one run of one job. A second could hide a failure: its own, or that of the first.
 
-One that shows before the pass loses the build. One that starts later can't be foreseen, so it pauses the
-gate as soon as it ends. See journal/checks-from-the-forge.md.
+Only the first run whose start is on record can pass, so each build has one chance, which is chosen before
+its outcome is known. See journal/checks-from-the-forge.md.
 """
 
 from msgspec.structs import replace
@@ -9,31 +9,24 @@ from msgspec.structs import replace
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.forge.ci_reports import TWO_RUNS
 
-# A `running` report that comes again this soon is taken for a repeat of the same request.
-REPEAT_SECONDS = 30.0
-RERUN = "it began twice, as a rerun would. If that was one run, send `run` with each report"
-UNNAMED = "it began with a `run`, and passed with none. If that was one run, send `run` with each report"
+UNANNOUNCED = "only a run whose start is on record can pass: report `running` first, and `run` in each report"
 
 
 def vetted(run: CiRun, posted: Check) -> Check:
-    """An ending may link to a report, and not to the page that its start linked to."""
     known = run.check(posted.name)
-    if posted.state == "passed" and known.run and not posted.run:
-        return _as_error(posted, UNNAMED)
-    keeps_link = posted.state == "running" or known.state == "passed"
-    is_another = _differ(known.run, posted.run) or (keeps_link and _has_new_link(known, posted))
-    return _as_error(posted, TWO_RUNS) if is_another else posted
-
-
-def unless_rerun(known: Check, posted: Check, *, starts_again: bool, is_inherited: bool) -> Check:
-    """For reports with no `run`. The first run's failure may never have arrived, as when no leader was up."""
-    may_be = starts_again or (is_inherited and _has_new_link(known, posted))
-    return _as_error(posted, RERUN) if may_be and not (known.run and posted.run) else posted
+    if posted.state in ("failed", "error"):
+        return posted
+    if not posted.run or (posted.state == "passed" and not known.run):
+        return replace(posted, state="error", said=UNANNOUNCED)
+    if _differ(known.run, posted.run):
+        return as_second_run(posted)
+    # A request may be repeated, and so come after its own run's pass.
+    return known if known.state == "passed" else posted
 
 
 def second_ending(build: int, passed: Check, late: Check) -> str | None:
     """The reason to pause, if that report on a build that has passed shows another run."""
-    is_another = _differ(passed.run, late.run) or _has_new_link(passed, late)
+    is_another = passed.run != late.run if passed.run and late.run else _differ(passed.url, late.url)
     if not (late.state == "failed" or (late.state == "passed" and is_another)):
         return None
     return (
@@ -43,13 +36,8 @@ def second_ending(build: int, passed: Check, late: Check) -> str | None:
     )
 
 
-def _as_error(posted: Check, why: str) -> Check:
-    return posted if posted.state in ("failed", "error") else replace(posted, state="error", said=why)
-
-
-def _has_new_link(known: Check, posted: Check) -> bool:
-    """Links tell runs apart only where `run` does not."""
-    return _differ(known.url, posted.url) and not (known.run and posted.run)
+def as_second_run(posted: Check) -> Check:
+    return posted if posted.state == "failed" else replace(posted, state="error", said=TWO_RUNS)
 
 
 def _differ(first: str, second: str) -> bool:

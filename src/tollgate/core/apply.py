@@ -67,6 +67,9 @@ def apply(state: State, record: r.Record) -> None:
             build = state.builds[record.build]
             build.state, build.seats, build.ci = "running", record.seats, record.ci
             build.started_at, build.started_index = record.at, state.index
+        case r.CiRepeated():
+            build = state.builds[record.build]
+            build.ci = msgspec.structs.replace(record.ci, earlier=build.ci)
         case r.CheckReported():
             build = state.builds[record.build]
             build.ci = build.ci and build.ci.after(record.check)

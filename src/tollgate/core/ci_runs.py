@@ -26,11 +26,13 @@ class Check(Struct, frozen=True, gc=False):
     is_verified: bool = False
 
 
-class CiRun(Struct, frozen=True, gc=False):
+class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
     commit: str
     branch: str
     # One for each check that the configuration names.
     checks: tuple[Check, ...]
+    # The run of a control that passed under a control's name, if this one repeats it under a change's.
+    earlier: "CiRun | None" = None
 
     @property
     def has_passed(self) -> bool:

@@ -323,7 +323,29 @@ class Gate:
         build = self._at(now).build(build_id)
         if build is not None and build.state == "waiting" and build.attempt:
             self._at(now).write(r.Started(now, build_id, (Seat(run.branch, CI_MACHINE),), run))
-        return build is not None and build.ci == run
+        elif build is not None and build.live and build.ci and build.ci.has_passed and not build.ci.earlier:
+            self._at(now).write(r.CiRepeated(now, build_id, run))
+        return bool(build and build.ci and build.ci.commit == run.commit)
+
+    def pass_doubted(self, now: float, build_id: int, late: Check) -> None:
+        """The CI has contradicted its pass. If a push is under way, the next landing finds the mark."""
+        state, ledger = self.state, self._at(now)
+        if not ((build := state.builds.get(build_id)) and build.ci):
+            return
+        why = f"`{late.name}` passed build {build_id}, and the CI has contradicted that since"
+        if build.live:
+            self.build_lost(now, build_id, why, None)
+        if build.state != "passed":
+            return
+        # The run that passed stays on record, to tell later reports from its own.
+        doubted = replace(build.ci.check(late.name), state=late.state, said=late.said)
+        if build.ci.after(doubted) != build.ci:
+            ledger.write(r.CheckReported(now, build_id, doubted))
+        candidate = state.candidates.get(state.suspect_of(build))
+        is_pushed = candidate and state.landing and candidate.change in state.landing.changes
+        if candidate and not (candidate.void or candidate is state.root or is_pushed):
+            ledger.write(r.Voided(now, candidate.id, why))
+            ledger.cancel_void()
 
     def check_reported(self, now: float, build_id: int, check: Check) -> None:
         """May be late or repeated."""
@@ -348,6 +370,8 @@ class Gate:
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
         build = self._at(now).build(build_id)
+        if build is not None and ci_losses.must_repeat(self.state, build):
+            return
         if build is not None and rules.result_counts(self.state, build, result):
             self._at(now).write(r.ShardEnded(now, build_id, result))
             self._settle(build)

@@ -299,6 +299,13 @@ class Started(Fact, frozen=True, omit_defaults=True):
     ci: CiRun | None = None
 
 
+class CiRepeated(Fact, frozen=True):
+    """A control has passed on a team's own CI, and must now pass as a change's build would run."""
+
+    build: int
+    ci: CiRun
+
+
 class CheckReported(Fact, frozen=True):
     build: int
     check: Check
@@ -505,6 +512,7 @@ Record = (
     | Planned
     | Prioritized
     | Started
+    | CiRepeated
     | CheckReported
     | ShardPrepares
     | ShardMoved

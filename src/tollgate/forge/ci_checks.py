@@ -18,6 +18,8 @@ from tollgate.runtime.tasks import race
 
 READ_AT_ONCE = 4
 MOST_STRAYS = 5
+# Readings of ended builds are so many times further apart than those of running ones.
+SPARE_GAPS = 20
 # With no quota to spare, each poll still reads so many of the oldest builds, and the one unread for longest.
 ALWAYS_POLLED = 2
 # A workflow ends a moment after its last job, and no webhook tells the gate of that.
@@ -39,7 +41,7 @@ class ForgeChecks:
     def __init__(self, source: CheckSource, ci: Ci, poll_seconds: float) -> None:
         assert ci.account
         self._source, self._names, self._account = source, ci.checks, ci.account
-        self._poll_seconds = poll_seconds
+        self.poll_seconds = poll_seconds
         self._watched: dict[str, _Watch] = {}
         self._due = asyncio.Queue[str]()
         self._troubles = Troubles()
@@ -48,7 +50,7 @@ class ForgeChecks:
 
     @property
     def notices(self) -> list[str]:
-        return self._troubles.notices if self._watched else []
+        return self._troubles.notices if self._watched else [*filter(None, [self._troubles.of("passes")])]
 
     def watch(
         self, commit: str, on_results: Callable[[list[CheckResult]], None], *, is_adopted: bool = False
@@ -66,6 +68,19 @@ class ForgeChecks:
     async def read(self, commit: str) -> list[CheckResult]:
         """Asks the forge now. Whoever watches the commit is told too."""
         return self._note(commit, await self._ask(commit, is_last=True))
+
+    async def read_again(self, commit: str) -> list[list[CheckResult]] | None:
+        """The history of each named check of a build that has ended. None if the forge fails."""
+        histories = None
+        with self._troubles.noting("passes"):
+            histories = await self._histories(commit)
+        self._source.forget(commit)
+        return histories
+
+    async def until_spare_turn(self) -> None:
+        await asyncio.sleep(SPARE_GAPS * self._source.poll_gap_seconds)
+        while not self._source.has_spare_quota:
+            await asyncio.sleep(self.poll_seconds)
 
     async def strays(self, commit: str) -> list[str]:
         """Why some of what was reported on the commit does not count."""
@@ -114,7 +129,7 @@ class ForgeChecks:
 
     async def _poll(self) -> None:
         while True:
-            await asyncio.sleep(self._poll_seconds)
+            await asyncio.sleep(self.poll_seconds)
             watched = dict(self._watched)
             stalest = min(watched, key=lambda commit: self._watched[commit].read_at, default=None)
             for place, (commit, watch) in enumerate(watched.items()):
@@ -136,10 +151,12 @@ class ForgeChecks:
         self._note(commit, results)
 
     async def _ask(self, commit: str, *, is_last: bool = False) -> list[CheckResult]:
+        return [outcome(of_one_job(each)) for each in await self._histories(commit, is_last=is_last)]
+
+    async def _histories(self, commit: str, *, is_last: bool = False) -> list[list[CheckResult]]:
         history = await self._source.history(commit, is_last=is_last)
         counted = [each for each in history if is_by(each, self._account)]
-        histories = ([each for each in counted if each.name == name] for name in self._names)
-        return [outcome(of_one_job(history)) for history in histories if history]
+        return [*filter(None, ([each for each in counted if each.name == name] for name in self._names))]
 
     def _note(self, commit: str, results: Iterable[CheckResult]) -> list[CheckResult]:
         if not (watch := self._watched.get(commit)):

@@ -3,7 +3,7 @@
 import hashlib
 import os
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from tollgate.packs.requests import Pointer
@@ -11,6 +11,9 @@ from tollgate.packs.requests import Pointer
 # Git-lfs takes nothing longer for a pointer.
 POINTER_BYTES = 1024
 EMPTY = Pointer(hashlib.sha256().hexdigest(), 0)
+# So many fit in a request's address.
+POINTERS_AT_ONCE = 40
+MOST_SUBMODULES, MOST_NESTING = 1000, 10
 # Lists a file of settings, which is named next, for `parse_config`.
 LIST_CONFIG = ("config", "--null", "--list", "--no-includes")
 _POINTER = re.compile(
@@ -39,6 +42,12 @@ def parse_pointer(content: bytes) -> PointerFile | None:
     # Each extension's line has the hash of its input.
     oid = steps[0][2].decode() if steps else stored.oid
     return PointerFile(stored, () if oid == stored.oid else tuple(name.decode() for _, name, _ in steps), oid)
+
+
+def batches(pointers: Iterable[Pointer]) -> list[tuple[Pointer, ...]]:
+    """Those that a server must hold."""
+    ordered = tuple(sorted(set(pointers) - {EMPTY}))
+    return [ordered[first : first + POINTERS_AT_ONCE] for first in range(0, len(ordered), POINTERS_AT_ONCE)]
 
 
 def parse_config(listing: bytes) -> dict[str, str]:

@@ -8,7 +8,10 @@ import asyncio
 from collections.abc import Sequence
 from typing import assert_never
 
+from tollgate.ci.control_parents import ControlParents
 from tollgate.ci.executor import CiExecutor
+from tollgate.ci.late_reports import LateReports
+from tollgate.ci.preparer import Preparer
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Retry
 from tollgate.coordinator.approvals.reverts import Reverts
@@ -43,7 +46,7 @@ from tollgate.coordinator.webhooks.feed import Feed
 from tollgate.coordinator.webhooks.sender import Sender
 from tollgate.core import effects
 from tollgate.core.gate import Gate
-from tollgate.core.model import Change
+from tollgate.core.model import Build, Change
 from tollgate.core.records import Drained, Paused, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
@@ -75,7 +78,7 @@ class Leader:
         archive = Archive(store, state)
         self._kept = kept = mode.kept(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
         self._identity, self._restore_notes = identity, mode.notes(context.folder)
-        self.pool = self._make_executor(context, term)
+        self.pool = self._make_executor(context, term, archive)
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
@@ -95,7 +98,7 @@ class Leader:
             pins,
             lander_is_due,
             self.publisher.added,
-            self._may_land if config.forge else None,
+            self._may_land if config.forge or config.ci else None,
         )
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
@@ -127,11 +130,21 @@ class Leader:
         clearance = self.bridge.clearance if self.bridge else None
         self._notes = Notes(store, term, state, self.publisher, clearance)
 
-    def _make_executor(self, context: CoordinatorContext, term: Term) -> Executor:
-        config, reports = context.config, PoolReports(self.engine)
+    def _make_executor(self, context: CoordinatorContext, term: Term, archive: Archive) -> Executor:
+        config, state, mirror = context.config, self.engine.state, context.mirror
+        reports = PoolReports(self.engine, lambda why: self._lander.call_off_landing(why))
         if config.ci:
-            state = self.engine.state
-            return CiExecutor(config.ci, state, reports, context.mirror, self.origin, self._holds_branch)
+
+            async def find_builds(ids: Sequence[int]) -> list[Build]:
+                return [row.build for row in await archive.builds(ids)]
+
+            self.publisher.do_without_workers()
+            parents = ControlParents(state, mirror, context.merger, self._require_main)
+            preparer = Preparer(parents, self.publisher.added.defect)
+            late = LateReports(config.ci, state, reports, find_builds)
+            return CiExecutor(
+                config.ci, state, reports, mirror, self.origin, self._holds_branch, preparer, late
+            )
         return WorkerExecutor(
             config,
             context.tokens,
@@ -206,8 +219,12 @@ class Leader:
         await self.pool.run()
 
     async def _may_land(self, changes: Sequence[Change]) -> bool:
-        assert self.bridge
-        return await self.bridge.clearance.may_land(changes)
+        state = self.engine.state
+        if isinstance(self.pool, CiExecutor) and (landing := state.landing):
+            passes = [state.builds[step.build] for step in landing.all_steps]
+            if not await self.pool.late.all_stand(passes) or landing != state.landing:
+                return False
+        return not self.bridge or await self.bridge.clearance.may_land(changes)
 
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)

@@ -1,7 +1,7 @@
 """Passes an executor's news to the core, and answers its questions from the core's view."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.storage.engine import Engine
@@ -13,8 +13,8 @@ from tollgate.core.verdicts.hangs import HangLimit
 
 
 class PoolReports:
-    def __init__(self, engine: Engine) -> None:
-        self._engine = engine
+    def __init__(self, engine: Engine, call_off_landing: Callable[[str], object]) -> None:
+        self._engine, self._call_off_landing = engine, call_off_landing
 
     def now(self) -> float:
         return self._engine.now()
@@ -30,6 +30,10 @@ class PoolReports:
 
     def check_reported(self, build: int, check: Check) -> None:
         self._engine.submit(Gate.check_reported, build, check)
+
+    def pass_doubted(self, build: int, late: Check) -> None:
+        self._call_off_landing(f"the CI has contradicted the pass of build {build}")
+        self._engine.submit(Gate.pass_doubted, build, late)
 
     def pause(self, reason: str) -> None:
         """Until an admin resumes. One such pause is enough to fetch them."""

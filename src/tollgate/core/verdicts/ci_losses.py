@@ -71,6 +71,20 @@ def _was_tried(build: Build) -> bool:
     return bool(build.ci and build.ci.was_tried)
 
 
+def must_repeat(state: State, build: Build) -> bool:
+    """Whether it has passed only under a control's name, which a CI may run in another way than a change.
+
+    No failure or loss counts against a change by such a pass alone.
+    """
+    run = build.ci
+    if not (run and build.kind == "main" and build.live and run.has_passed and not run.earlier):
+        return False
+    queued = (each for id in state.queue for each in state.builds_of(state.changes[id]))
+    return bool(build.subject or build.is_of_ladder) or any(
+        each.aborted_on and _was_tried(each) for each in queued
+    )
+
+
 def is_confirmed(state: State, candidate: Candidate) -> bool:
     return _is_no_outage(state, candidate, [*filter(_was_tried, _tries(state, candidate))])
 

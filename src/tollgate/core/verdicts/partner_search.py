@@ -191,6 +191,7 @@ def is_about_a_probe(state: State, record: r.Record) -> bool:
         case (
             r.Planned()
             | r.Started()
+            | r.CiRepeated()
             | r.CheckReported()
             | r.ShardPrepares()
             | r.SymptomSeen()

@@ -1,6 +1,6 @@
 """The submodule commits and LFS objects that passed trees add, so that a landing can ask for them again.
 
-Only a worker knows exactly what a checkout needs. It names the tree when it confirms them after a pass.
+A worker names the tree when it confirms them after a pass. On a team's own CI, the leader lists them itself.
 """
 
 import asyncio
@@ -30,6 +30,8 @@ class AddedContent:
         self.unknown: set[str] = set()
         # Returns once the next leader would know of both.
         self.save: Callable[[], Awaitable[None]] | None = None
+        # Set where no worker lists them. It takes a base and a tree.
+        self.list_needs: Callable[[str, str], Awaitable[set[Confirm]]] | None = None
 
     async def note(self, request: SourceRequest) -> SourceRequest:
         """Returns it without the tree, so that the builds of several trees share one request to a server."""
@@ -61,16 +63,31 @@ class AddedContent:
                     tree,
                     "the list of the LFS objects and submodule commits that it adds went with a leader",
                 )
-            questions = list(self.by_tree.get(tree, set()) - self.by_tree.get(onto, set()) - confirmed)
             try:
-                for first in range(0, len(questions), AT_ONCE):
-                    await all_of(map(self._confirm, questions[first : first + AT_ONCE]))
+                confirmed |= await self._confirm_added(onto, tree, confirmed)
             except (TollgateError, OSError) as error:
                 return tree, str(error)
-            confirmed.update(questions)
         return None
 
-    async def _confirm(self, question: Confirm) -> None:
+    async def defect(self, base: str, tree: str) -> str | None:
+        """Why no clone could check the tree out. Raises while a server's trouble is not the tree's fault."""
+        try:
+            await self._confirm_added(base, tree, set())
+        except Unbuildable as error:
+            return str(error)
+        return None
+
+    async def _confirm_added(self, onto: str, tree: str, confirmed: set[Confirm]) -> set[Confirm]:
+        if self.list_needs:
+            added = await self.list_needs(onto, tree)
+        else:
+            added = self.by_tree.get(tree, set()) - self.by_tree.get(onto, set())
+        questions = list(added - confirmed)
+        for first in range(0, len(questions), AT_ONCE):
+            await all_of(map(self.confirm, questions[first : first + AT_ONCE]))
+        return added
+
+    async def confirm(self, question: Confirm) -> None:
         give_up_at = time.monotonic() + PATIENCE_SECONDS
         while True:
             try:

@@ -4,7 +4,6 @@ The commit itself is on the origin, as a pull request's head. Its LFS objects ar
 """
 
 import contextlib
-import io
 import tempfile
 from pathlib import Path
 
@@ -17,12 +16,12 @@ from tollgate.packs.disk import LfsStore
 from tollgate.packs.publish.addresses import Address, Addresses
 from tollgate.packs.publish.blame import NoRepository, Refused
 from tollgate.packs.publish.lfs import LfsServer
+from tollgate.packs.publish.tree_needs import pointers_among
 from tollgate.packs.requests import Pointer
 from tollgate.runtime.tokens import Tokens
 
 # The most that GitHub takes in one question.
 BATCH = 100
-BLOBS_AT_ONCE = 5000
 
 
 class ForkLfs:
@@ -79,14 +78,8 @@ class ForkLfs:
         listing = await self._mirror.git(
             "rev-list", "--objects", "--no-object-names", *small, commit, f"^{main}"
         )
-        blobs, pointers = listing.splitlines(keepends=True), set()
-        for first in range(0, len(blobs), BLOBS_AT_ONCE):
-            asked = b"".join(blobs[first : first + BLOBS_AT_ONCE])
-            output = io.BytesIO(await self._mirror.git("cat-file", "--batch=%(objectsize)", stdin=asked))
-            while size := output.readline():
-                if found := parse_pointer(output.read(int(size) + 1)[:-1]):
-                    pointers.add(found.stored)
-        return sorted(pointers)
+        contents = await pointers_among(self._mirror.git, listing.split())
+        return sorted({found.stored for found in map(parse_pointer, contents.values()) if found})
 
     async def _names_own_server(self, commit: str) -> bool:
         """A fork and its origin then share that server."""

@@ -17,10 +17,13 @@ from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import Credentials
 from tollgate.packs.format import Added, Objects
 from tollgate.packs.publish.added_content import AddedContent
+from tollgate.packs.publish.clone import Clone
 from tollgate.packs.publish.packer import Packer
 from tollgate.packs.publish.parcels import Parcel, divide, is_light
 from tollgate.packs.publish.small_packs import SmallPacks
 from tollgate.packs.publish.supplier import Supplier
+from tollgate.packs.publish.tree_needs import TreeNeeds
+from tollgate.packs.requests import ConfirmCommit, Via
 from tollgate.packs.ticket import Ticket
 from tollgate.packs.transfer import (
     KEPT_STREAMS,
@@ -90,6 +93,14 @@ class Publisher:
         # By a tree and its bases, the tree to compare it with.
         self._pending: dict[tuple[str, ...], str] = {}
         self._turn = asyncio.Lock()
+
+    def do_without_workers(self) -> None:
+        self.added.list_needs = TreeNeeds(self._mirror, self._checkout, self._clone_with).beyond
+
+    async def _clone_with(self, via: Via, commit: str) -> Clone:
+        """A clone that has the commit asks no server, which would pass for the end of its trouble."""
+        await self.added.confirm(ConfirmCommit(via=via, commit=commit))
+        return await self.supplier.clone_with(via, commit)
 
     async def publish(
         self, main: Main, pairs: Iterable[tuple[str, str]], builds: Iterable[tuple[str, ...]] = ()

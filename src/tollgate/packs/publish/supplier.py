@@ -160,11 +160,14 @@ class Supplier:
                     needs.append(_lfs_need(self._lfs_server_at(via, declared.lfs_url, addresses)))
         return needs
 
-    async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
-        clone, address = await self._clone(question.via)
+    async def clone_with(self, via: Via, commit: str) -> Clone:
+        clone, address = await self._clone(via)
         async with self.blame.asking(_git_need(clone, address)):
-            await clone.require(address, question.commit)
-        packer = clone.packer
+            await clone.require(address, commit)
+        return clone
+
+    async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
+        packer = (await self.clone_with(question.via, question.commit)).packer
         if isinstance(question, Snapshot):
             frame = packer.snapshot(question.commit, question.have, fresh)
         elif question.tags in self._tag_lists:

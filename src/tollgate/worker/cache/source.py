@@ -2,13 +2,13 @@
 
 import asyncio
 import functools
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 import aiohttp
 
 from tollgate.base.errors import NotFound
-from tollgate.packs.declarations import EMPTY
+from tollgate.packs.declarations import EMPTY, batches
 from tollgate.packs.disk import LfsStore, folder_for, tidy
 from tollgate.packs.format import Damaged
 from tollgate.packs.requests import (
@@ -27,8 +27,6 @@ from tollgate.packs.transfer import CHUNK_BYTES, SourceRequest
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.repository import ROOTS, CacheManifest, Downloads, SharedRepository
 
-# So many fit in a request's address.
-POINTERS_AT_ONCE = 40
 KEPT_COMMITS = 256
 
 
@@ -92,12 +90,6 @@ class Source(SharedRepository):
             await self.fill(cell_url, "LFS content", functools.partial(fetch, batch))
         if EMPTY in pointers:
             await self.lfs.put(EMPTY, _nothing())
-
-
-def batches(pointers: Iterable[Pointer]) -> list[tuple[Pointer, ...]]:
-    """Those that a server must hold."""
-    ordered = tuple(sorted(set(pointers) - {EMPTY}))
-    return [ordered[first : first + POINTERS_AT_ONCE] for first in range(0, len(ordered), POINTERS_AT_ONCE)]
 
 
 async def confirm(cache: ObjectCache, question: ConfirmCommit | ConfirmLfs, cell_url: str) -> None:

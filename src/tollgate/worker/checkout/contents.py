@@ -7,6 +7,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from tollgate.packs.declarations import MOST_NESTING, MOST_SUBMODULES
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import ServerFault, TooLarge, Unbuildable
 from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Via
@@ -23,9 +24,6 @@ from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.tree_settings import Declared, declared_in, limit_urls, read_config
 from tollgate.worker.checkout.trees import Difference, Trees
 from tollgate.worker.checkout.worktree import Memory, WorkTree
-
-MOST_SUBMODULES = 1000
-MOST_NESTING = 10
 
 
 class Places(NamedTuple):

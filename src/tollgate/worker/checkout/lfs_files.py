@@ -10,9 +10,10 @@ from pathlib import Path
 
 from tollgate.git.command import GitFailed, Run, environment
 from tollgate.git.command import git as run_git
-from tollgate.packs.declarations import PointerFile, parse_pointer
+from tollgate.packs.declarations import PointerFile
 from tollgate.packs.disk import LfsStore
 from tollgate.packs.faults import Unbuildable
+from tollgate.packs.lfs_paths import joined, with_attribute
 from tollgate.packs.requests import Pointer
 from tollgate.worker.checkout.verify import opened
 
@@ -48,17 +49,6 @@ def _smudge_from(stores: Iterable[LfsStore]) -> str:
     return f"(set -- {shlex.join(str(store.folder) for store in stores)}; {_SMUDGE})".replace("%", "%%")
 
 
-async def wanted(git: Run, written: Mapping[str, bytes], config: Mapping[str, str]) -> dict[str, PointerFile]:
-    """Those of the `written` files that a developer's clone would fill. `config` is from `.lfsconfig`."""
-    pointers = {path: found for path, content in written.items() if (found := parse_pointer(content))}
-    paths = await _with_attribute(git, pointers, "filter", "lfs")
-    if included := config.get("lfs.fetchinclude"):
-        paths &= await _matching(git, included)
-    if excluded := config.get("lfs.fetchexclude"):
-        paths -= await _matching(git, excluded)
-    return {path: pointers[path] for path in paths}
-
-
 async def fill(git: Run, root: int, pointers: Mapping[str, PointerFile], store: LfsStore) -> None:
     """Git writes them, so that its index has their times and sizes."""
     for path in pointers:
@@ -70,7 +60,7 @@ async def fill(git: Run, root: int, pointers: Mapping[str, PointerFile], store: 
         # What an extension makes of bad input is for `verify` to judge.
         smudge = " | ".join(steps) + ("; true" if extensions else "")
         options = ("-c", f"filter.lfs.smudge={smudge}", "-c", "filter.lfs.required=true")
-        await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=_joined(paths))
+        await git(*options, "checkout-index", "--index", "-z", "--stdin", stdin=joined(paths))
 
 
 async def protect_lockable(
@@ -78,14 +68,9 @@ async def protect_lockable(
 ) -> None:
     """Git-lfs makes them read-only for whoever has not locked them."""
     if config.get("lfs.setlockablereadonly", "").lower() not in ("false", "no", "off", "0"):
-        for path in await _with_attribute(git, pointers, "lockable", "set"):
+        for path in await with_attribute(git, pointers, "lockable", "set"):
             with opened(path, root, 0) as descriptor:
                 os.fchmod(descriptor, os.fstat(descriptor).st_mode & ~0o222)
-
-
-async def _with_attribute(git: Run, paths: Mapping[str, object], name: str, value: str) -> set[str]:
-    fields = _split(await git("check-attr", "--cached", "-z", "--stdin", name, stdin=_joined(paths)))
-    return {path for path, found in zip(fields[::3], fields[2::3], strict=True) if found == value}
 
 
 async def _smudge_command(store: LfsStore, extension: str, path: str) -> str:
@@ -116,16 +101,3 @@ def verify(root: int, pointers: Mapping[str, PointerFile], store: LfsStore) -> N
 
 class WrongLfsContent(GitFailed):
     """The packs are not at fault."""
-
-
-async def _matching(git: Run, patterns: str) -> set[str]:
-    options = (f"--exclude={pattern.strip()}" for pattern in patterns.split(","))
-    return set(_split(await git("ls-files", "-z", "--cached", "--ignored", *options)))
-
-
-def _joined(paths: Mapping[str, object]) -> bytes:
-    return b"".join(os.fsencode(path) + b"\0" for path in paths)
-
-
-def _split(output: bytes) -> list[str]:
-    return os.fsdecode(output).split("\0")[:-1]

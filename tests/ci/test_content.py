@@ -1,0 +1,74 @@
+"""A CI fetches no LFS content or submodules by itself, so the leader asks for what each change adds."""
+
+import pytest
+
+from tests.coordinator.rig import until
+from tests.git.rig import Host
+from tests.worker.content_server import LFS_ATTRIBUTES, content_server, pointer
+from tests.worker.sources import with_submodule
+from tollgate.packs.publish import added_content, blame, supplier
+
+
+@pytest.fixture
+def server(site, tmp_path, monkeypatch):
+    monkeypatch.setattr(blame, "REFUSAL_SECONDS", 0)
+    monkeypatch.setattr(supplier, "REST_SECONDS", 0)
+    monkeypatch.setattr(added_content, "PATIENCE_SECONDS", 0)
+    with content_server(tmp_path) as server:
+        files = {
+            ".gitattributes": LFS_ATTRIBUTES,
+            ".lfsconfig": f"[lfs]\nurl = {server.url}/lfs.git/info/lfs\n",
+        }
+        site.host.set_main(site.host.commit(site.host.first, files | {"doc/example": pointer(b"example")}))
+        yield server
+
+
+@pytest.mark.parametrize(
+    ("files", "ending"),
+    [
+        ({"art/a.bin": pointer(b"uploaded")}, "merged"),
+        ({"art/a.bin": pointer(b"missing")}, "unbuildable"),
+        ({"art/a.txt": pointer(b"missing")}, "merged"),
+        ({"doc/.gitattributes": "example filter=lfs\n"}, "unbuildable"),
+        ({"doc/.gitattributes": "*.md text\n"}, "merged"),
+        ({"x" * 256: ""}, "unbuildable"),
+    ],
+    ids=["uploaded", "missing", "no LFS file", "now an LFS file", "other attributes", "long name"],
+)
+async def test_a_change_lands_only_if_a_clone_could_check_it_out(site, ci, server, files, ending):
+    server.upload("lfs.git", b"uploaded")
+    await site.elect()
+    await site.approve(site.host.commit(site.host.main, files))
+    assert await ci.finish(1) == [ending]
+
+
+@pytest.mark.parametrize("nested", [False, True])
+@pytest.mark.parametrize("ending", ["merged", "unbuildable"])
+async def test_a_submodules_commit_must_be_on_its_server(site, ci, server, tmp_path, nested, ending):
+    lib = Host(tmp_path / "lib.git")
+    url, commit = f"{server.url}/lib.git", lib.first if ending == "merged" else "1" * 40
+    if nested:
+        url, commit = f"{server.url}/outer.git", with_submodule(Host(tmp_path / "outer.git"), url, commit)
+    await site.elect()
+    await site.approve(with_submodule(site.host, url, commit, site.host.main))
+    assert await ci.finish(1) == [ending]
+
+
+async def test_a_new_leader_asks_again_before_the_landing(site, ci, server):
+    await site.elect()
+    await site.approve(site.host.commit(site.host.main, {"a.bin": server.upload("lfs.git", b"a")}))
+    await site.ask(lambda service: service.pause("for lunch"))
+    await ci.report(await ci.next(), "passed")
+    server.objects.clear()
+    await site.current.kill()
+    await site.elect()
+    await site.ask(lambda service: service.resume())
+    assert await ci.finish(1) == ["unbuildable"]
+
+
+async def test_a_short_outage_of_the_server_fails_nobody(site, ci, server):
+    server.failing, state = 503, (await site.elect()).leader.engine.state
+    await site.approve(site.host.commit(site.host.main, {"a.bin": server.upload("lfs.git", b"a")}))
+    await until(lambda: sum(each.state == "lost" for each in state.builds.values()) > 6)
+    server.failing = None
+    assert await ci.finish(1) == ["merged"]

@@ -1,0 +1,53 @@
+"""A change is blamed only if its prefix passes when the CI builds that in the same way."""
+
+import pytest
+
+from tests.coordinator.rig import until
+
+
+async def outlasts_the_outage(site, ci, commit):
+    state = (await site.elect()).leader.engine.state
+    await site.approve(commit)
+    async with ci.serving():
+        await until(lambda: state.health == "red" or not state.queue)
+    ci.judge = lambda *_: "passed"
+    return await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize("max_builds", [1, 6, 120])
+@pytest.mark.parametrize("ending", ["failed", "error"])
+async def test_an_outage_that_spares_the_controls_branches_fails_nobody(site, ci, max_builds, ending):
+    site.configure("ci", max_builds=max_builds)
+    ci.judge = lambda pushed, _: "passed" if pushed.branch.startswith("tollgate-ci/main/") else ending
+    assert await outlasts_the_outage(site, ci, site.host.change("a"))
+
+
+@pytest.mark.parametrize("diff", ["{0}^..{0}", "main...{0}"])
+@pytest.mark.parametrize("path", ["db/query", "db/new"])
+async def test_a_ci_that_selects_by_a_diff_runs_the_suspects_tests_in_a_control(site, ci, diff, path):
+    host = site.host
+    for earlier in ("db/query", "web/page"):
+        host.set_main(host.commit(host.main, {earlier: "1\n"}))
+
+    def judge(pushed, _):
+        return "failed" if "db/" in host.git("diff", "--name-only", diff.format(pushed.commit)) else "passed"
+
+    ci.judge = judge
+    assert await outlasts_the_outage(site, ci, host.commit(host.main, {path: "2\n"}))
+
+
+@pytest.mark.parametrize(("late", "ending"), [("passed", "passed"), ("failed", "lost")])
+async def test_a_new_leader_tells_a_controls_two_runs_apart(site, ci, late, ending):
+    ci.judge = lambda pushed, _: None if pushed.kind == "main" else "failed"
+    await ci.begin()
+    async with ci.serving():
+        first = await ci.next(kind="main")
+    await ci.report(first, "passed")
+    await until(lambda: any(each.is_repeat for each in ci.branches()))
+    (second,) = (each for each in ci.branches() if each.is_repeat)
+    assert site.host.tree(second.commit) == site.host.tree("main")
+    await site.current.kill()
+    await site.elect()
+    assert not (await ci.report(first, late)).counted
+    assert (await ci.report(second, "passed")).counted == (ending == "passed")
+    assert (await ci.ended(second)).state == ending

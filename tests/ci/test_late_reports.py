@@ -1,0 +1,123 @@
+"""A failure that the CI reports after a pass keeps that build from landing, and pauses the gate."""
+
+import asyncio
+import math
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.rig import until
+from tollgate.ci import late_reports
+from tollgate.forge.ci_checks import ForgeChecks
+from tollgate.forge.ci_reports import CheckResult
+from tollgate.forge.gitea.ci_source import GiteaSource
+from tollgate.forge.interface import ForgeError
+from tollgate.packs.publish.added_content import AddedContent
+from tollgate.runtime.tasks import race
+
+
+async def lands_by_another_build(site, ci, pushed):
+    await site.ask(lambda service: service.resume(every=True))
+    return await ci.finish(1) == ["merged"] and (await site.change(1)).build != pushed.build
+
+
+async def test_a_late_failure_calls_off_a_landing_that_is_not_yet_pushed(site, ci, monkeypatch):
+    asking, go_on = asyncio.Event(), asyncio.Event()
+
+    async def slowly(*_):
+        asking.set()
+        await go_on.wait()
+
+    monkeypatch.setattr(AddedContent, "first_unconfirmed", slowly)
+    await ci.report(pushed := await ci.begin(), "passed")
+    await asking.wait()
+    await ci.report(pushed, "failed", run="2")
+    go_on.set()
+    assert await lands_by_another_build(site, ci, pushed)
+
+
+@pytest.mark.parametrize("late", ["failed", "passed", "running", "error"])
+async def test_a_resume_lands_no_build_that_has_had_a_second_run(site, ci, late):
+    pushed = await ci.begin()
+    await site.ask(lambda service: service.pause("for lunch"))
+    await ci.report(pushed, "passed")
+    await ci.post(pushed, late, run="2")
+    await site.current.kill()
+    await site.elect()
+    assert await lands_by_another_build(site, ci, pushed)
+
+
+async def test_a_failure_during_a_push_that_is_then_refused_is_not_forgotten(site, ci, tmp_path):
+    pushed, began, go_on = await ci.begin(), tmp_path / "began", tmp_path / "go on"
+    wait = f"touch {began}; until [ -e '{go_on}' ]; do sleep 0.02; done; exit 1"
+    hook = site.host.hook("pre-receive", f"if grep -q ' refs/heads/main'; then {wait}; fi")
+    await ci.report(pushed, "passed")
+    await until(began.exists)
+    await ci.report(pushed, "failed", run="2")
+    go_on.touch()
+    await until(lambda: not site.current.leader.engine.state.landing)
+    hook.unlink()
+    assert await lands_by_another_build(site, ci, pushed)
+
+
+async def test_a_late_failure_pauses_after_archiving_and_a_failover(site, ci):
+    await ci.report(pushed := await ci.begin(), "passed")
+    await site.verdict(1)
+    await site.current.leader._snapshots.save()
+    await site.current.kill()
+    state = (await site.elect()).leader.engine.state
+    assert pushed.build not in state.builds
+    await ci.report(pushed, "failed", run="2")
+    assert state.pauses
+
+
+@pytest.fixture
+async def forge(site, ci):
+    """It sends no webhooks."""
+    await ci.begin()
+    source = mock.Mock(GiteaSource, poll_gap_seconds=0, has_spare_quota=True)
+    source.history.return_value = []
+    site.current.leader.pool.read_from(ForgeChecks(source, replace(site.config.ci, account="ci"), 0.02))
+    return source
+
+
+def status(state):
+    return CheckResult(name="test", state=state, by="ci")
+
+
+@pytest.mark.parametrize(("late", "pauses"), [("failed", 1), ("running", 0)])
+async def test_a_landing_waits_until_the_forge_has_been_read_again(
+    site, ci, forge, monkeypatch, late, pauses
+):
+    monkeypatch.setattr(late_reports, "RETRY_SECONDS", 0.02)
+    await site.ask(lambda service: service.pause("for lunch"))
+    await ci.report(pushed := await ci.next(), "passed")
+    assert (await ci.ended(pushed)).state == "passed"
+    forge.history.side_effect, calls = ForgeError("it is down"), forge.history.call_count
+    await site.ask(lambda service: service.resume())
+    await until(lambda: forge.history.call_count > calls + 1)
+    forge.history.side_effect, forge.history.return_value = None, [status(late)]
+    state = site.current.leader.engine.state
+    await until(lambda: state.candidates[state.builds[pushed.build].candidate].void)
+    assert len(state.pauses) == pauses
+    assert site.host.main == site.host.first
+
+
+async def test_a_failure_on_the_forge_after_the_landing_is_found_with_no_webhook(site, ci, forge):
+    await ci.report(await ci.next(), "passed")
+    await site.verdict(1)
+    forge.history.return_value, leader = [status("failed")], site.current.leader
+    await race(leader.pool.late.run(), until(lambda: leader.engine.state.pauses))
+    assert "another run of it failed" in await site.paused()
+
+
+async def test_a_build_whose_results_can_never_be_read_is_lost_with_no_blame(site, ci, forge, monkeypatch):
+    monkeypatch.setattr("tollgate.ci.follower.RETRY_SECONDS", 0.02)
+    forge.history.side_effect = ForgeError("it refuses this commit")
+    await ci.report(pushed := await ci.next(), "passed")
+    followed = site.current.leader.pool._follower.builds[pushed.build]
+    await until(lambda: max(followed.pushed_at, followed.unreadable_at) < math.inf)
+    site.current.leader.engine.now._offset += site.config.ci.timeout_seconds + 1
+    assert "can't be read: it refuses this commit" in (await ci.ended(pushed)).note
+    assert not site.current.leader.engine.state.builds[pushed.build].aborted_on
