@@ -31,9 +31,9 @@ def server(site, tmp_path, monkeypatch):
         ({"art/a.txt": pointer(b"missing")}, "merged"),
         ({"doc/.gitattributes": "example filter=lfs\n"}, "unbuildable"),
         ({"doc/.gitattributes": "*.md text\n"}, "merged"),
-        ({"x" * 256: ""}, "unbuildable"),
+        ({"art/a.bin": pointer(b"uploaded"), ".lfsconfig": "[broken"}, "unbuildable"),
     ],
-    ids=["uploaded", "missing", "no LFS file", "now an LFS file", "other attributes", "long name"],
+    ids=["uploaded", "missing", "no LFS file", "now an LFS file", "other attributes", "bad settings"],
 )
 async def test_a_change_lands_only_if_a_clone_could_check_it_out(site, ci, server, files, ending):
     server.upload("lfs.git", b"uploaded")

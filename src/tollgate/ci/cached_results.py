@@ -45,7 +45,7 @@ async def check_caches(git: Run, commit: str) -> str:
     if (selector := _SELECTS.search(text)) and f"{CI_BRANCHES}main" not in text:
         raise TollgateError(
             f"the CI's definition may select tests by the diff ({selector[0]}), and has no case for the"
-            f" branches under {CI_BRANCHES}main/, whose diff is empty."
+            f" branches under {CI_BRANCHES}main/, which have main's own files."
             " Have it run every test there, and on the gate's other branches"
         )
     replaying = [

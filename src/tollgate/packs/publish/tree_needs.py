@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import io
-import os
 import tempfile
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from functools import partial
@@ -31,8 +30,6 @@ from tollgate.packs.publish.clone import Clone
 from tollgate.packs.requests import Confirm, ConfirmCommit, ConfirmLfs, Pointer, Via
 
 TREES_AT_ONCE, PATHS_AT_ONCE, BLOBS_AT_ONCE = 4, 200, 5000
-# Linux takes no longer name of a file, or path.
-MOST_NAME_BYTES, MOST_PATH_BYTES = 255, 4095
 _NOTHING = object_id(b"tree", b"").hex()
 _SUBMODULE = "160000"
 # An edit of one of these can change what any other file needs.
@@ -54,7 +51,7 @@ class TreeNeeds:
         self._turns = asyncio.Semaphore(TREES_AT_ONCE)
 
     async def beyond(self, base: str, tree: str) -> set[Confirm]:
-        """Raises Unbuildable if git could not check the tree out."""
+        """Raises Unbuildable if its settings are broken, or its submodules can't be fetched."""
         async with self._turns:
             needs = await self._added(self._mirror.git_dir, (), base, tree)
         submodules = [each for each in needs if isinstance(each, ConfirmCommit)]
@@ -72,7 +69,6 @@ class TreeNeeds:
             env = environment() | {"GIT_INDEX_FILE": f"{folder}/index"}
             run = partial(git, git_dir, "-C", folder, "--work-tree=.", env=env)
             files, had = await _written(run, base, tree), set[tuple[str | None, Pointer | str]]()
-            await _require_valid_paths(run, files)
             if any(PurePosixPath(path).name in _SETTINGS for path in files):
                 files = await _written(run, _NOTHING, tree)
                 # The change may be the one that mends such a file.
@@ -131,20 +127,6 @@ async def _index(run: Run, files: Mapping[str, _File]) -> None:
     await run("read-tree", "--empty")
     rows = (f"{file.mode} {file.id}\t{path}" for path, file in files.items())
     await run("update-index", "-z", "--index-info", stdin=lfs_paths.joined(rows))
-
-
-async def _require_valid_paths(run: Run, files: Mapping[str, _File]) -> None:
-    """Git leaves out of an index what it would refuse to check out, such as a file in `.git`."""
-    await _index(run, files)
-    taken = {*lfs_paths.split(await run("ls-files", "-z"))}
-    for path in (path for path, file in files.items() if int(file.mode)):
-        name = os.fsencode(path)
-        if (
-            path not in taken
-            or len(name) > MOST_PATH_BYTES
-            or max(map(len, name.split(b"/"))) > MOST_NAME_BYTES
-        ):
-            raise Unbuildable(f"git can't check out the path {path[:300]!r}")
 
 
 async def _config(run: Run, tree: str, name: str) -> dict[str, str]:
