@@ -25,4 +25,4 @@ Only the last was built. It costs two looks at lists that are nearly always empt
 
 ## What it costs
 
-A term's clock is steady from its start, so correcting the leader's time shifts nothing until the next term. A freeze holds back failures as well as landings, like any pause. Release 0.4.0 knows no times: after a rollback, the oldest pause in force stays until it is resumed, and plans are lost.
+The times go by the leader's time of day. At first they went by the term's steady clock, which [let a change land in a freeze](bugs/213-freeze-ignores-corrected-clock.md). A freeze holds back failures as well as landings, like any pause. Release 0.4.0 knows no times: after a rollback, the oldest pause in force stays until it is resumed, and plans are lost.

@@ -17,6 +17,8 @@ class Record:
         self.story, self.before, self.after = story, before, after
 
     async def get(self, path: str, after: int, limit: int) -> dict:
+        if limit == 1:
+            return {"events": [each for each in self.story.events if each["index"] > after][:1]}
         if after:
             return {"events": []}
         self.before()
@@ -58,3 +60,14 @@ async def test_a_landing_that_the_record_lacks_is_still_found(story):
 async def test_a_rewind_during_the_audit_is_named(story):
     with pytest.raises(TollgateError, match="rewound main during the audit"):
         await read(story, after=lambda: story.set_main(story.first))
+
+
+@pytest.mark.parametrize("when", ["between two pages", "after the last page"])
+async def test_an_audit_that_spans_a_restore_could_not_run(story, when):
+    restored = {"index": 10**9, "type": "elected", "epoch": 1}
+
+    def restore():
+        story.events[-3:] = [restored]
+
+    with pytest.raises(TollgateError, match="restored or trimmed during the audit"):
+        await read(story, lambda: story.events.extend([restored] * (when == "between two pages")), restore)

@@ -267,3 +267,32 @@ async def test_an_earlier_landing_on_the_fence_is_not_taken_for_the_one_in_doubt
     await site.elect()
     assert (await site.verdict(change.id)).merged_as == site.host.main
     assert site.titles() == ["A", "B"]
+
+
+async def test_a_push_that_is_too_large_to_be_answered_gets_smaller_and_status_says_so(site):
+    site.configure("queue", max_carry=1)
+    state = (await site.elect()).leader.engine.state
+    await site.ask(lambda service: service.pause("a freeze"))
+    for name in "ABCD":
+        await site.approve(site.host.change(name))
+    await until(lambda: state.changes[4].builds and not state.live_builds)
+    is_large = "[ $ref = refs/heads/main ] && [ $(git rev-list --count --first-parent $old..$new) -gt 2 ]"
+    site.host.hook("pre-receive", f"while read old new ref; do {is_large} && kill -9 $PPID; done; exit 0")
+    await site.ask(lambda service: service.resume())
+    assert (await site.verdict(4)).state == "merged"
+    assert any(
+        "a smaller one is tried" in (each["reason"] or "") for each in await site.events("pause_changed")
+    )
+    await site.check()
+
+
+async def test_a_refusal_names_its_change_once_the_host_has_passed_a_trial(site):
+    await site.elect()
+    has_key = "[ $ref = refs/heads/main ] && git cat-file -e $new:src/key.txt"
+    site.host.hook("pre-receive", f"while read old new ref; do {has_key} && exit 1; done; exit 0")
+    await site.approve(site.host.change("key"))
+    await until_paused(site, "refused to take change 1")
+    reasons = [
+        each["reason"] for each in await site.events("pause_changed") if each["kind"] == "push_refused"
+    ]
+    assert "change 1" not in reasons[0]

@@ -52,9 +52,13 @@ async def pair(tmp_path, monkeypatch):
 
     async def trial(_):
         pair.held_turn.append(pair.mirror.pace._line.locked())
+        if pair.freezes:
+            pair.awake.clear()
+        await pair.awake.wait()
         return json_response({}, 200 if pair.may_land else 503)
 
     async def health(request):
+        await pair.awake.wait()
         is_cell = str(request.url.origin()) == cell
         return json_response(
             {"name": "cell", "led": True, "epoch": 1, "workers": 0, **pair.cell} if is_cell else pair.said
@@ -78,9 +82,12 @@ async def pair(tmp_path, monkeypatch):
             asked=0,
             may_land=True,
             held_turn=[],
+            freezes=False,
+            awake=asyncio.Event(),
             said={"role": "standby"},
             cell={},
         )
+        pair.awake.set()
         yield pair
 
 
@@ -163,6 +170,16 @@ async def test_a_leader_makes_way_for_a_peer_that_the_host_would_let_land(pair):
     with pytest.raises(Stranded, match="but would from b"):
         await hold_trials(pair, [False])
     assert pair.held_turn == [True] * push_trial.PEERS_PASSES, "the two pushed side by side"
+
+
+@pytest.mark.parametrize("when", ["before its trial", "in its trial"])
+async def test_a_peer_that_freezes_does_not_keep_the_turn_to_push(pair, when):
+    pair.mirror.pace, pair.freezes = PushRateLimit(1), True
+    if when == "before its trial":
+        pair.awake.clear()
+    asking = push_trial._peer_may_push(pair, pair.config.cluster.coordinators["b"])
+    assert not await asyncio.wait_for(asking, 30)
+    assert len(pair.held_turn) == (when == "in its trial")
 
 
 @pytest.mark.parametrize(

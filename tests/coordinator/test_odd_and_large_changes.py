@@ -109,6 +109,18 @@ async def test_a_change_to_many_files_is_checked_aside_and_to_its_end(site, monk
     assert "has 256 bytes" in str(refusal)
 
 
+async def test_a_small_child_does_not_overtake_its_large_parent(site, monkeypatch):
+    monkeypatch.setattr(inspection, "QUICKLY_SURVEYED", 10)
+    await site.elect()
+    await site.paused()
+    site.farm.held, files = True, {f"many/{number}": "x" for number in range(30)}
+    parent = site.host.commit(site.host.first, files)
+    await site.approve(site.host.change("first"))
+    child = site.host.commit(parent, dict.fromkeys(files) | {"kept": "x"})
+    answers = await at_once(site, request(parent), request(child))
+    assert [(change.id, change.commit) for change, _ in answers] == [(2, parent), (3, child)]
+
+
 @pytest.fixture
 def slow(monkeypatch):
     """A fetch of any of `slow.commits` takes until `slow.over` is set."""

@@ -84,6 +84,16 @@ async def test_a_push_in_doubt_counts_whole_or_is_made_again(site, point, troubl
     await site.check()
 
 
+async def test_its_failures_need_no_other_push_after_a_lost_reply(site, monkeypatch):
+    # As under a pace, whose next turn is far off.
+    await all_decided(site)
+    monkeypatch.setattr(QueuePins, "needs_push", False)
+    site.current.checkpoints.traps.append(Trap("after push main", lost_reply("push")))
+    site.unanswered.append(asyncio.create_task(site.current.service.resume()))
+    await until(lambda: not state_of(site).queue)
+    assert not state_of(site).unsaved
+
+
 async def test_after_a_refusal_a_change_that_it_would_have_failed_can_be_withdrawn(site):
     await all_decided(site)
     hook = site.host.hook("pre-receive", REFUSE_MAIN)

@@ -16,7 +16,7 @@ async def pause(site, reason, start=None, until=None):
 
 def pass_days(site, days):
     engine = site.current.leader.engine
-    engine.now._offset += days * DAY
+    engine.now.time_of_day = lambda: time.time() + days * DAY
     engine.step()
 
 
@@ -64,3 +64,16 @@ async def test_a_landing_that_waits_for_its_turn_is_called_off_at_the_start(site
     pass_days(site, 1.5)
     await until(lambda: not leader.engine.state.landing)
     assert site.host.main == main
+
+
+async def test_times_go_by_the_clock_even_if_it_was_set_during_the_term(site, monkeypatch):
+    site.configure("repo", poll_seconds=600)
+    real, error = time.time, -3 * DAY
+    monkeypatch.setattr(time, "time", lambda: real() + error)
+    state = (await site.elect()).leader.engine.state
+    error = -6 * DAY
+    await pause(site, "a day", 1, 2)
+    error = 0
+    await until(lambda: not (state.planned_pauses or state.pauses))
+    await pause(site, "begun", -1, 1)
+    assert await site.paused() == "begun"

@@ -3,6 +3,7 @@ import itertools
 import time
 
 from tollgate.git.mirror.rate_limit import PushRateLimit
+from tollgate.runtime.tasks import race
 
 
 async def test_pushes_keep_their_distance_and_go_in_order_of_asking():
@@ -42,3 +43,38 @@ async def test_a_new_leader_keeps_its_distance_from_the_last_ones_push():
     pace.note_other_pusher()
     await pace.spend()
     assert time.monotonic() - began >= 60 / 600
+
+
+async def test_a_leader_whose_lease_may_be_over_pushes_only_once_it_is_renewed():
+    pace = PushRateLimit(pushes_per_minute=60)
+    pace.note_lease(-1)
+    push = asyncio.create_task(pace.spend())
+    await asyncio.sleep(0)
+    assert not push.done()
+    pace.note_lease(60)
+    await push
+
+
+async def test_a_trial_of_the_host_is_not_outdated_by_the_landings_ahead_of_it(leaders, host):
+    leader = await leaders.next(pushes_per_minute=6000)
+    commit, pace = host.change("tried"), leader.mirror.pace
+    await leader.mirror.require([commit])
+
+    async def keep_landing():
+        for number in itertools.count():
+            async with pace.turn():
+                while not pace._line._waiters:
+                    await asyncio.sleep(0.01)
+                host.set_main(host.change(f"landed-{number}", host.main))
+
+    assert await race(leader.origin.host.refusal_to_merge([commit]), keep_landing()) is None
+
+
+async def test_a_trials_ref_is_dropped_once_it_has_stayed_behind(leaders, host):
+    check = (await leaders.next()).origin.host
+    for name in ("left", "in-use"):
+        host.git("update-ref", f"refs/tollgate/check/{name}", host.first)
+        await check.drop_leftovers()
+    assert (
+        host.git("for-each-ref", "--format=%(refname)", "refs/tollgate/check") == "refs/tollgate/check/in-use"
+    )

@@ -55,7 +55,7 @@ LISTED = {
     "coordinator/landing/lander.py": [
         (
             "a push with no answer is looked into",
-            "self._takeover.retake()\n            raise",
+            "self._takeover.push_got_no_answer(landing, error)\n            raise",
             "submit(Gate.not_landed, '')\n            raise",
         ),
         ("late pins are swept, and deleted ones put back", "await self._pins.sweep()", "pass"),

@@ -16,7 +16,7 @@ LISTED = {
     ],
     ("git/origin/dry_run.py", "tests/git/test_landing.py"): [
         ("a dry run's origin refuses a write", 'raise PushRefused("a dry run pushes nothing")', "pass"),
-        ("and tries no push", "check_key = check_landing = check", "pass"),
+        ("and tries no push", "check_key = check_landing = drop_leftovers = check", "pass"),
     ],
     ("coordinator/landing/lost_merges.py", GOES_BACK): [
         ("a new leader notices lost endings", " or await self._lacks_endings(lost)", ""),

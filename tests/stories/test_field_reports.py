@@ -5,6 +5,7 @@ import random
 import msgspec
 import pytest
 
+from tests.stories.test_failed_pushes import pass_trial
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.core import records as r
 
@@ -319,6 +320,7 @@ def test_host_refuses_the_merge__the_one_refused_change_can_be_withdrawn(begin, 
     gate.resume()
     gate.wait(30)
     gate.expect(merged="A", queued="BC")
+    pass_trial(gate)
     assert gate.paused == f"the origin refused to take change {gate.ids['B']}: hook declined"
     gate.withdraw("B")
     gate.play()

@@ -90,6 +90,7 @@ async def read_live(
     heads = Git.create(scratch / "empty", access).lines("ls-remote", "--heads", "--", access.url, ref)
     events = await _untrimmed(client, [event async for page in read_events(client, 0) for event in page])
     git = copy_origin(origin, scratch, credentials)
+    await _require_one_history(client, events)
     main = tip(git, branch)
     earlier_main = next((head.split()[0] for head in heads if head.split()[1] == ref), main)
     if earlier_main != main and git.attempt("cat-file", "-e", earlier_main).returncode:
@@ -97,10 +98,20 @@ async def read_live(
     return Evidence(events, git, main, earlier_main, branch=branch)
 
 
+async def _require_one_history(client: Client, events: list[Event]) -> None:
+    """A restore drops the end of the record, and goes on after a gap. So each stretch's end is read again."""
+    for last in [*(events[at - 1] for at in _gaps(events)), *events[-1:]]:
+        if (await client.get("/v1/events", after=last["index"] - 1, limit=1))["events"] != [last]:
+            raise TollgateError("the record was restored or trimmed during the audit: run it again")
+
+
+def _gaps(events: list[Event]) -> list[int]:
+    return [at for at in range(1, len(events)) if events[at]["index"] != events[at - 1]["index"] + 1]
+
+
 async def _untrimmed(client: Client, events: list[Event]) -> list[Event]:
     """If retention overtook the reading, what came before that gap is left out."""
-    gaps = [at for at in range(1, len(events)) if events[at]["index"] != events[at - 1]["index"] + 1]
-    if not gaps:
+    if not (gaps := _gaps(events)):
         return events
     oldest = (await client.get("/v1/events", after=0, limit=1))["events"][0]["index"]
     return events[max((at for at in gaps if events[at]["index"] <= oldest), default=0) :]

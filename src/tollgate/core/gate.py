@@ -18,15 +18,17 @@ from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
 from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
-from tollgate.core.landings import finish_records, record_push
+from tollgate.core.landings import finish_records, record_push, to_land_apart
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import (
+    FIRST,
     MAX_SYMPTOMS,
     Build,
     Ending,
     LabelLimit,
     LandedWork,
+    Landing,
     Pause,
     Seat,
     ShardResult,
@@ -202,6 +204,7 @@ class Gate:
         landing = self.state.landing
         assert landing is not None
         record_push(self._at(now), commits)
+        self.pauses.push_taken()
         for sequel in landing.sequels:
             for rejection in sequel.rejections:
                 self._partners.begin(self.state.changes[rejection.change])
@@ -214,6 +217,24 @@ class Gate:
         self._at(now).write(r.LandingCancelled(now, landing.id, why))
         if refused:
             self.pauses.push_refused(now, why, landing)
+            self._build_carried(landing)
+
+    def push_lost(self, now: float, trouble: str | None) -> None:
+        """As `not_landed`, for one that got no answer. `trouble` is known only to the leader that sent it."""
+        landing = self.state.landing
+        assert landing is not None
+        self.not_landed(now, "its push did not happen, and now never can")
+        self.pauses.push_lost(now, trouble, landing)
+        if trouble:
+            self._build_carried(landing)
+
+    def host_passed_trial(self, now: float, untried_refusal: int) -> None:
+        self.pauses.host_passed_trial(untried_refusal)
+
+    def _build_carried(self, failed: Landing) -> None:
+        if self.pauses.may_build and self._is_configured():
+            for candidate in to_land_apart(self.state, failed):
+                self.planner.start(candidate, "chain", FIRST, "the push of the pass that carried it failed")
 
     def content_dropped(self, now: float, candidate_id: int, why: str) -> None:
         """The landing was not pushed, since a server no longer has something that this candidate adds."""
@@ -428,13 +449,14 @@ class Gate:
 
     # Deciding.
 
-    def step(self, now: float) -> Ready:
+    def step(self, now: float, time_of_day: float | None = None) -> Ready:
+        """Times that people gave go by `time_of_day`. It differs from `now` once the clock has been set."""
         state, ledger, pauses = self.state, self._at(now), self.pauses
         self.planner.begin_pass(main_is_fresh=self._main_is_fresh)
         self._main_is_fresh = False
         if not (pauses.workers or pauses.find("counting_workers")) and (lost := losses.pool_lost(state, now)):
             ledger.write(lost)
-        pause_due = timed_pauses.follow_clock(ledger)
+        pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
         self._note_records()
         wakes, error = [ledger.dispatch_due(), pause_due], None
         if ledger.cancel_doomed():

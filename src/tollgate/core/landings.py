@@ -19,12 +19,13 @@ from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.effects import Push, ReadMain
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build, Change, Landing, Rejection, Sequel, Step
+from tollgate.core.model import Build, Candidate, Change, Landing, Rejection, Sequel, Step
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
+from tollgate.core.state import State
 from tollgate.core.verdicts.explanation import explanation
 
-# Steps and rejections together.
-MAX_PARTS_PER_PUSH = 500
+# A carried change that fails this often by itself may need the one that carries it.
+TRIES_APART = 2
 # The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
 # GitHub allows few pushes, and tells of these in three queries. Gitea needs several calls for each.
 MAX_PULL_REQUESTS_PER_PUSH, MAX_ON_GITHUB = 20, 54
@@ -53,8 +54,7 @@ class Landings:
         state, ledger, pauses = self._state, self._ledger, self._pauses
         if not self.may_begin:
             return False
-        # After a refusal, go one by one to find the commit that the host objects to.
-        builds = builds[: 1 if pauses.find("push_refused") else MAX_PARTS_PER_PUSH]
+        builds = builds[: pauses.parts_per_push]
         parts = self._not_held_back(rules.landing_parts(state, builds, max_carry, pauses.machines, capacity))
         first, *sequels = _in_sequels(parts)
         if first.steps:
@@ -92,6 +92,24 @@ class Landings:
         _reject(self._ledger, verdict.rejection)
         self._ledger.cancel_void()
         return True
+
+
+def to_land_apart(state: State, failed: Landing) -> list[Candidate]:
+    """A push of one commit gets smaller only once the changes that it carries have passes of their own."""
+    if len(failed.parts) > 1:
+        return []
+
+    def needs_build(candidate: Candidate) -> bool:
+        builds = state.chain_builds(candidate)
+        is_served = state.passed(candidate) or any(each.live for each in builds)
+        return (
+            not (is_served or candidate.void) and sum(each.state == "failed" for each in builds) < TRIES_APART
+        )
+
+    _, *carried = state.lineage(
+        state.candidates[state.builds[failed.steps[0].build].candidate], state.root.depth
+    )
+    return list(filter(needs_build, reversed(carried)))
 
 
 def _in_sequels(parts: Iterable[Step | Rejection]) -> list[Sequel]:

@@ -6,3 +6,5 @@ MOST_FORCED_OFF = 300
 # A rewritten history loses every merge.
 MOST_OFF_MAIN = 5000
 MOST_PAUSES = 50
+# Steps and rejections together.
+MAX_PARTS_PER_PUSH = 500

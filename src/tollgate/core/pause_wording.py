@@ -20,7 +20,7 @@ SENTENCES: dict[PauseKind, str] = {
     "too_few_workers": "too few workers: {detail}",
     "forge": "the forge can't clear pull requests for landing: {detail}",
     "pull_request": "change {change} waits for its pull request: {detail}",
-    "push_refused": "the origin refused to take change {change}: {detail}",
+    "push_refused": "{detail}",
     "content_host": (
         "a server of LFS content or submodules is failing: {detail}."
         " Repair it or the gate's access to it, and merging resumes"

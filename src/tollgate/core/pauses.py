@@ -10,6 +10,7 @@ from enum import IntEnum, auto
 from tollgate.base.config import Config
 from tollgate.base.gates import gate_flag
 from tollgate.core.id_lists import listed
+from tollgate.core.limits import MAX_PARTS_PER_PUSH
 from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind
 from tollgate.core.pause_wording import RED_ON_A_CI, UNTRACED, pause_in_words, with_others
 from tollgate.core.state import State
@@ -68,6 +69,12 @@ class Pauses:
         self._refusals = 0
         # What the first commit of the refused push would have made main. It may carry the first change.
         self._refused_candidate = 0
+        # Whether the host has passed a trial, with no change in it, since it refused that.
+        self._is_host_well = False
+        # After a refusal, to find the commit that the host objects to.
+        self._goes_one_by_one = False
+        # The most that the host is thought to take before a push times out.
+        self._parts_in_time = MAX_PARTS_PER_PUSH
         # By change id, why its pull request may not merge just now.
         self.held: dict[int, str] = {}
         self._of_this_term: dict[PauseKind, Pause] = {}
@@ -102,6 +109,40 @@ class Pauses:
             self.begin(Pause("forge", outage))
 
     def push_refused(self, now: float, message: str, landing: Landing) -> None:
+        """It names changes only if the host refused just those, passed a trial, and refused them again."""
+        self._goes_one_by_one = True
+        ids, what = sorted(landing.changes), "a landing"
+        if self._is_host_well and len(landing.parts) == 1 and self._is_the_refused(landing):
+            what = f"to take change{'s' * (len(ids) > 1)} {listed(ids)}"
+        self._push_failed(now, f"the origin refused {what}: {message}", landing)
+
+    def push_lost(self, now: float, trouble: str | None, landing: Landing) -> None:
+        """It may have been too large for a hook or a proxy."""
+        self._parts_in_time = max(1, len(landing.parts) // 2)
+        if trouble:
+            smaller = ", so a smaller one is tried" * (len(landing.changes) > 1)
+            self._push_failed(now, f"the origin did not answer a landing{smaller}: {trouble}", landing)
+
+    def push_taken(self) -> None:
+        self._parts_in_time = min(self._parts_in_time * 5 // 4 + 1, MAX_PARTS_PER_PUSH)
+
+    @property
+    def parts_per_push(self) -> int:
+        return 1 if self._goes_one_by_one else self._parts_in_time
+
+    @property
+    def untried_refusal(self) -> int | None:
+        """The refused candidate, until a trial shows that the host does not refuse every landing."""
+        return self._refused_candidate if self._goes_one_by_one and not self._is_host_well else None
+
+    def host_passed_trial(self, untried_refusal: int) -> None:
+        self._is_host_well |= untried_refusal == self.untried_refusal
+
+    def _is_the_refused(self, landing: Landing) -> bool:
+        return self._refused_candidate == self._state.builds[landing.steps[0].build].candidate
+
+    def _push_failed(self, now: float, message: str, landing: Landing) -> None:
+        self._is_host_well &= self._is_the_refused(landing)
         self._refused_candidate = self._state.builds[landing.steps[0].build].candidate
         self.begin(Pause("push_refused", message, change=self._state.queue[0]))
         self.retry_at = now + min(2.0 ** min(self._refusals, 10), MAX_BACKOFF_SECONDS)
@@ -118,6 +159,7 @@ class Pauses:
         if not (refused and not refused.void and state.passed(refused) and refusal.change in state.queue[:1]):
             self.end("push_refused")
             self._refusals, self.retry_at = 0, 0.0
+            self._goes_one_by_one = self._is_host_well = False
 
     def _holding(self) -> dict[PauseKind, Pause]:
         """The oldest of each kind."""

@@ -82,13 +82,22 @@ class Requests:
 
     @fatal_errors
     def pause(
-        self, now: float, reason: str, by: str = "", start: float | None = None, until: float | None = None
+        self,
+        now: float,
+        reason: str,
+        by: str = "",
+        start: float | None = None,
+        until: float | None = None,
+        *,
+        time_of_day: float | None = None,
     ) -> Pause:
         """The same words and times from the same admin are the same pause, so it is safe to repeat."""
-        state = self._state
-        if until is not None and until <= now:
-            raise Conflict(f"that pause would already be over: by the gate's clock it is {moment(now)}")
-        start = start if start and start > now else None
+        state, time_of_day = self._state, time_of_day or now
+        if until is not None and until <= time_of_day:
+            raise Conflict(
+                f"that pause would already be over: by the gate's clock it is {moment(time_of_day)}"
+            )
+        start = start if start and start > time_of_day else None
         for each in state.planned_pauses if start else state.pauses:
             is_alike = (each.kind, each.detail, each.by, each.until) == ("admin", reason, by, until)
             if is_alike and start in (None, each.start):

@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable, Iterator
 from itertools import islice
 
-from tollgate.core.landings import MAX_PARTS_PER_PUSH
+from tollgate.core.limits import MAX_PARTS_PER_PUSH
 from tollgate.core.model import Build, Candidate
 from tollgate.core.planner import Planner
 

@@ -73,7 +73,7 @@ class _Applicant:
     obstacle: TollgateError | None = None
     # Of a large change, once it has been checked.
     paths: tuple[str, ...] | None = None
-    is_of_ladder: bool = False
+    is_set_aside: bool = False
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -122,6 +122,8 @@ class Admission:
         self._aside = Background()
         # In order of arrival.
         self._fetching: dict[_Applicant, asyncio.Task[None]] = {}
+        # By the commit of each large change that is being checked: its applicant, and those behind that.
+        self._surveys: dict[str, list[_Applicant]] = {}
         self._unanswered: set[_Applicant] = set()
         # Ids of failed pins are not used again in this term.
         self._next_id = 0
@@ -239,8 +241,9 @@ class Admission:
                 applicant.paths = await survey_whole(self._mirror.objects, base, applicant.request.commit)
         except TollgateError as error:
             applicant.obstacle = error
-        applicant.is_of_ladder = False
-        self._to_admit.join([applicant])
+        for each in (waiting := self._surveys.pop(applicant.request.commit)):
+            each.is_set_aside = False
+        self._to_admit.join(waiting)
 
     async def _keep_admitting(self) -> None:
         while True:
@@ -287,8 +290,13 @@ class Admission:
                 applicant.refuse(result)
             elif objection := _objection(applicant, result):
                 applicant.refuse(objection)
+            elif surveyed := next(filter(self._surveys.__contains__, result.covers), None):
+                # It must not overtake its parent, which would then be inside a queued change.
+                applicant.is_set_aside = True
+                self._surveys[surveyed].append(applicant)
             elif result.paths is None and applicant.paths is None:
-                applicant.is_of_ladder = True
+                applicant.is_set_aside = True
+                self._surveys[applicant.request.commit] = [applicant]
                 self._aside.start(self._survey(applicant, result.base))
             elif not applicant.answer.done():
                 if covered >= BATCH_COMMITS or len(accepted) >= room:
@@ -423,7 +431,7 @@ def _objection(applicant: _Applicant, found: Inspected) -> Conflict | None:
 
 def _pending(batch: list[_Applicant]) -> list[_Applicant]:
     """Each once: one that was set aside may have joined the same batch again."""
-    return [each for each in dict.fromkeys(batch) if not (each.answer.done() or each.is_of_ladder)]
+    return [each for each in dict.fromkeys(batch) if not (each.answer.done() or each.is_set_aside)]
 
 
 def _work_of(applicant: _Applicant) -> str:

@@ -270,9 +270,9 @@ class Lander:
         except PushRefused as refusal:
             submit(Gate.not_landed, with_remedy(refusal), refused=not isinstance(refusal, MainMoved))
             self._settled(reread=isinstance(refusal, MainMoved))
-        except Unavailable:
+        except Unavailable as error:
             # It may yet happen. Moving the fence settles that, just as for a new leader.
-            self._takeover.retake()
+            self._takeover.push_got_no_answer(landing, error)
             raise
         else:
             submit(Gate.landed, commits)

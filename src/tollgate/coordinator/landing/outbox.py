@@ -122,7 +122,12 @@ class Outbox:
         endings = await self._origin.read_endings(min(state.unsaved)) if state.unsaved else ()
         told = {(each.change.id, each.change.commit, each.change.state) for each in endings}
         unsaved = await self._archive.changes(sorted(state.unsaved))
-        if saved := tuple(each.id for each in unsaved if (each.id, each.commit, each.state) in told):
+        self.were_in_push(each.id for each in unsaved if (each.id, each.commit, each.state) in told)
+
+    def were_in_push(self, ids: Iterable[int]) -> None:
+        """The origin has these endings from a push whose answer is not on record."""
+        state = self._state
+        if saved := tuple(sorted(state.unsaved.intersection(ids))):
             chain = state.newest_endings, state.last_endings
             self._engine.submit(lambda gate, now: gate.write(EndingsSaved(now, saved, *chain)))
 

@@ -66,6 +66,8 @@ class Takeover:
         self._changed = Notifier()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence = True
+        # By landing, for the last push of this leader that got no answer.
+        self._push_troubles: dict[str, str] = {}
         # Whose fence this leader may replace, besides its own.
         self._replacing: Owner | None = None
         # Why even a take-over is refused.
@@ -122,6 +124,10 @@ class Takeover:
         self._must_move_fence = True
         if self._branch is BranchState.HOLDING:
             self._move_to(BranchState.RETAKING)
+
+    def push_got_no_answer(self, landing: Landing, error: Unavailable) -> None:
+        self._push_troubles = {landing.id: str(error)}
+        self.retake()
 
     def take_over(self) -> None:
         """An admin says that the gate which holds the branch is gone."""
@@ -270,15 +276,18 @@ class Takeover:
         return await landings_since(self._mirror, self._identity.owner.gate, base, main.commit, queued)
 
     async def _settle(self, landing: Landing, fence: Fence) -> None:
-        commits = fence.commits if fence.landing == landing.id else await self._found_on_main(landing)
+        is_named = fence.landing == landing.id
+        commits = fence.commits if is_named else await self._found_on_main(landing)
         if commits:
             pushed_at = await self._told_time(landing)
             self._engine.submit(lambda gate, now: gate.landed(pushed_at or now, commits))
+            if is_named:
+                self._pins.outbox.were_in_push(landing.changes)
             self._pins.outbox.write_again(landing.changes)
         elif self._may_be_outdated(landing):
             self._engine.submit(Gate.not_landed, "after a restore, the origin tells how its changes ended")
         else:
-            self._engine.submit(Gate.not_landed, "its push did not happen, and now never can")
+            self._engine.submit(Gate.push_lost, self._push_troubles.get(landing.id))
 
     async def _told_time(self, landing: Landing) -> float | None:
         """After a restore, its changes keep the time that clients were told of, which may be days ago."""

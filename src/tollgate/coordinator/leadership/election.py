@@ -161,6 +161,7 @@ class Election:
         finally:
             self._term = None
             self.terms_ended += 1
+            self._context.mirror.pace.note_lease()
             self._announce(None, None)
             with contextlib.suppress(Unavailable, TimeoutError):
                 async with asyncio.timeout(RESIGN_SECONDS):
@@ -170,6 +171,7 @@ class Election:
 
     def _note_renewal(self) -> None:
         self._renewed_at = time.monotonic()
+        self._context.mirror.pace.note_lease(self._lease_seconds)
 
     async def _serve(self, term: Term) -> None:
         # Even before the first term, `up` or `check` has just tried the host.

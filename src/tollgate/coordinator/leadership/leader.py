@@ -18,6 +18,7 @@ from tollgate.coordinator.approvals.reverts import Reverts
 from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.landing import host_trials
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.leadership.condition import Condition
@@ -207,6 +208,8 @@ class Leader:
             self._snapshots.run(),
             self._indexer.run(),
             self.condition.check_host(),
+            host_trials.try_after_refusals(self.engine, self.origin.host),
+            host_trials.drop_leftovers(self.engine, self.origin.host),
             self._report_content_outages(),
             self._standbys.run(),
             self._notes.run(),

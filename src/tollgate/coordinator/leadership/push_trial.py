@@ -10,6 +10,7 @@ from typing import NoReturn
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.connectivity import CHECK_SECONDS
 from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.health import ask_health
 from tollgate.coordinator.leadership.making_way import (
     make_way_for_better_peer,
     peer_passes,
@@ -17,6 +18,7 @@ from tollgate.coordinator.leadership.making_way import (
 )
 from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.runtime.tasks import race
 
 TRIAL_PATH = "/internal/push-trial"
 # An origin that fails at random seldom fails only the leader's tries, when they alternate with so many.
@@ -50,12 +52,24 @@ async def _does_better(context: CoordinatorContext, url: str, leader: Condition)
 
 async def _peer_may_push(context: CoordinatorContext, url: str) -> bool:
     """The host counts the pushes of both together, so the leader makes none meanwhile."""
+    if not await ask_health(context.session, url):
+        return False
     pace = context.mirror.pace
     async with pace.turn():
         waits_seconds = PUSHES_A_TRIAL * pace.gap_seconds
-        passed = await peer_passes(context, url + TRIAL_PATH, "POST", waits_seconds=waits_seconds)
+        passed = await race(
+            peer_passes(context, url + TRIAL_PATH, "POST", waits_seconds=waits_seconds),
+            _fail_once_silent(context, url),
+        )
         pace.note_other_pusher()
     return passed
+
+
+async def _fail_once_silent(context: CoordinatorContext, url: str) -> bool:
+    while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        if not await ask_health(context.session, url):
+            return False
 
 
 async def try_as_standby(mirror: Mirror) -> None:

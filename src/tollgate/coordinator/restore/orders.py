@@ -48,11 +48,11 @@ def _is_promoted(change: Change) -> bool:
     return change.place != change.id or change.urgent or bool(change.promoted_by)
 
 
-def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
+def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> Iterator[r.Record]:
     """The records that give the state these orders, unless its own are newer."""
     if told.index <= (own := orders_of(state)).index:
         return
-    yield from _catching_up_pauses(state, told.freezes, now)
+    yield from _catching_up_pauses(state, told.freezes, now, time_of_day)
     for machine in sorted({*told.drained} ^ {*own.drained}):
         yield r.Drained(now, machine, machine not in own.drained)
     if told.forced_off != own.forced_off:
@@ -63,7 +63,9 @@ def catching_up(state: State, told: Orders, now: float) -> Iterator[r.Record]:
             yield r.Promoted(now, changes, promotion.urgent, promotion.by)
 
 
-def _catching_up_pauses(state: State, told: Sequence[Freeze], now: float) -> Iterator[r.Record]:
+def _catching_up_pauses(
+    state: State, told: Sequence[Freeze], now: float, time_of_day: float
+) -> Iterator[r.Record]:
     own = _freezes(state)
     # Another gate's admins have not ended a pause that was given to this one.
     ended = [] if state.took_over else [pause for freeze, pause in own.items() if freeze not in told]
@@ -73,7 +75,7 @@ def _catching_up_pauses(state: State, told: Sequence[Freeze], now: float) -> Ite
     for freeze in itertools.filterfalse(own.__contains__, told):
         # Another gate's id may be in use here.
         id = 0 if state.took_over else freeze.id
-        if freeze.until and freeze.until <= now:
+        if freeze.until and freeze.until <= time_of_day:
             continue
         if freeze.start:
             # If its time has come, the next step begins it before anything is decided.

@@ -143,7 +143,7 @@ class Recovery:
         unconfirmed = told.untraced if told and told.index > state.orders_index else state.untraced
         doubted = {*untraced, *unconfirmed}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
-        records = list(orders.catching_up(state, told, self._now())) if told else []
+        records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day())) if told else []
         for record in records:
             self._write(record)
         if forced_off:

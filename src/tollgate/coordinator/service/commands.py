@@ -75,7 +75,12 @@ class Commands:
     ) -> Status:
         async with self._guard.changing():
             pause = self._engine.request(
-                Requests.pause, reason or "paused by an admin", by.name, start, until
+                Requests.pause,
+                reason or "paused by an admin",
+                by.name,
+                start,
+                until,
+                time_of_day=self._engine.now.time_of_day(),
             )
             state = self._engine.state
             # Once this is answered, main stays put: let a push that is under way finish first.

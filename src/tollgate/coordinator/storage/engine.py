@@ -6,6 +6,7 @@ engine.request(Requests.withdraw, change)
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from typing import Concatenate, ParamSpec, TypeVar
@@ -21,6 +22,7 @@ from tollgate.core.gate_view import GateView
 from tollgate.core.ledger import BrokenInvariant
 from tollgate.core.records import Record, encode_record
 from tollgate.core.requests import Requests
+from tollgate.core.timed_pauses import next_moment
 from tollgate.git.origin.origin import Mark
 from tollgate.runtime.turns import Turns
 from tollgate.store.backend import BATCH_BYTES, PIECE_BYTES
@@ -37,6 +39,8 @@ RETRY_SECONDS = 0.2
 REST_FACTOR = 4
 LONGEST_REST_SECONDS = 0.2
 EFFECTS_AT_ONCE = 100
+# While a pause has times, the clock is read this often, since it may be set at any moment.
+CLOCK_SECONDS = 1.0
 
 
 class Clock:
@@ -47,6 +51,10 @@ class Clock:
 
     def __call__(self) -> float:
         return round(self._offset + time.monotonic(), 3)
+
+    def time_of_day(self) -> float:
+        """For comparing with the times that people give. It jumps when the clock is set."""
+        return time.time()
 
 
 class Engine:
@@ -99,14 +107,17 @@ class Engine:
         """Plans now, for a caller that can't wait for the step that `submit` has scheduled."""
         began, now = time.monotonic(), self.now()
         with _in_core():
-            ready = self._gate.step(now)
+            ready = self._gate.step(now, self.now.time_of_day())
         if ready.policy_error:
             log.error("the policy raised, and is made anew", exc_info=ready.policy_error)
         self._records += ready.records
         self._effects += ready.effects
         self._woken = False
         self._has_work.set()
-        self._wake_in(None if ready.wake_at is None else ready.wake_at - now)
+        wake_at = ready.wake_at
+        if next_moment(self.state):
+            wake_at = min(wake_at or math.inf, now + CLOCK_SECONDS)
+        self._wake_in(None if wake_at is None else wake_at - now)
         cost = time.monotonic() - began
         self.slowest_step_seconds = max(self.slowest_step_seconds, cost)
         self._rest_until = began + cost + min(REST_FACTOR * cost, LONGEST_REST_SECONDS)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import deque
 from collections.abc import AsyncIterator
@@ -10,6 +11,7 @@ from collections.abc import AsyncIterator
 MARGIN = 1.03
 # A slow one can outlast that margin. So a push also waits out this many gaps from the end of an earlier one.
 WINDOW_PUSHES = 6
+LEASE_LOOK_SECONDS = 0.1
 
 
 class PushRateLimit:
@@ -20,6 +22,7 @@ class PushRateLimit:
         self._line = asyncio.Lock()
         self._holder: object = None
         self._free_at = 0.0
+        self._leads_until = math.inf
         self._ends: deque[float] = deque(maxlen=min(WINDOW_PUSHES, int(pushes_per_minute or 1)))
 
     @contextlib.asynccontextmanager
@@ -40,6 +43,8 @@ class PushRateLimit:
         """Call just before each push."""
         async with self.turn():
             await self.until_free()
+            while self.gap_seconds and time.monotonic() > self._leads_until:
+                await asyncio.sleep(LEASE_LOOK_SECONDS)
             self._free_at = time.monotonic() + self.gap_seconds
 
     def note_end(self) -> None:
@@ -47,6 +52,10 @@ class PushRateLimit:
         self._ends.append(time.monotonic())
         if len(self._ends) == self._ends.maxlen:
             self._free_at = max(self._free_at, self._ends[0] + len(self._ends) * self.gap_seconds / MARGIN)
+
+    def note_lease(self, seconds: float = math.inf) -> None:
+        """After so long the turns may be another leader's, as when this one wakes from a freeze."""
+        self._leads_until = time.monotonic() + seconds
 
     def note_other_pusher(self) -> None:
         """The last leader may have pushed until a moment ago."""

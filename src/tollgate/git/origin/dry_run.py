@@ -20,7 +20,7 @@ class _UntriedHost(HostCheck):
     async def check(self) -> None:
         """Each trial is a push, and no landing will follow."""
 
-    check_key = check_landing = check
+    check_key = check_landing = drop_leftovers = check
 
     async def requires_signatures(self) -> bool:
         return False

@@ -14,8 +14,9 @@ from tollgate.git.origin.replicas import until_shown
 CHECK_TRIES = 3
 _PROBE = "Tollgate's check of the host\n"
 _ABOUT_SIGNATURES = re.compile(r"(?i)\b(un)?(signed|verified)\b|signature")
+_FOLDER = "refs/tollgate/check/"
 # One for each process, so that no more can stay behind, and no branch has its name.
-_KEY_CHECK_REF = f"refs/tollgate/check/{secrets.token_hex(8)}"
+_KEY_CHECK_REF = f"{_FOLDER}{secrets.token_hex(8)}"
 
 
 def with_remedy(refusal: PushRefused) -> str:
@@ -31,6 +32,7 @@ def with_remedy(refusal: PushRefused) -> str:
 class HostCheck:
     def __init__(self, mirror: Mirror, read_main: Callable[[], Awaitable[Main]]) -> None:
         self._mirror, self._objects, self._read_main = mirror, mirror.objects, read_main
+        self._refs_seen: dict[str, str] = {}
 
     async def check(self) -> None:
         """Raises PushRefused unless the host takes and shows custom refs, atomic pushes, and ours to main."""
@@ -54,6 +56,13 @@ class HostCheck:
             await push(self._mirror, [f":{_KEY_CHECK_REF}"])
         await self.check_landing()
 
+    async def drop_leftovers(self) -> None:
+        """Deletes the refs of anyone's trials that are as they were at the last call. A fault left them."""
+        await self._mirror.refresh(pins=False, also=[f"{_FOLDER}*"])
+        before, self._refs_seen = self._refs_seen, await self._mirror.refs(_FOLDER)
+        if left := before.items() & self._refs_seen.items():
+            await push(self._mirror, [f":{ref}" for ref, _ in sorted(left)])
+
     async def _push_probe(self, refspec: str) -> None:
         try:
             try:
@@ -65,7 +74,7 @@ class HostCheck:
             raise PushRefused(f"the gate needs atomic pushes to refs/tollgate/*, but {error}") from None
 
     def _probe(self) -> tuple[str, str]:
-        return f"refs/tollgate/check/{secrets.token_hex(8)}", self._objects.write_commit(None, [], _PROBE)
+        return f"{_FOLDER}{secrets.token_hex(8)}", self._objects.write_commit(None, [], _PROBE)
 
     async def check_landing(self) -> None:
         """The part of `check` that makes no ref, so that a crash can leave none behind."""
@@ -105,14 +114,16 @@ class HostCheck:
                 await push(self._mirror, [f":{name}", f":{name}-b"])
             raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
         for _ in range(CHECK_TRIES):
-            main = await self._read_main()
-            child = await self._trial_commit(main, merging, self._objects.signed if signed else str)
-            refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
-            if not refusal or refusal.states <= usual.states:
-                return None
-            # A landing that got in between explains any refusal.
-            if (await self._read_main()).commit == main.commit:
-                return refusal
+            # The turn comes first, or the landing ahead in the line would outdate what is read.
+            async with self._mirror.pace.turn():
+                main = await self._read_main()
+                child = await self._trial_commit(main, merging, self._objects.signed if signed else str)
+                refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
+                if not refusal or refusal.states <= usual.states:
+                    return None
+                # A landing that got in between explains any refusal.
+                if (await self._read_main()).commit == main.commit:
+                    return refusal
         if merging or not signed:
             raise Unavailable(f"{self._mirror.repo.branch} moved during each trial of the host: try again")
         return None

@@ -51,6 +51,7 @@ class Origin:
         self._objects = mirror.objects
         self._owner = owner
         # Reads take it too, so that none returns an older main than a landing has.
+        # Whoever needs a turn of the pace too takes that first.
         self._lock = asyncio.Lock()
         self._refs = FencedRefs(mirror, owner, self._replicas)
         self.pins = self._refs.pins
@@ -103,7 +104,7 @@ class Origin:
 
         Of the squashes on main that the fence does not know of, `vouch` picks those that this gate made.
         """
-        async with self._lock:
+        async with self._mirror.pace.turn(), self._lock:
             main, seen = await self._refs.recall()
             for _ in range(FENCE_TRIES):
                 self._refs.require_leading(mark, seen, replacing)
@@ -132,7 +133,7 @@ class Origin:
 
         With `main_from`, main moves from there to `tip` in the same push.
         """
-        async with self._lock:
+        async with self._mirror.pace.turn(), self._lock:
             seen = (await self._refs.recall())[1]
             self._refs.require_holding(mark, seen)
             kept = await relink(

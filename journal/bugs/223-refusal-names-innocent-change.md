@@ -1,0 +1,15 @@
+# A host's refusal was laid at an innocent change
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** A hook refused the eighth of twelve changes that one pass carried. `status` named the first, and an admin who followed the runbook withdrew seven good changes.
+
+**Cause.** The pause always named the head of the queue, even if the push held more, or the host refused every push.
+
+**Fix.** When the push of one carrying commit fails, the carried changes get builds of their own, and land apart. Changes are named only after the host has refused just those, passed a trial with no change in it, and refused them again (`coordinator/landing/host_trials.py`).
+
+**Test.** `tests/stories/test_failed_pushes.py`, and `test_a_refusal_names_its_change_once_the_host_has_passed_a_trial`.
+
+**Cost.** A refusal costs a build for each carried change, and a trial of up to four pushes a minute until one passes.
+
+**Still open.** The named change holds the queue until someone withdraws it, which `test_the_queue_goes_on_behind_a_change_that_the_host_refuses` shows. Failing it was not tried. A change fails only by a failed build, and this one's build passed. A rule that an admin is about to mend, such as a signing key that has lost its trust, would also fail one good change after another.

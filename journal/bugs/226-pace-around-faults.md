@@ -1,0 +1,13 @@
+# A thawed leader pushed outside the pace, and trials left refs on the origin
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** An old leader woke from a freeze and pushed just before its successor did. Runs with lost replies left refs under `refs/tollgate/check/`.
+
+**Cause.** A turn of the pace took no account of the lease. A trial deleted its ref only if its push was answered.
+
+**Fix.** Under a pace, a leader pushes only within one lease of its last renewal. Once a minute it deletes the trials' refs that have not changed since its last look.
+
+**Test.** `test_a_leader_whose_lease_may_be_over_pushes_only_once_it_is_renewed` and `test_a_trials_ref_is_dropped_once_it_has_stayed_behind`.
+
+**Cost.** One fetch a minute. A git process that was frozen with its leader still finishes its push.

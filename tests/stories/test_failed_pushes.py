@@ -1,0 +1,50 @@
+"""A push that fails gets smaller, and a refusal is laid only at the change that causes it."""
+
+import pytest
+
+from tollgate.core import records as r
+
+
+def pass_trial(gate):
+    pauses = gate.world.gate.pauses
+    pauses.host_passed_trial(pauses.untried_refusal)
+    gate.wait(30)
+
+
+def test_a_host_that_may_refuse_every_landing_has_no_change_named(gate):
+    gate.origin.refuses = {"*"}
+    gate.approve("A")
+    gate.passes("A")
+    gate.wait(30)
+    assert gate.paused == "the origin refused a landing: hook declined"
+    gate.origin.refuses.clear()
+    gate.wait(30)
+
+
+def test_the_changes_that_a_refused_pass_carries_land_by_builds_of_their_own(begin):
+    gate = begin("scouted", workers=4)
+    gate.approve("Z")
+    gate.play()
+    gate.origin.refuses = {"H"}
+    gate.approve(*"ABCDEFGHIJKL")
+    for _ in range(10):
+        gate.play(rounds=2)
+        pass_trial(gate)
+    assert any(gate.ids["H"] in each.landing.steps[0].changes[1:] for each in gate.records(r.LandingIntended))
+    gate.expect(merged="ZABCDEFG", queued="HIJKL")
+    assert gate.paused == f"the origin refused to take change {gate.ids['H']}: hook declined"
+    gate.withdraw("H")
+    gate.play()
+
+
+@pytest.mark.xfail(strict=True, reason="a change that the host refuses holds the queue until it is withdrawn")
+def test_the_queue_goes_on_behind_a_change_that_the_host_refuses(gate):
+    gate.origin.refuses = {"A"}
+    gate.approve(*"AB")
+    for _ in range(5):
+        gate.play(rounds=1)
+        pass_trial(gate)
+    behind = gate.change("B").state
+    gate.origin.refuses.clear()
+    gate.play()
+    assert behind == "merged"
