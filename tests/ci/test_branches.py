@@ -134,13 +134,15 @@ async def test_a_push_with_no_answer_is_looked_into(site, ci, when, lost):
 async def test_a_tree_that_the_host_refuses_fails_alone(site, ci):
     site.host.hook(
         "pre-receive",
-        "grep tollgate-ci/ | while read _ new _; do git ls-tree -r $new 2>/dev/null; done |"
+        "grep tollgate-ci/ | while read _ new _; do git log -p $new 2>/dev/null; done |"
         " grep -q secret && echo 'a secret was found' >&2 && exit 1; true",
     )
     site.configure("ci", max_builds=6)
     await site.elect()
-    for name in ("a", "secret", "c"):
-        await site.approve(site.host.change(name))
+    host = site.host
+    host.set_main(host.commit(host.first, {"settings": "none\n"}))
+    for commit in (host.change("a"), host.commit(host.main, {"settings": "a secret\n"}), host.change("c")):
+        await site.approve(commit)
     assert await ci.finish(1, 2, 3) == ["merged", "unbuildable", "merged"]
     assert "a secret was found" in (await site.change(2)).evidence[0]
 

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
+from tollgate.core.verdicts import ci_losses
 from tollgate.git.merge import selection
 from tollgate.git.merge.merger import Merger
 from tollgate.git.merge.moves import Moves
@@ -46,11 +47,8 @@ class ControlParents:
         state, ids = self._state, [control.subject]
         if not control.subject and control.is_of_ladder:
             ids = [state.candidates[each].change for each in state.ladders]
-        elif (
-            not control.subject
-            and state.head
-            and any(each.aborted_on for each in state.builds_of(state.head))
-        ):
+        elif not control.subject and state.head and ci_losses.has_lost_a_run(state, state.head):
+            # The parent holds its files, so the host would refuse that if it has refused the change's builds.
             ids = [state.head.id]
         return [change for id in ids if (change := state.changes.get(id or 0)) and change.state == "queued"]
 

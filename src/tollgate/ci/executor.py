@@ -24,7 +24,7 @@ from tollgate.ci.follower import CiListener, Followed, Follower
 from tollgate.ci.inbox import Inbox
 from tollgate.ci.late_reports import LateReports
 from tollgate.ci.preparer import Prepared, Preparer
-from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
+from tollgate.core.ci_runs import CI_MACHINE, DEFECTIVE, REFUSED, Check, CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.core.verdicts import ci_losses
@@ -44,8 +44,6 @@ RETRY_SECONDS = 1.0
 FIRST_SWEEP_SECONDS, LAST_SWEEP_SECONDS = 2.0, 60.0
 # A listing may come from a replica that lacks the last pushes.
 LAG_SECONDS = 10.0
-REFUSED = "the host refused the tree"
-DEFECTIVE = "no clone could check the tree out"
 DRY_RUN = "a dry run pushes nothing, so the CI gets no builds"
 
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from tollgate.base.config import Ci
 from tollgate.base.wording import duration, listed
-from tollgate.core.ci_runs import Check, CiRun
+from tollgate.core.ci_runs import NOT_STARTED, Check, CiRun
 
 _STATES = {"expected": "not reported", "running": "not finished"}
 
@@ -35,6 +35,8 @@ def why_lost(ci: Ci, run: CiRun, hang_seconds: float) -> str:
     if run.has_begun:
         waiting, seconds = run.having("expected", "running"), min(ci.timeout_seconds, hang_seconds)
         limit = "ci.timeout_seconds" if seconds == ci.timeout_seconds else "the limit for a retry of a hang"
+        if all(each.said == NOT_STARTED for each in waiting):
+            return f"{names(waiting)} waited for a runner or for other jobs for {duration(seconds)} ({limit})"
         return f"{names(waiting)} did not end in {duration(seconds)} ({limit})"
     key = "ci.start_seconds" if ci.start_seconds else "ci.timeout_seconds"
     seconds = ci.start_seconds or ci.timeout_seconds

@@ -10,6 +10,8 @@ CheckState = Literal["expected", "running", "passed", "failed", "error"]
 CI_MACHINE = "the CI"
 # Said of a running check that only waits for its turn, and may never get one.
 NOT_STARTED = "not started"
+# Said of an error that kept the tree from the CI.
+REFUSED, DEFECTIVE = "the host refused the tree", "no clone could check the tree out"
 # A filter, a newer run or a person leaves a check so, whatever the tree holds.
 _NOT_RUN = (NOT_STARTED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
 
@@ -46,6 +48,10 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
     def was_tried(self) -> bool:
         """Whether the CI ran a check that cost the build its verdict. An error cuts the others short."""
         return any(check.said not in _NOT_RUN for check in self.having("error") or self.having("running"))
+
+    @property
+    def was_pushed(self) -> bool:
+        return self.checks[0].said not in (REFUSED, DEFECTIVE)
 
     def check(self, name: str) -> Check:
         return next(check for check in self.checks if check.name == name)

@@ -15,7 +15,7 @@ builds of main. Such losses end in a pause. See journal/existing-ci.md.
 import math
 
 from tollgate.core.ci_runs import CI_MACHINE
-from tollgate.core.model import Build, Candidate
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.records import Paused
 from tollgate.core.state import State
 from tollgate.core.verdicts.proof import BY_CHANCE
@@ -79,10 +79,14 @@ def must_repeat(state: State, build: Build) -> bool:
     run = build.ci
     if not (run and build.kind == "main" and build.live and run.has_passed and not run.earlier):
         return False
-    queued = (each for id in state.queue for each in state.builds_of(state.changes[id]))
-    return bool(build.subject or build.is_of_ladder) or any(
-        each.aborted_on and _was_tried(each) for each in queued
-    )
+    is_control = bool(build.subject or build.is_of_ladder)
+    return is_control or any(has_lost_a_run(state, state.changes[id]) for id in state.queue)
+
+
+def has_lost_a_run(state: State, change: Change) -> bool:
+    """Whether the CI has run one of its builds to no verdict."""
+    runs = (each.ci for each in state.builds_of(change) if each.ci and each.aborted_on)
+    return any(run.was_tried and run.was_pushed for run in runs)
 
 
 def is_confirmed(state: State, candidate: Candidate) -> bool:
