@@ -30,8 +30,8 @@ So only `success` passes, only `failure` fails, and every other ending loses the
 | Read the commit's history at each webhook | Right, but on GitHub it costs two or three calls for each event of each check. |
 | Let a webhook start or fail a check, and pass it only by a reading | Chosen. The reading waits until every named check is said to have passed. |
 
-A failed build then costs no call. A pass costs one on Gitea, and with its Actions also a listing of the commit's runs and of the jobs of those that have not passed. It costs two on GitHub and three with GitHub Actions, and one more for each further page. Polling every `sync_seconds` makes up for lost webhooks.
-On GitHub an unchanged reply costs no quota, polls keep to two builds a second, and they stop once minor calls have used their share of the hour.
+A failed build then costs no call, except on GitHub Actions. A pass costs one on Gitea, and with its Actions also a listing of the commit's runs and of their jobs. It costs two on GitHub and three with GitHub Actions, and one more for each further page. Polling every `sync_seconds` makes up for lost webhooks.
+On GitHub an unchanged reply costs no quota, polls keep to two builds a second, and [only a few go on](bugs/187-passed-build-waits.md) once minor calls have used their share of the hour.
 
 The first ending other than a pass stands for good. That is not enough for a final job that sums up the others: someone can rerun a failed shard, and the final job then passes at what may be its own first try.
 So with GitHub Actions a pass counts only from the first attempt of a run that a push to the gate's branch started. That also settles the doubt about reruns, and is why the App needs the permission for Actions.
@@ -44,10 +44,10 @@ forge lists them all, and that a source which could hide a run passes nothing. T
 
 | Source | Chosen | Dropped, on paper |
 | --- | --- | --- |
-| A plain status | It may begin under one link, and pass under one. | Waiting for an ending under each link. That misses a third job that is still queued. And Buildbot's reporter writes `pending` for a run whose worker died, so the wait would last until the timeout. |
+| A plain status | It must begin and pass under one link. | Waiting for an ending under each link. That misses a third job that is still queued. And Buildbot's reporter writes `pending` for a run whose worker died, so the wait would last until the timeout. |
 | Gitea 1.25's Actions, whose runs only an owner may list | The commit's workflow files are read, and at most one may be able to write the status. That costs a listing for each reading that shows a pass, and one fetch of each version of a file. | An owner's token, which could also lift main's protection. Counting webhooks, since a lost one leaves no gap. |
 | A check run of a GitHub App other than Actions | It passes only with `check_runs_are_final`. | Trusting a leader that saw the run begin, since the failure's webhook can still be lost. GitHub's log of deliveries, which may lag by minutes. |
-| `POST /v1/checks` | Each report may name its `run`, which is exact. Without that, a `running` report with a new link is a second run. So is one that names no test, over 30 s after the first. | An attempt number, which two jobs of a matrix share. Refusing every second `running`, which a repeated request sends. |
+| `POST /v1/checks` | Each report must name its `run`, and only the first that began can pass. Guessing from links and times [let two runs pass as one](bugs/183-pass-by-one-of-two-runs.md). | An attempt number, which two jobs of a matrix share. Refusing every second `running`, which a repeated request sends. |
 
 The cost falls on two sound set-ups, and the note names the remedy of each. One is an App that never overwrites a check run. The other is a CI, other than Jenkins, whose link moves as its job starts: it must report by `POST /v1/checks`.
 
@@ -62,15 +62,14 @@ Such histories were played to a real Gitea. Jenkins itself was not run.
 
 Say that two jobs share a name, and the CI starts the second after the first has passed. At the pass, the gate has seen exactly what one sound job sends. A rule that refuses this refuses every CI, and no wait is long enough for every queue.
 So the gate looks before and after. `check` reads its builds again ten seconds after the last has ended. A leader keeps its last 10,000 builds, and if a webhook or a request brings a failure, or another run's pass, for one that passed,
-it pauses and names the check. Such a CI does that on every build, so the first good change should give it away.
+it [voids that build](bugs/177-late-failure-voids-nothing.md), pauses and names the check. It also [reads the forge again](bugs/178-late-failure-unheard.md), before the landing and after it. Such a CI does that on every build, so the first good change should give it away.
 
 Only an ending pauses, since webhooks of starts come late and out of order. Only a build that passed does, since people often rerun all jobs of one that failed. A rerun by hand of a passed build can cost a needless pause.
 
-A failure that never arrives, from a run that never said that it began, is hidden in the same way. The manual's script therefore runs no test until its start is on record.
-Demanding a start of every run would not help, as the rerun sends one. The harm is small: that very tree did pass, and the gate itself lets one pass clear a change.
+A run that never said that it began can't pass, so a rerun after its unheard failure is still the build's only chance. The manual's script runs no test until its start is on record.
 
 ## What is left
 
-- Every workflow of a repository reports as the same account. Whoever can push a workflow can report on any commit.
+- Every workflow of a repository reports as the same account. Whoever can push a workflow can fail a check on any commit. A pass needs a job of the gate's own run, though on GitHub the gate knows that only by the check run's suite.
 - Gitea 1.25 has no call to cancel a run. The call of later releases is made as their pull request describes it, and has not met a real one.
 - Statuses name no tests, so blame has only the check's name to go by.

@@ -53,8 +53,8 @@ A short try gets twice the longest recent pass, and at least ten minutes. With t
 
 - **No pass on a CI is a witness.** A gate with `[ci]` counts as running every test, so that no base is made. In the first version that also let [ladders](ladder.md) cite other passes as witnesses. Reading the rule again showed the mistake: only controls must turn caches off, so another pass may have replayed the very test that an outage fails.
 - **The record comes before the push.** A report can then never precede its build, and a new leader knows every commit that counts. It adopts a build whose branch is there, loses the others without blame, and deletes the rest of its gate's branches. It lists them first, and then proves by a write that it still leads. In the other order, a leader that had been paused would delete its successor's branches.
-- **`start_seconds` is unset by default.** Any default would lose every build of a CI that reports only at its end. The cost is that a lost webhook takes a whole timeout, so the manual's example sets it.
-- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So a new leader loses a build if a check that was running starts again or changes its link. At other times an ending may link to a report, so [other signs](checks-from-the-forge.md#one-check-one-run) tell.
+- **`start_seconds` is unset by default.** Any default would lose every build of a CI with a long queue. The cost is that a lost webhook takes a whole timeout, so the manual's example sets it.
+- **A rerun across a failover.** The forge keeps a failure that no leader heard, and `POST /v1/checks` can't. So [only the first run that began](checks-from-the-forge.md#one-check-one-run) can pass.
 - **A CI that loses every build gets a rest** of up to 15 s between pushes. The core slows the retries of each tree, but tries many trees: an independent, model-run tester saw 177 builds pushed in 17 s at a CI that answered `error` at once.
 - **A refused push is halved** until the refused branches are known, since a host may object to one tree, as for a leaked secret.
 - **The hook is a command, not a URL.** Buildbot takes three calls to cancel a commit's build, and no CI takes a request of our design.
@@ -67,8 +67,8 @@ A second run, with `--seed 9401` on a far busier machine, gave only right verdic
 
 ## What it leaves open
 
-A CI whose controls select no test, or replay results, passes them in an outage that fails every other build. A broken change on a sound CI gives the very same reports, so no rule on reports can tell. Giving a control the suspect's diff would help only where
-tests are selected by the parent commit, and not by main or by a cache. Distrusting quick controls would need run times, and the gate's times include the CI's queue. It stays a strict xfail, and `check` looks for it.
+A control [runs under both names](bugs/181-controls-built-another-way.md), with [the suspect's paths in its diff](bugs/184-control-selects-no-test.md). A CI that still selects no test, or replays results, passes it in an outage that fails every other build.
+A broken change on a sound CI gives the very same reports, so no rule on reports can tell. Distrusting quick controls would need run times, and the gate's times include the CI's queue. It stays a strict xfail, and `check` looks for it.
 
 The order of two endings is the order in which the gate heard of them. After lost webhooks, that can be wrong by one round of polling.
 

@@ -2,8 +2,11 @@
 
 import re
 import textwrap
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from tests.cluster.harness import ROOT, run, until
+from tollgate.base.config import Ci
 
 PAGE = (ROOT / "docs" / "existing-ci.md").read_text()
 
@@ -59,6 +62,30 @@ def test_a_ci_that_runs_the_manuals_script_lands_one_change_and_fails_another(ga
     status, refusal = api.ask("POST", "/v1/checks", report | {"state": "skipped"}, token)
     assert status == 400 and "one of running, passed, failed, error" in refusal["error"]
     assert api.ask("GET", "/v1/changes", None, token)[0] == 403
+
+
+def test_the_manuals_script_outlasts_an_outage_and_stops_at_a_refusal(project):
+    statuses, script = [503, 404], example("sh", "curl")
+
+    class Gate(BaseHTTPRequestHandler):
+        def do_POST(self):
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_error(statuses.pop(0))
+
+    with HTTPServer(("127.0.0.1", 0), Gate) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        done = run(
+            ["sh", "-c", f"make() {{ echo TESTED; }}\n{script}"],
+            project.clone,
+            None,
+            TOLLGATE_URL=url,
+            no_proxy="*",
+        )
+        server.shutdown()
+    assert (done.returncode, statuses) == (1, []) and "TESTED" not in done.stdout
+    tries, seconds = map(int, re.search(r"--retry (\d+) --retry-delay (\d+)", script).groups())
+    assert tries * seconds >= Ci(checks=("test",)).timeout_seconds
 
 
 def test_a_gate_moves_from_workers_to_a_ci_and_back_with_a_build_running(gate, project, tmp_path):

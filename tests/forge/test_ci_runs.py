@@ -70,8 +70,24 @@ async def test_a_job_that_no_runner_has_taken_is_only_awaited(gitea_team, follow
     runner, checks = Runner(gitea_team), await follow_actions("CI / taken (push)", "CI / queued (push)")
     commit = push_workflow(gitea_team, taken={}, queued={"runs-on": "none"})
     runner.take(1)
+    await until(
+        lambda: (
+            len({each["context"] for each in gitea_team.call(gitea_team.owner, "GET", f"/statuses/{commit}")})
+            == 2
+        )
+    )
     await until(checks.has_heard)
     assert [each.is_awaited for each in await checks.read(commit)] == [False, True]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate can't count the legs of that matrix")
+async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(gitea_team, follow):
+    runner, matrix = Runner(gitea_team), {"os": ["a", "b"], "exclude": [{"os": "b"}]}
+    checks = await follow(gitea_team, "CI / a (push)", account="gitea-actions")
+    gitea_team.lose_webhooks()
+    commit = push_workflow(gitea_team, test={"name": "${{ matrix.os }}", "strategy": {"matrix": matrix}})
+    runner.end(runner.take(1)["test"], "success")
+    assert [(each.state, each.doubt) for each in await checks.read(commit)] == [("passed", "")]
 
 
 async def result_of(team, follow, statuses, name="test"):

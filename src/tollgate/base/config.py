@@ -154,7 +154,7 @@ class Ci(Section, frozen=True, kw_only=True):
     max_builds: Annotated[int, Meta(ge=1, le=10**5)] = 10
     # Whose statuses and check runs on the forge count. Unset: only `POST /v1/checks` does.
     account: Annotated[str, form(r"^\S+\Z", "a login on the forge")] | None = None
-    # From the push. Unset, since a CI may say nothing until it has ended.
+    # From the push. Unset, since a CI may say nothing while a build is in its queue.
     start_seconds: Seconds | None = None
     timeout_seconds: Seconds = 7200.0
     # For Jenkins, whose failed builds have the status `error`. Without it, each is retried six times. It is

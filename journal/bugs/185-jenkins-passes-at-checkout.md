@@ -1,0 +1,17 @@
+# Jenkins's plugin for Gitea passed a build at its checkout
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** A pipeline set `currentBuild.result` before `checkout scm`, and a broken change landed before any test had run. A run with failed tests, which the plugin posts as `warning`, failed its change as `unbuildable`. A mock stood in for Jenkins.
+
+**Cause.** The plugin posts the run's present result at each checkout, and the gate took the first `success` as final.
+
+**Fix.** `warning` from a Jenkins run is a failure. A run's first status is never its ending. A `success` that is its second status counts only once it has stood for a minute.
+
+The first plan was to demand a third status, since the plugin's source posts at the start, at the checkout and at the end. But two excerpts of logs show just one `pending` in a sound run, probably because the revision is unknown at the start. Such a Jenkins would then pass nothing.
+
+**What is left.** The minute only narrows the gap. If an early `success` follows a `pending` of its run and the tests take longer, or follows two, the statuses are those of a sound run. The later failure then pauses the gate. The case `a later checkout` is an expected failure.
+
+**Test.** `test_jenkins_passes_by_its_ending_and_not_by_its_checkout`.
+
+**Cost.** A pass of Jenkins on Gitea takes a minute longer.
