@@ -69,7 +69,6 @@ LISTED = {
     ),
     "pool/handover.py": (
         HANDOVER,
-        ("an unclaimed offer is stopped", "while self.inherited and now >= self._lease:", "while False:"),
         ("a successor's builds are spared", "if held.epoch > self._epoch:", "if False:"),
     ),
     "pool/reconciler.py": (
@@ -107,17 +106,9 @@ LISTED = {
             "self._send(cell, name, Stop(build=held.build, gate=held.gate))",
             "pass",
         ),
-        ("an inherited offer has this tree and job", "self.orders.would_start(request, held)", "True"),
-        ("an inherited offer is one offer", "len(runs) == 1 and ", ""),
-        (
-            "an earlier offer's shard joins no new one",
-            "is_new and not self.orders",
-            "False and not self.orders",
-        ),
         ("each offer is a new run", "offer=next(self._offers)", "offer=1"),
-        ("an inherited offer is whole", "sorted(holders) == list(request.shards):", "bool(holders):"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen or", "if False or"),
-        ("a worker that gave notice blames nothing", "if shard in placement.leaving:\n", "if False:\n"),
+        ("a worker that gave notice blames nothing", "if shard not in placement.leaving:", "if True:"),
         ("nor does its abort", "held.error is not None and shard in placement.leaving", "False"),
         ("a leaving worker gets no shard", " or is_leaving or ", " or "),
         ("a stand-in takes one shard", "self.roster.mark(worker, busy=True)", "pass"),

@@ -59,7 +59,7 @@ class Recorder:
         return True
 
     def build_lost(self, build, why, machine):
-        assert build in self.started and build not in self.lost
+        assert build not in self.lost
         self.lost[build] = (why, machine)
 
     def build_aborted(self, build, why, machine):

@@ -35,10 +35,8 @@ class Chaos:
         self.wires.clear()
         self.scheduler = Scheduler(CONFIG, self.epoch, self.heard, self.send)
         self.reconciler = self.scheduler.reconciler
-        self.live -= self.heard.lost.keys()
+        self.live &= self.heard.started.keys() - self.heard.lost.keys()
         self.reconciler.adopt(map(self.heard.record, self.live))
-        for build in self.live - self.heard.started.keys():
-            self.scheduler.dispatch(Dispatch(build, "tree", 2, 1, build), None)
 
     def send(self, cell, name, order):
         if cell in self.wires:

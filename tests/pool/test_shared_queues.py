@@ -1,20 +1,16 @@
 """Shards that take their tests from one queue skip none, however often they are started."""
 
-import pytest
 from yarl import URL
 
 from tests.pool.listener import Recorder
 from tests.pool.rig import until
 from tollgate.local.ports import reserve_url
 
-BY_BUILD = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="see docs/known-issues.md")
 
-
-@pytest.mark.parametrize("name", ["TOLLGATE_RUN", pytest.param("TOLLGATE_BUILD", marks=BY_BUILD)])
-async def test_a_build_that_starts_twice_skips_no_test_of_a_shared_queue(rig, name):
+async def test_a_build_whose_offer_fails_is_lost_and_never_starts_twice(rig):
     """The queue holds one failing test, and a shard takes it by making a folder."""
     test = f"until [ -e {rig.marks}/go ]; do sleep 0.1; done; exit 1"
-    await rig.up(command=f"if mkdir {rig.marks}/taken-${name}; then {test}; fi")
+    await rig.up(command=f"if mkdir {rig.marks}/taken-$TOLLGATE_BUILD; then {test}; fi")
     rig.pause("m0-1")
     rig.dispatch(1)
     await until(lambda: any(rig.marks.glob("taken-*")))
@@ -22,27 +18,41 @@ async def test_a_build_that_starts_twice_skips_no_test_of_a_shared_queue(rig, na
     (rig.marks / "go").touch()
     rig.kill("m0-1")
     rig.start("m0-1")
-    await until(lambda: len(rig.heard.outcomes(1)) == 2)
-    if "failed" not in rig.heard.outcomes(1):
-        pytest.fail("both shards passed")
+    await until(lambda: rig.heard.lost or len(rig.heard.outcomes(1)) == 2)
+    assert (rig.heard.outcomes(1), rig.heard.lost[1][1]) == ([], None)
 
 
-async def test_a_shard_that_its_worker_starts_again_skips_no_test_of_a_shared_queue(rig):
+async def test_a_disturbed_shard_loses_its_build_and_the_next_has_what_it_lacked(rig):
     """The failing test is stopped, because it wants the port that the other shard has."""
     bind = f"import socket; s = socket.create_server(('127.0.0.1', {URL(reserve_url()).port}))"
     hold = "import os; os.system('touch bound; until [ -e go ]; do sleep 0.1; done')"
     await rig.up(
         command=f"""cd {rig.marks}
-        if mkdir taken-$TOLLGATE_RUN; then
+        if mkdir taken-$TOLLGATE_BUILD; then
             until [ -e bound ]; do sleep 0.1; done; python3 -c "{bind}"; exit 1
         fi
         python3 -c "{bind}; {hold}" """
     )
     rig.dispatch(1)
-    await until(lambda: 1 in rig.heard.started)
-    await until(lambda: (rig.marks / "bound").exists())
-    files = (rig.folder / "cell0").rglob
-    await until(lambda: any(each.is_file() and b"starts again" in each.read_bytes() for each in files("*")))
+    await until(lambda: rig.heard.lost)
+    why, machine = rig.heard.lost[1]
+    assert "another job on this machine has port" in why and not (machine or rig.heard.aborted)
+    rig.pool.release(1)
+    (rig.marks / "go").touch()
+    rig.dispatch(2)
+    await until(lambda: len(rig.heard.outcomes(2)) == 2)
+    assert "failed" in rig.heard.outcomes(2)
+
+
+async def test_a_lost_shard_that_runs_again_alone_skips_no_test_of_a_shared_queue(rig):
+    rig.heard.moved = {}
+    test = "echo $TOLLGATE_SHARD >draft; mv draft taker; until [ -e go ]; do sleep 0.1; done; exit 1"
+    command = f"cd {rig.marks}; if mkdir taken-$TOLLGATE_BUILD; then {test}; fi"
+    await rig.up(each=3, command=command, rerun_lost_shards=True)
+    rig.dispatch(1)
+    await until(lambda: rig.heard.outcomes(1) and (rig.marks / "taker").exists())
+    rig.kill(rig.heard.seat(1, int((rig.marks / "taker").read_text())).worker)
+    await until(lambda: rig.heard.moved)
     (rig.marks / "go").touch()
     await until(lambda: len(rig.heard.outcomes(1)) == 2)
     assert "failed" in rig.heard.outcomes(1)

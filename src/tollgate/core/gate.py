@@ -131,6 +131,11 @@ class Gate:
                 ledger.cancel(build, "the leader changed before it started")
             elif broken := state.candidates[build.candidate].broken:
                 ledger.fail(build, broken)
+            elif build.live and build.attempt and not self._config.ci:
+                # Workers begin before their seats are on record, and no build may start twice.
+                ledger.end(
+                    r.BuildEnded(ledger.now, build.id, "lost", note="the leader changed as it started")
+                )
         ledger.cancel_void(look_at_all=True)
         self.planner.ladders.cancel_strays()
         for build in state.live():

@@ -11,6 +11,7 @@ from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.labels import as_abilities
 from tollgate.pool.placement import Request
+from tollgate.pool.precautions import Precautions
 from tollgate.protocol.abilities import Abilities, needs_of
 from tollgate.protocol.messages import Held, Limit, Start
 
@@ -31,8 +32,9 @@ class Orders:
         self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
         self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
+        self.precautions = Precautions()
 
-    def start(self, request: Request, shard: int, offer: int = 0) -> Start:
+    def start(self, request: Request, shard: int, offer: int = 0, *, is_rerun: bool = False) -> Start:
         dispatch, (job, job_shard) = request.dispatch, self._jobs[shard]
         held = Held(
             build=dispatch.build,
@@ -54,6 +56,8 @@ class Orders:
             focus=dispatch.focus if shard in self._focusing else None,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
+            precautions=self.precautions.of(job.name, dispatch.tree),
+            is_rerun=is_rerun,
         )
         return replace(order, tenant=tenant) if (tenant := self._config.tenant) else order
 
@@ -72,14 +76,8 @@ class Orders:
         blank = Request(Dispatch(0, "", self._config.shards, attempt=1, priority=0), ticket)
         return Abilities().union(*(needs_of(self.start(blank, shard)) for shard in blank.shards))
 
-    def would_start(self, request: Request, held: Held) -> bool:
-        """Whether a shard that some leader started is one that this leader would start for the request."""
-        dispatch = request.dispatch
-        return (held.build, held.tree, held.job_digest) == (dispatch.build, dispatch.tree, self._job_digest)
-
-    def is_of_offer(self, held: Held, offer: int) -> bool:
-        """Workers of 0.4.0 report no number."""
-        return held.epoch == self._epoch and held.offer in (0, offer)
+    def note_lack(self, held: Held, now: float) -> None:
+        self.precautions.learn(self._jobs[held.shard][0].name, held.tree, held.lacked, now)
 
     def new_limit(self, held: Held) -> Limit | None:
         """The order that a running shard needs, if its limit is out of date."""

@@ -26,7 +26,7 @@ class Request:
 
 
 class Stage(Enum):
-    # Some workers have yet to accept. If one fails, the build only goes back to the queue.
+    # Some workers have yet to accept. If one fails, the build is lost.
     OFFERED = auto()
     # The core knows its seats. If a worker fails, its shard is moved or the build is lost.
     STARTED = auto()
@@ -45,8 +45,6 @@ class Placement:
     tree: str | None = None
     # See `Held.offer`.
     offer: int = 0
-    # Its workers hold an earlier leader's offer.
-    is_inherited: bool = False
     # Shards by number: those whose result was passed on, and those not yet seen on their worker.
     ended: set[int] = field(default_factory=set)
     unseen: set[int] = field(default_factory=set)
@@ -56,6 +54,10 @@ class Placement:
     preparing: set[int] = field(default_factory=set)
     # The shards whose workers have said that they are leaving.
     leaving: set[int] = field(default_factory=set)
+    # Its own job could have told one of those workers to leave.
+    may_have_given_notice: bool = False
+    # By shard and worker: the `Report.boot` of the process that it was offered to.
+    ordered: dict[tuple[int, str], str] = field(default_factory=dict)
     # By shard: how many of its symptoms were passed on.
     symptoms: dict[int, int] = field(default_factory=dict)
     # The machines on which a shard has been silent for unusually long.

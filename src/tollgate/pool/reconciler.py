@@ -25,22 +25,17 @@ from tollgate.protocol.messages import Ending, Held, Order, Report, Stop
 # As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5
 RETURN_SHARE = 0.25
+# Of the notices that a job could have given: how many each tree is excused, and how many are remembered.
+EXCUSED_NOTICES, REMEMBERED_NOTICES = 2, 10_000
 
 # Takes a cell, one of its workers, and the order for that worker.
 Send = Callable[[str, str, Order], None]
 
 
 class WorkerReconciler:
-    def __init__(
-        self,
-        config: Config,
-        epoch: int,
-        listener: PoolListener,
-        send: Send,
-        requeue: Callable[[Request], None],
-    ) -> None:
+    def __init__(self, config: Config, epoch: int, listener: PoolListener, send: Send) -> None:
         self._lease = config.cluster.worker_lease_seconds
-        self._listener, self._send, self._requeue = listener, send, requeue
+        self._listener, self._send = listener, send
         self.orders = Orders(config, epoch, listener.hang_limit)
         self.roster = Roster(config.shards, self.orders.common_needs, config.jobs)
         self.placements = Placements()
@@ -51,6 +46,7 @@ class WorkerReconciler:
         self._offers = count(1)
         self._to_compare: deque[str] = deque()
         self._results: list[Assignment] = []
+        self._excused: deque[str | None] = deque(maxlen=REMEMBERED_NOTICES)
         # Deadlines. An absent worker's comes with whether its machine is to blame.
         self._unseen_until: dict[Placement, float] = {}
         self._absent_until: dict[str, tuple[float, bool]] = {}
@@ -66,11 +62,9 @@ class WorkerReconciler:
                 self._seat(
                     Placement(build.id, Stage.STARTED, seats, ended=ended, preparing=preparing), self._lease
                 )
-            else:
-                self.handover.inherited[build.id] = set()
         self._settle()
 
-    def offer(self, request: Request, workers: list[Worker], *, is_inherited: bool = False) -> None:
+    def offer(self, request: Request, workers: list[Worker]) -> None:
         """`workers` has one for each shard in turn."""
         dispatch, machines = request.dispatch, [worker.machine for worker in workers]
         seats = {
@@ -78,7 +72,6 @@ class WorkerReconciler:
             for shard, worker in zip(request.shards, workers, strict=True)
         }
         placement = Placement(dispatch.build, Stage.OFFERED, seats, request, offer=next(self._offers))
-        placement.is_inherited = is_inherited
         self.placements.set_tree(placement, dispatch.tree)
         for worker in workers:
             worker.bay.rack.mark_used(worker.bay)
@@ -86,28 +79,10 @@ class WorkerReconciler:
         self._seat(placement, self._lease * ACCEPT_SHARE)
         self._settle()
 
-    def take_over(self, request: Request) -> bool:
-        """Makes the last leader's offer its own if every shard is still held, and else stops what is left."""
-        names = sorted(self.handover.inherited.pop(request.dispatch.build))
-        idle = (self.roster.workers.get(name) for name in names if name not in self.placements.by_worker)
-        holders = {
-            held.shard: worker
-            for worker in idle
-            if worker
-            and worker.cell
-            and (held := worker.report.held)
-            and self.orders.would_start(request, held)
-        }
-        runs = {held.run for worker in holders.values() if (held := worker.report.held)}
-        if is_whole := len(runs) == 1 and sorted(holders) == list(request.shards):
-            self.offer(request, [holders[shard] for shard in request.shards], is_inherited=True)
-        self._settle(names)
-        return is_whole
-
     def release(self, build: int) -> None:
         if placement := self.placements.by_build.get(build):
             self._unseat(placement)
-        self._settle(sorted(self.handover.inherited.pop(build, ())))
+        self._settle()
 
     @property
     def has_results(self) -> bool:
@@ -153,6 +128,7 @@ class WorkerReconciler:
         self._now = now = self._now + seconds
         self.roster.tick(now)
         self._health.tick(now)
+        self.orders.precautions.forget_old(now)
         for name, (deadline, blame) in list(self._absent_until.items()):
             if deadline <= now:
                 self._give_up_on(absent := self.roster.workers[name], blame, blind)
@@ -180,6 +156,7 @@ class WorkerReconciler:
         wanted, is_leaving = self.placements.by_worker.get(name), worker.report.leaving
         if wanted and is_leaving:
             wanted[0].leaving.add(wanted[1])
+            wanted[0].may_have_given_notice |= worker.report.may_be_jobs_doing
         if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
             if order := self.orders.new_limit(held):
                 self._send(cell, name, order)
@@ -203,15 +180,16 @@ class WorkerReconciler:
             # Not at once: the report may be an old one, from a cell that was paused.
             soon = self._now + self._lease * RETURN_SHARE
             self._unseen_until[placement] = min(self._unseen_until[placement], soon)
+        elif placement.ordered.setdefault((shard, worker.name), worker.report.boot) != worker.report.boot:
+            self._worker_lost(placement, shard, "started anew")
         elif placement.request and worker.report.held is None:
             worker.awaited = True
-            self._send(cell, worker.name, self.orders.start(placement.request, shard, placement.offer))
+            order = self.orders.start(
+                placement.request, shard, placement.offer, is_rerun=shard in placement.moved
+            )
+            self._send(cell, worker.name, order)
 
     def _follow(self, placement: Placement, held: Held) -> None:
-        is_new = placement.stage is Stage.OFFERED and not placement.is_inherited
-        if is_new and not self.orders.is_of_offer(held, placement.offer):
-            self._lose(placement, "a worker obeyed an earlier offer")
-            return
         if placement.tree is None:
             self.placements.set_tree(placement, held.tree)
         if held.shard in placement.unseen:
@@ -251,6 +229,9 @@ class WorkerReconciler:
             self._listener.symptom_seen(placement.build, symptom)
         if held.error is not None and shard in placement.leaving:
             self._worker_lost(placement, shard, held.error)
+        elif held.lacked:
+            self.orders.note_lack(held, self._now)
+            self._lose(placement, f"worker {seat.worker}: {held.error}")
         elif held.error is not None:
             self._shard_broke(placement, seat, held.error, held)
         elif held.ending:
@@ -325,11 +306,22 @@ class WorkerReconciler:
     def _worker_lost(self, placement: Placement, shard: int, how: str) -> None:
         """After notice, that counts against neither the tree nor the machine."""
         seat = placement.seats[shard]
-        if shard in placement.leaving:
-            self._lose_shard(placement, shard, f"worker {seat.worker} was shut down", died=False)
-        else:
+        if shard not in placement.leaving:
             never_had_it = shard in placement.moved and shard in placement.unseen
             self._lose_shard(placement, shard, f"worker {seat.worker} {how}", died=not never_had_it)
+        elif self._excuse_notice(placement):
+            self._lose_shard(placement, shard, f"worker {seat.worker} was shut down", died=False)
+        else:
+            self._mark_lost(placement)
+            why = f"worker {seat.worker} was shut down, perhaps by the job"
+            self._listener.build_lost(placement.build, why, seat.machine)
+
+    def _excuse_notice(self, placement: Placement) -> bool:
+        """A job that stops its own worker looks like a shutdown, so a tree has only a few such excuses."""
+        if not placement.may_have_given_notice or placement.stage is Stage.OFFERED:
+            return True
+        self._excused.append(placement.tree)
+        return self._excused.count(placement.tree) <= EXCUSED_NOTICES
 
     def _lose_shard(self, placement: Placement, shard: int, why: str, *, died: bool) -> None:
         machine = placement.seats[shard].machine
@@ -382,11 +374,9 @@ class WorkerReconciler:
         self._unseen_until.pop(placement, None)
 
     def _lose(self, placement: Placement, why: str, machine: str | None = None) -> None:
-        """`machine` is given if its worker died. An offer is not lost, but goes back to the queue."""
-        if placement.request and placement.stage is Stage.OFFERED:
-            self._unseat(placement)
-            self._requeue(placement.request)
-            return
+        """`machine` is given if its worker died. An offer is never made twice: some shard may have begun."""
+        # A worker that failed to accept a build may have died long before.
+        machine = machine if placement.stage is Stage.STARTED else None
         self._mark_lost(placement)
         if machine:
             self._health.failed(placement.build, machine, "machine", why, died=True)

@@ -21,7 +21,7 @@ Line = list[tuple[int, int]]
 
 class Scheduler:
     def __init__(self, config: Config, epoch: int, listener: PoolListener, send: Send) -> None:
-        self.reconciler = WorkerReconciler(config, epoch, listener, send, requeue=self._enqueue)
+        self.reconciler = WorkerReconciler(config, epoch, listener, send)
         self.roster = self.reconciler.roster
         self.fairness = Fairness(config, epoch, self.roster) if config.tenant else None
         self._queued: dict[int, Request] = {}
@@ -67,9 +67,6 @@ class Scheduler:
                 fairness.ends_wait()
             return False
         reconciler = self.reconciler
-        for build in reconciler.handover.inherited.keys() & self._queued.keys():
-            if not reconciler.take_over(request := self._queued.pop(build)):
-                self._queued[build] = request
         lines, served = dict(self._lines), 0
         passed_over: list[Request] = []
         withheld = frozenset[Worker]()

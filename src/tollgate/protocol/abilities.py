@@ -27,8 +27,8 @@ _BASIC = {
     "ticket.checkout.": "lfs submodules history local_folders",
 }
 BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in names.split())
-# Fields that only save time. A worker that ignores them still gives a right result.
-OPTIONAL = {"ticket.checkout.shared", "focus"}
+# A worker that ignores these fields gives the results that its own release would.
+OPTIONAL = {"focus", "precautions", "is_rerun"}
 TRUE_BASE, OFFER = "ticket.true_base", "held.offer"
 _START = inspect.type_info(Start)
 _TELLING: dict[tuple[type, str], list[tuple[str, inspect.Field]]] = {}

@@ -35,6 +35,8 @@ LOG_CHUNK_BYTES = 256 * 1024
 PREPARING_SECONDS = 1.0
 # Stands in the place of a label.
 ANY_WORKER = ""
+# The precaution for a job that failed while its machine was short of disk or memory: it runs alone.
+ALL_THE_ROOM = "room"
 
 
 class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, gc=False):
@@ -67,7 +69,7 @@ class Held(Message, frozen=True, kw_only=True):
     job_digest: str
     # Of the leader that ordered it.
     epoch: int
-    # Which of that leader's offers it is part of. A build is offered again if a worker fails to accept it.
+    # Which of that leader's offers it is part of. A leader of 0.5.0 may offer a build twice.
     offer: int = 0
     limit: HangLimit | None = None
     # It has waited over `PREPARING_SECONDS` for its checkout or its turn, and its job has yet to begin.
@@ -81,6 +83,8 @@ class Held(Message, frozen=True, kw_only=True):
     aborted: bool = False
     # The cell, the leader or a server behind them is the cause of `error`.
     server_at_fault: bool = False
+    # If nobody is the cause of `error`: what the job lacked, for a later `Start.precautions`.
+    lacked: tuple[str, ...] = ()
     gate: Name = DEFAULT_GATE
 
     @property
@@ -103,6 +107,8 @@ class Report(Message, frozen=True, kw_only=True):
     held: Held | None = None
     # It has been told to stop. It takes no new shard, and its going says nothing of the one that it holds.
     leaving: bool = False
+    # Its own job could have told it so.
+    may_be_jobs_doing: bool = False
     # See `abilities.py`.
     abilities: frozenset[str] = frozenset()
     labels: tuple[Name, ...] = ()
@@ -133,6 +139,10 @@ class Start(Message, frozen=True, kw_only=True):
     # A worker that does not know this field confirms no test, like a job that ignores it.
     focus: Focus | None = None
     tenant: Tenant = Tenant()
+    # What earlier builds lacked. None: the leader remembers none, so a disturbed job starts again in place.
+    precautions: tuple[str, ...] | None = None
+    # Another worker has started this shard before.
+    is_rerun: bool = False
 
 
 class Stop(Message, frozen=True, kw_only=True):

@@ -15,6 +15,7 @@ from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.quarters import Quarters
 from tollgate.worker.run_log import RunLog
+from tollgate.worker.runner import Disturbed
 from tollgate.worker.shard import Host, Shard
 
 log = structlog.get_logger()
@@ -90,6 +91,7 @@ class Node:
             serial=self._serial,
             held=self._held,
             leaving=self._leaving.is_set(),
+            may_be_jobs_doing=self._leaving.is_set() and self._host.sandbox.lets_jobs_signal_worker,
             abilities=abilities.OWN,
             labels=self._labels,
         )
@@ -158,6 +160,9 @@ class Node:
             await self._quarters.make_room()
             self._amend(ending=await self._run(shard))
             self._rest_seconds = FIRST_REST_SECONDS
+            await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
+        except Disturbed as error:
+            self._amend(error=str(error)[:ERROR_CHARACTERS], lacked=error.lacked)
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
         except (TreeFault, MachineFault, ServerFault) as fault:
             log.warning("can't run a shard", worker=self._name, build=build, error=describe(fault))

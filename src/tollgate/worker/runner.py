@@ -37,9 +37,11 @@ class Assignment(Struct, frozen=True, kw_only=True):
     # A job outlives a frozen worker by no more than this.
     lease_seconds: float = 10.0
     machine: str = ""
-    # Shared by the shards that were started together. A build may be started more than once.
+    # Like `build`, but no other gate or installation has the same.
     run: str = ""
     focus: Focus | None = None
+    # What `Disturbed.lacked` has named in earlier builds.
+    precautions: tuple[str, ...] = ()
 
 
 class Verdict(Struct, frozen=True):
@@ -51,7 +53,15 @@ class Verdict(Struct, frozen=True):
 
 
 class Disturbed(Exception):
-    """Another job, or its cached result, got in the way. It is prepared and run again, in its `turn`."""
+    """Another job, or its cached result, got in the way.
+
+    The build is lost, and later ones have what it `lacked`. If that is nothing, the job is prepared and run
+    again, in its `turn` and under new ids.
+    """
+
+    def __init__(self, why: str, *lacked: str) -> None:
+        super().__init__(why)
+        self.lacked = lacked
 
 
 class Runner(ABC):

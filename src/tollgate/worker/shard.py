@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -40,6 +41,8 @@ UPLOAD_SECONDS = 30.0
 # A timer may fire this much early.
 CLOCK_SLACK_SECONDS = 0.01
 MOST_RUNS = 5
+# Beyond any build's id, and exact in JavaScript.
+SPARE_IDS = range(2**48, 2**53)
 # From this build of a tree on, the wait for its content has a limit of its own. A slow server would otherwise
 # lose every build, and never be slow enough for the leader to blame it.
 WAITING_ATTEMPTS, LONGEST_WAIT_SECONDS = 3, 3600.0
@@ -209,7 +212,10 @@ class Shard:
             lease_seconds=self._tether.lease_seconds,
             machine=host.machine,
             focus=order.focus,
+            precautions=order.precautions or (),
         )
+        if order.is_rerun:
+            assignment = _under_new_ids(assignment)
         return runner_named(order.job.runner)(assignment, self._workspace, host.sandbox)
 
     async def _prepare_or_blame(self, runner: Runner) -> None:
@@ -308,8 +314,7 @@ class Shard:
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 
     async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
-        first = runner.assignment
-        for runs in range(1, MOST_RUNS + 1):
+        for _ in range(MOST_RUNS):
             try:
                 async with contextlib.AsyncExitStack() as turn:
                     await self._wait_for_turn(runner, turn)
@@ -318,9 +323,11 @@ class Shard:
                     self.watchdog.begin()
                     return await self._run_job(runner)
             except Disturbed as error:
+                if error.lacked and self._order.precautions is not None:
+                    self.log.write(f"\n[tollgate: {error}, so it starts again in a new build]\n".encode())
+                    raise
                 self.log.write(f"\n[tollgate: {error}, so this one waits and starts again]\n".encode())
-            # The tests that it took from a shared queue are gone, so it needs a queue of its own.
-            runner.assignment = replace(first, run=f"{first.run}-{first.shard}-{runs}")
+            runner.assignment = _under_new_ids(runner.assignment)
             await self._prepare(runner)
         raise MachineFault(f"other jobs on this machine disturbed the job {MOST_RUNS} times")
 
@@ -370,3 +377,9 @@ class Shard:
         if verdict.passed:
             return "passed", verdict, round(watchdog.longest_silence, 3)
         return "failed", verdict, None
+
+
+def _under_new_ids(first: Assignment) -> Assignment:
+    """The tests that the first start took from a shared queue are gone, so it needs a queue of its own."""
+    build = secrets.choice(SPARE_IDS)
+    return replace(first, build=build, run=f"{first.run}-{build:x}")

@@ -96,6 +96,7 @@ class Sandbox:
 
     def __init__(self, isolation: Isolation, dir: Path, tokens_dir: Path) -> None:
         self.user = isolation.user
+        self.lets_jobs_signal_worker = not (isolation.enabled or isolation.user)
         self._isolation = isolation
         self._dir = dir = dir.resolve()
         self._hidden = {dir, tokens_dir, tokens_dir.parent / CONFIG_FILE, *isolation.hide}

@@ -13,6 +13,7 @@ from pathlib import Path
 import psutil
 
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
+from tollgate.protocol.messages import ALL_THE_ROOM
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
@@ -60,10 +61,8 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # What its next run needs to itself, as `Claims` names it.
-        self._needs: list[int] = []
-        self._other_accounts = False
-        self._replayed: set[str] = set()
+        # Each is a number that the reaper has named, a tool that replays, or `ALL_THE_ROOM`.
+        self._precautions = set(assignment.precautions)
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -71,6 +70,18 @@ class ShellRunner(Runner):
     @property
     def _checkout(self) -> Path:
         return self.workspace.checkout
+
+    @property
+    def _needs(self) -> list[int]:
+        """What it must have to itself, as `Claims` names it."""
+        needs = [int(each) for each in self._precautions if each.isdecimal()]
+        needs += [MACHINE] * (ALL_THE_ROOM in self._precautions)
+        is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs, default=0) < EVERY_ADDRESS
+        return needs if is_narrow else [max(*needs, EVERY_ADDRESS)]
+
+    def _disturbed(self, why: str, *lacked: str) -> Disturbed:
+        self._precautions.update(lacked)
+        return Disturbed(why, *lacked)
 
     @property
     def _running_flag(self) -> Path:
@@ -119,16 +130,17 @@ class ShellRunner(Runner):
             if not verdict.passed and (disk := await room.other_full_disk()):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
             if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
-                self._needs = [MACHINE]
                 if room.ran_out:
                     await self.workspace.give_up_all_room()
-                raise Disturbed("the job failed, and others may have left it too little room on the disk")
+                raise self._disturbed(
+                    "the job failed, and others may have left it too little room on the disk", ALL_THE_ROOM
+                )
             if not verdict.passed and _memory_kills() > memory_kills and MACHINE not in self._needs:
-                self._needs = [MACHINE]
-                raise Disturbed("the job failed, and the machine ran out of memory meanwhile")
-            if verdict.passed and replays.tools - self._replayed:
-                self._replayed |= replays.tools
-                raise Disturbed("a build of main must not replay cached results")
+                raise self._disturbed(
+                    "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
+                )
+            if verdict.passed and replays.tools - self._precautions:
+                raise self._disturbed("a build of main must not replay cached results", *replays.tools)
             if verdict.passed and replays.tools:
                 if self._is_short:
                     # It may hold a change, which is not at fault. So it passes, and confirms no test.
@@ -178,7 +190,9 @@ class ShellRunner(Runner):
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
-        async with self.sandbox.launch(self._checkout, shared, other_accounts=self._other_accounts) as launch:
+        async with self.sandbox.launch(
+            self._checkout, shared, other_accounts=str(OTHER_ACCOUNTS) in self._precautions
+        ) as launch:
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -193,7 +207,8 @@ class ShellRunner(Runner):
         if self._kind == "main":
             command, is_short = self.assignment.job.command, self._is_short
             first = (
-                await asyncio.to_thread(switches, files, command, self._replayed, is_short=is_short) + first
+                await asyncio.to_thread(switches, files, command, self._precautions, is_short=is_short)
+                + first
             )
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
@@ -223,14 +238,12 @@ class ShellRunner(Runner):
         ending, (name, _, doubt) = ending[:1], ending[1:].decode().partition(" ")
         has_ended = ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set()
         passed = ending == reaper.PASSED and not watch.failed
-        if ending == reaper.TAKEN and int(name) == OTHER_ACCOUNTS:
-            self._other_accounts = True
-            raise Disturbed(doubt)
         if ending == reaper.TAKEN or (doubt and has_ended and not passed):
-            needs = [*self._needs, int(name)]
-            is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs) < EVERY_ADDRESS
-            self._needs = needs if is_narrow else [max(*needs, EVERY_ADDRESS)]
-            raise Disturbed(doubt)
+            # Each loss must add a precaution, or there would be no end to them.
+            for lacked in (name, str(MACHINE)):
+                if lacked not in self._precautions:
+                    raise self._disturbed(doubt, lacked)
+            raise MachineFault(doubt)
         if has_ended:
             return passed
         fault, why = CUT_SHORT[ending]
