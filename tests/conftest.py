@@ -1,4 +1,5 @@
 import atexit
+import contextlib
 import itertools
 import os
 import shutil
@@ -74,6 +75,24 @@ def pytest_collection_modifyitems(config, items):
 def shares_a_fixture(item):
     """Such neighbours stay together, or each would start a gate of its own."""
     return any(found[-1].scope == "module" for found in item._fixtureinfo.name2fixturedefs.values())
+
+
+@pytest.fixture(autouse=True, scope="session")
+def own_temporary_folder(tmp_path_factory):
+    """Jobs take turns through a file there. One that runs alone would wait for those of other runners."""
+    tmp_path_factory.getbasetemp()
+    with (
+        tempfile.TemporaryDirectory(prefix="t", ignore_cleanup_errors=True) as folder,
+        pytest.MonkeyPatch.context() as patch,
+    ):
+        Path(folder).chmod(0o1777)
+        # For the gates that tests start. Another account can't link it.
+        with contextlib.suppress(OSError):
+            PORT_CURSOR.touch(0o600)
+            Path(folder, PORT_CURSOR.name).hardlink_to(PORT_CURSOR)
+        patch.setenv("TMPDIR", folder)
+        patch.setattr(tempfile, "tempdir", folder)
+        yield
 
 
 @pytest.fixture(autouse=True)

@@ -38,7 +38,7 @@ report() {
     read -r uptime _ </proc/uptime
     { [ "$1" = started ] || printf %s "$changed"; } |
         curl --silent --fail --noproxy '*' --max-time 3 --output /dev/null "$RECORDER" --data-urlencode shown@- --data \
-        "build=$TOLLGATE_BUILD&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree&$facts\
+        "build=$((TOLLGATE_BUILD % 1000000000000))&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree&$facts\
 &run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$machine&cause=$cause&reached=$reached\
 &build_kind=$TOLLGATE_KIND&test=$test"
 }

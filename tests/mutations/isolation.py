@@ -31,8 +31,8 @@ LISTED = {
         ("also in a cache that the job chooses", "GOFLAGS=-count=1 %s", "GOFLAGS=%s"),
         ("or that its scripts choose", "_MOVES_GO.search(said) or ", ""),
         ("and so do Gradle's", "_MOVES_GRADLE.search(said) or ", ""),
-        ("a replay by Go is noticed", 'self.tools.add("go")', "pass"),
-        ("and one by Gradle", 'self.tools.add("gradle")', "pass"),
+        ("a replay by Go is noticed", "self.tools.add(GO)", "pass"),
+        ("and one by Gradle", "self.tools.add(GRADLE)", "pass"),
         ("only a job's own settings are edited", " and launch.is_own(settings):", ":"),
     ),
     "worker/shard.py": (
@@ -110,7 +110,7 @@ LISTED = {
     ),
     "worker/shell/room.py": (
         ("tests/worker/test_leftovers.py",),
-        ("a disk that was short is watched", "if self._used_up:", "if False:"),
+        ("a disk that was short is watched", "return self._used_up", "return None"),
     ),
     "worker/checkout/contents.py": (
         ("tests/worker/test_sources.py",),
@@ -132,11 +132,9 @@ LISTED = {
         (LARGE_TREES,),
         ("nor does a tight leader or cell", " and not is_nearly_full(folder) else", " else"),
     ),
-    "worker/sandbox/own_locks.py": (
+    "worker/sandbox/home_watch.py": (
         (NEIGHBOURS,),
-        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(path)", "False"),
-        ("so is a lock that is given back", "if is_small and self._made[own].was_held:", "if False:"),
-        ("and a token that is put back", "if deleted.was_held and _is_token(own):", "if False:"),
+        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(own)", "False"),
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),
@@ -144,8 +142,8 @@ LISTED = {
         ("a lock in the home needs the machine", "if not self._is_alone:", "if False:"),
         (
             "the home is looked at for locks",
-            "self._need_machine_for(self._locks.look())",
-            "self._locks.look()",
+            "self._need_machine_for(self._home.look())",
+            "self._home.look()",
         ),
         ("a call that was cut short is noticed", "return self._missed_a_call", "return False"),
         ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
@@ -172,7 +170,7 @@ LISTED = {
     ),
     "worker/shell/reaper.py": (
         (SANDBOX,),
-        ("a failed sandbox is no verdict", " and not line.recv(1):", " and False:"),
+        ("a failed sandbox is no verdict", "return NOT_STARTED", "return FAILED"),
     ),
     "local/git_server.py": (
         (CLUSTER,),

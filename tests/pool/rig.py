@@ -25,12 +25,13 @@ from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import Pool
 from tollgate.runtime.net import client_session, serve
 from tollgate.runtime.tokens import Tokens
+from tollgate.worker.shard import BEYOND_ANY_BUILD
 
 LEASE = 5.0
 # Waits for `Rig.end`, in a child of the shell, and notes that child's pid.
 HELD_JOB = f"""
 echo "build $TOLLGATE_BUILD shard $TOLLGATE_SHARD"
-at={{marks}}/$TOLLGATE_BUILD.$TOLLGATE_SHARD
+at={{marks}}/$((TOLLGATE_BUILD % {BEYOND_ANY_BUILD})).$TOLLGATE_SHARD
 sh -c '{NAME_SELF} >> "$0.pids"; until [ -s "$0.status" ]; do sleep 0.1; done' "$at"
 echo "the end"
 exit $(cat "$at.status")

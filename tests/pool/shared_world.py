@@ -43,6 +43,7 @@ class Leader(Recorder):
         super().__init__()
         self.world, self.config, self.epoch = world, config, 0
         self.live, self.given_up, self._ids = [], [], itertools.count(1)
+        self._priorities = {}
         self.lead()
 
     def lead(self):
@@ -71,8 +72,20 @@ class Leader(Recorder):
     def want(self, count):
         for build in itertools.islice(self._ids, count):
             self.live.append(build)
-            order = Dispatch(build, f"tree {build}", self.config.shards, attempt=1, priority=build)
-            self.pool.dispatch(order, Ticket("", "", "", 0, ""))
+            self._dispatch(build, priority=build)
+
+    def _dispatch(self, build, priority):
+        self._priorities[build] = priority
+        order = Dispatch(build, f"tree {priority}", self.config.shards, attempt=1, priority=priority)
+        self.pool.dispatch(order, Ticket("", "", "", 0, ""))
+
+    def replace_failed_offers(self):
+        """As the core does."""
+        for build in sorted(self.lost.keys() - self.started.keys()):
+            del self.lost[build]
+            self.pool.release(build)
+            self.live[self.live.index(build)] = another = next(self._ids)
+            self._dispatch(another, self._priorities[build])
 
     def finish(self, *builds):
         for build in builds:
@@ -156,9 +169,13 @@ class SharedWorld:
     def settle(self):
         """Links take random turns, so leaders act on old news."""
         for _ in range(100_000):
+            for leader in (each for each in self.leaders if each.pool):
+                leader.replace_failed_offers()
             for pool in (each.pool for each in self.leaders if each.pool and each.pool._woken.is_set()):
                 pool._woken.clear()
                 pool._work_once()
+            if any(each.pool and each.lost.keys() - each.started.keys() for each in self.leaders):
+                continue
             if not (busy := [link for link in self.links if link.waiting]):
                 return
             link = self._chance.choice(busy)

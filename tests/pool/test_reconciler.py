@@ -86,14 +86,16 @@ def test_a_leaving_worker_may_finish_its_shard_and_gets_no_other():
     assert list(world.heard.started) == [1, 2] and world.worker(2) != name
 
 
-def test_an_offer_that_meets_a_leaving_worker_goes_to_another():
+def test_an_offer_that_meets_a_leaving_worker_is_lost_and_the_next_goes_to_another():
     world = World(machines=1, each=2, shards=1)
     world.dispatch(1, settle=False)
     world.scheduler.place()
     _, name, _ = world.orders.pop()
     world.report(name, leaving=True)
     world.settle()
-    assert world.worker(1) != name and not world.heard.lost
+    world.release(1)
+    world.dispatch(2)
+    assert world.worker(2) != name and world.heard.lost[1][1] is None
 
 
 def test_a_late_result_of_a_lost_build_is_not_passed_on():
@@ -152,14 +154,16 @@ def test_a_namesake_waits_while_a_busy_worker_looks_for_another_cell(comes_back,
     )
 
 
-def test_an_offer_that_is_not_accepted_goes_to_other_workers_and_loses_nothing():
+def test_an_offer_that_is_not_accepted_blames_no_machine_and_the_next_goes_to_other_workers():
     world = World(machines=2, each=2)
     world.deaf.add("m0-0")
     world.dispatch(1)
     assert not world.heard.started
     world.wait(LEASE)
-    assert world.heard.machines(1) == {"m1"}
-    assert not world.heard.lost
+    world.release(1)
+    world.dispatch(2)
+    assert world.heard.machines(2) == {"m1"}
+    assert world.heard.lost[1][1] is None
 
 
 def test_a_start_that_arrives_after_the_release_is_stopped():
@@ -292,12 +296,11 @@ def test_workers_that_restart_lose_their_build_once_and_not_after_their_result()
     assert list(world.heard.lost) == [1]
 
 
-def test_a_build_that_is_offered_again_is_another_run():
+def test_a_build_is_never_offered_again():
     world = World()
     world.dispatch(1, settle=False)
     world.scheduler.place()
     world.deaf.add(world.orders[0][1])
     world.settle()
     world.wait(LEASE)
-    first, *again = (start.held.run for start in world.starts)
-    assert 1 in world.heard.started and len(set(again)) == 1 and first not in again
+    assert (len(world.starts), list(world.heard.lost)) == (1, [1])

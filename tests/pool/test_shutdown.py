@@ -61,7 +61,6 @@ async def test_a_job_that_is_signalled_on_a_machine_that_stays_has_failed(rig):
     assert await outcome(rig) == ["failed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a signal's receiver is told of it")
 async def test_a_job_that_alone_is_signalled_and_exits_with_0_has_not_passed(rig):
     await run_one(rig, TRAPS["exits with 0"])
     (test,) = map(psutil.Process, rig.pids(1))

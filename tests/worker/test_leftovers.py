@@ -299,10 +299,25 @@ async def test_a_temporary_folder_that_was_short_before_a_job_fails_no_change(
             await Machine(machine.network, tmp_path / "other").run(f"DISK={disk}; {command}")
 
 
+@needs_root
+@pytest.mark.parametrize(("left", "excused"), [(512, room.DOUBTFUL_ATTEMPTS), (0, PATIENT_ATTEMPTS - 1)])
+async def test_a_disk_that_the_job_does_not_use_excuses_only_so_many_failures(
+    machine, tmp_path, monkeypatch, left, excused
+):
+    command = "echo handled: No space left on device; false"
+    with small_disk(tmp_path / "keys") as disk:
+        shell(f"fallocate -l {8192 - left - 32}k old", disk)
+        # Other tests have full disks too.
+        monkeypatch.setattr(room, "_short_disks", lambda _: [disk])
+        with pytest.raises(DiskFull, match="keys is full"):
+            await machine.run(command, attempt=excused)
+        assert (await machine.run(command, attempt=excused + 1))[0] == Verdict(False)
+
+
 async def test_a_tests_name_is_no_complaint_about_a_disk(tmp_path, monkeypatch):
-    monkeypatch.setattr(room, "_full_disk", lambda _: "/unrelated")
+    monkeypatch.setattr(room, "_short_disks", lambda _: [tmp_path])
     (watch := room.RoomWatch(tmp_path, tmp_path, tmp_path)).printed(b"test_enospc[disk full] PASSED")
-    assert not await watch.other_full_disk()
+    assert not await watch.other_full_disk(1)
 
 
 async def test_the_words_alone_do_not_have_a_job_run_again(tmp_path, monkeypatch):

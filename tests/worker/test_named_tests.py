@@ -108,21 +108,35 @@ async def test_go_runs_only_those_tests(tmp_path, home, compiled, options):  # n
 
     assert await verdict("TestGood", "TestSkipped", "TestNew") == Verdict(True, None, ("TestGood",))
     assert await verdict("TestBad", "TestGood", kind="scout") == Verdict(False, "TestBad", ("TestGood",))
-    assert await verdict("m/a") == Verdict(True, None, ("m/a",))
+    assert await verdict("m/a") == Verdict(False, "TestBad")
 
 
-@pytest.mark.parametrize("kind", ["scout", "main"])
-async def test_turborepo_keeps_no_short_pass_for_a_whole_run_to_replay(tmp_path, home, compiled, kind):  # noqa: F811
+@pytest.mark.parametrize(("kind", "option"), [("scout", ""), ("main", ""), ("scout", "--cache=local:rw")])
+async def test_turborepo_keeps_no_short_pass_for_a_whole_run_to_replay(
+    tmp_path,
+    home,  # noqa: F811
+    compiled,  # noqa: F811
+    kind,
+    option,
+):
     shutil.which("turbo") or pytest.skip("turbo is not on PATH")
     shutil.copytree(compiled, home / ".cache/go-build")
     files = {name: json.dumps(content) for name, content in TURBO.items()}
     files |= {"a/go.mod": "module a\ngo 1.19\n", "a/a_test.go": GO}
     quiet = "DO_NOT_TRACK=1 TURBO_NO_UPDATE_NOTIFIER=1 npm_config_update_notifier=false"
-    command = f"rm -rf a/.turbo; {quiet} turbo run test --env-mode=loose"
+    command = f"rm -rf a/.turbo; {quiet} turbo run test --env-mode=loose {option}"
     verdict, output = await ask(tmp_path, command, "TestGood", files=files, kind=kind, test_output="go")
     assert verdict.passed, output
     verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
     assert not verdict.passed and "TestBad" in output
+
+
+async def test_a_whole_run_that_replays_a_short_one_has_not_passed(tmp_path):
+    kept, tests = "$OUTSIDE/kept", f"{PYTEST} -k 'good or bad' >out"
+    command = f"test $TOLLGATE_KIND != main && cat {kept} || {{ {tests} && tee {kept} <out; }}"
+    assert (await ask_pytest(tmp_path, command, "t.py::test_good"))[0].passed
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
+    assert not verdict.passed and "replayed the result of a short run" in output
 
 
 async def test_a_short_run_tells_a_job_to_turn_its_own_caches_off(tmp_path):

@@ -21,10 +21,11 @@ from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.base.errors import TollgateError
 from tollgate.local.ports import reserve_ports
 from tollgate.worker.runner import Disturbed, Verdict
+from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import MACHINE, Claims
-from tollgate.worker.sandbox.own_locks import OwnLocks
 from tollgate.worker.sandbox.ports import AddressWatch
 from tollgate.worker.sandbox.sandbox import Isolation, claims_file
+from tollgate.worker.sandbox.tracer import Tracer
 
 # How a server is made, and how a client calls it.
 ADDRESSES = {
@@ -114,7 +115,7 @@ def test_a_call_is_looked_at_again_unless_the_jobs_own_server_took_it(port, has_
     code = f"s = {server}; {has_closed} and s.close()\nwith contextlib.suppress(OSError): {client}"
     with (
         contextlib.closing(Claims(claims_file())) as claims,
-        contextlib.closing(AddressWatch(claims)) as watch,
+        contextlib.closing(AddressWatch(claims, Tracer(CachingTools({}, print)))) as watch,
     ):
         command, variables = python(code, port), {"OUTSIDE": tempfile.gettempdir()}
         watch.recheck = lambda until: None
@@ -241,6 +242,7 @@ def record_lock(name):
 LOCKS = {
     "flock of a new file": "flock ~/new true",
     "flock of an old file": "flock -s ~/locks/db true",
+    "flock in the temporary folder": "flock $TMPDIR/db true",
     "flock of a folder": "flock ~/locks true",
     "flock in a hidden folder": "flock ~/.app/db true",
     "record lock": record_lock("~/db"),
@@ -287,15 +289,6 @@ async def test_nor_can_it_reach_the_service_while_it_is_stopped(tmp_path, home):
         assert (tmp_path / "job/tried").exists() and not select.select([service], [], [], 0)[0]
 
 
-def test_a_lock_is_noticed_however_soon_it_is_taken(tmp_path):
-    for number in range(50):
-        (home := tmp_path / str(number)).mkdir()
-        with contextlib.closing(OwnLocks({".": str(home)}, os.getpid())) as locks:
-            locks._places = [locks._places[0]._replace(path=tmp_path / "the machine's")]
-            (home / "db.lock").mkdir()
-            assert locks.look()
-
-
 async def test_a_job_that_has_been_alone_goes_on_from_its_lock_and_stays_alone(tmp_path, home):
     job, output = start(tmp_path, "flock ~/db echo held; until [ -e $OUTSIDE/go ]; do sleep 0.02; done")
     await until(lambda: output or job.done())
@@ -323,11 +316,9 @@ async def test_a_lock_beside_a_mount_in_the_home_is_noticed(tmp_path, home):
                 await start(tmp_path / "job", "mkdir ~/.local/state/app/db.lock; sleep 600")[0]
 
 
-async def test_locks_that_are_shared_or_a_tools_own_stop_no_job(tmp_path, home):
-    command = """set -e; flock ~/.cache/db.lock true; flock ~/.cargo/.crates.toml true
-    mkdir -p ~/src/blocks ~/src/node_modules/lockfile; seq 100 > ~/src/poetry.lock; git init -q ~/src
-    mkdir -p ~/.local/share/uv; flock ~/.local/share/uv/.lock git config --global a.b c
-    touch ~/src/.git/index.lock; flock $OUTSIDE/db.lock true; flock ~/shown/db.lock true"""
+async def test_locks_that_are_shared_stop_no_job(tmp_path, home):
+    command = """set -e; flock ~/.cache/db.lock true; flock $OUTSIDE/db.lock true; flock ~/shown/db.lock true
+    flock $(mktemp -d)/own.lock ls -R ~; cat ~/db"""
     (home / "shown").mkdir()
     async with neighbour(tmp_path, "", 0):
         job, output = start(tmp_path / "job", command, Isolation(show=(home / "shown",)))
@@ -368,30 +359,34 @@ async def test_a_lock_of_any_name_is_known_by_being_given_back(tmp_path, home, c
 
 
 @pytest.mark.parametrize("has_store", [False, True], ids=["overlay", "entry by entry"])
-async def test_what_a_job_installs_or_downloads_in_its_home_is_no_lock(tmp_path, home, has_store):
+async def test_what_the_worker_or_the_machine_writes_in_the_home_is_no_lock(tmp_path, home, has_store):
     if has_store:
         use_a_store(home)
-    command = f"""set -e; cd; mkdir .app/plugins src unpacked; echo 1 > .app/installed
-    seq 999 > download; seq 999 > unpacked/program; touch $(seq -f src/%g 20); rmdir .app/stale; cd -
-    {HOLD}; rm -r ~/download ~/src ~/unpacked ~/db
-    mkdir ~/.app/stale; seq 999 > ~/.app/stale/program
-    touch ~/.ssh/known_hosts"""
-    (home / ".ssh").mkdir()
-    (home / ".ssh/known_hosts").touch()
+    command = f"cat ~/db; ls ~/.app; until [ -e $OUTSIDE/go ]; do sleep 0.02; done; {HOLD}"
     async with neighbour(tmp_path, "", 0):
-        job, output = start(tmp_path / "job", command)
+        job, output = start(tmp_path / "job", command, kind="main")
+        await until(lambda: output or job.done())
+        (home / ".app/draft").touch()
+        (home / ".app/draft").replace(home / "db")
+        (tmp_path / "job/go").touch()
         assert await job == Verdict(True), output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker does not see these as locks")
+async def test_a_job_that_keeps_no_lock_in_the_home_may_write_there_beside_others(tmp_path, home):
+    async with neighbour(tmp_path, "", 0):
+        job, output = start(tmp_path / "job", "flock ~/.cargo/own mkdir ~/src", locks_in_home=False)
+        assert await job == Verdict(True), output
+
+
 @pytest.mark.parametrize(
     "command",
     [
         "mkdir ~/busy; false",
         f"mkdir -p ~/a/b/c/d/busy; {HOLD}; rmdir ~/a/b/c/d/busy",
         f"flock ~/.cargo/board.lock sh -c '{HOLD}'",
+        "mkdir ~/.app/stale/busy; rmdir ~/.app/stale/busy",
     ],
-    ids=["held at a failure", "five levels deep", "in a tool's folder"],
+    ids=["held at a failure", "five levels deep", "in a tool's folder", "at once, and for an instant"],
 )
 async def test_every_lock_in_the_home_is_noticed(tmp_path, home, command):
     async with neighbour(tmp_path, "", 0):

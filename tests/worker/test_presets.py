@@ -173,6 +173,20 @@ async def test_the_preset_changes_neither_a_listing_nor_a_run_inside_a_test(tmp_
     assert b"[tollgate]" not in output
 
 
+INNER_RUNS = """
+def test_twice(pytester):
+    pytester.makepyfile("def test_no(): 1/0")
+    for run in (pytester.runpytest, pytester.runpytest, pytester.runpytest_subprocess):
+        assert "[tollgate]" not in run().stdout.str()
+"""
+
+
+@pytest.mark.parametrize("options", ["", "-n 1"])
+async def test_the_plugin_stays_out_of_every_run_inside_a_test(tmp_path, options):
+    job, _, reported, output = run_pytest(tmp_path, f"{PYTEST} -p pytester {options}", INNER_RUNS)
+    assert (await job, reported) == (Verdict(True), []), output.decode()
+
+
 STUCK = """
 import pathlib, pytest, time
 

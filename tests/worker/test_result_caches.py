@@ -118,11 +118,7 @@ async def test_or_that_any_job_names_in_its_own_words(
         ("go test -json ./...", DOWN),
         ("GODEBUG=own=1 go test ./...", REMEDY),
         ("GODEBUG=own=1 go test $(test $TOLLGATE_KIND = main && echo -count=1) ./...", DOWN),
-        pytest.param(
-            "go test ./... >log || ! cat log",
-            DOWN,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the replay"),
-        ),
+        ("go test ./... >log || ! cat log", DOWN),
     ],
 )
 async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(
@@ -151,14 +147,16 @@ def test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end(printed
 
 
 @pytest.mark.parametrize(("kind", "options"), [("chain", [""]), ("main", ["", "-Dorg.gradle.caching=false"])])
-async def test_only_main_runs_again_after_a_replay_and_only_once(tmp_path, home, kind, options):
+async def test_a_line_like_gradles_has_only_main_run_again_and_fails_nothing(tmp_path, home, kind, options):
     passed, output = await build(tmp_path, 'echo "> Task :test FROM-CACHE <$GRADLE_OPTS>"', Isolation(), kind)
-    assert (passed, re.findall("<(.*)>", output)) == (kind == "chain", options)
+    assert (passed, re.findall("<(.*)>", output)) == (True, options)
 
 
 @pytest.mark.parametrize("kind", ["scout", "main"])
 async def test_a_short_run_that_still_replays_blames_nobody_and_confirms_nothing(tmp_path, home, kind):
-    command = "echo '[tollgate] PASSED a'; echo '> Task :test FROM-CACHE'"
+    (tmp_path / "java").symlink_to("/bin/sh")
+    gradle = """$OUTSIDE/java -c "echo '> Task :test FROM-CACHE'" org.gradle.launcher.GradleMain"""
+    command = f"echo '[tollgate] PASSED a'; {gradle}"
     verdict, _ = await run_to_the_end(shell_runner(tmp_path, command, kind=kind, focus=Focus(("a",), False)))
     assert verdict == Verdict(True)
 

@@ -116,6 +116,9 @@ class Job(Section, frozen=True, kw_only=True):
     # run sooner. Unless `can_focus` sees that this is so, it is off, since a cache could replay such a pass
     # and land a broken change. Turn it on for any job of which it is true. See journal/short-runs.md.
     runs_named_tests: bool | None = None
+    # It may take turns with other jobs by a lock in the home, so it runs alone if it writes or locks there.
+    # Turn it off if it does not, and a machine runs as many as it has workers. See journal/job-home.md.
+    locks_in_home: bool = True
 
     @property
     def can_focus(self) -> bool:

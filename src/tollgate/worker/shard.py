@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import os
-import secrets
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -41,8 +40,8 @@ UPLOAD_SECONDS = 30.0
 # A timer may fire this much early.
 CLOCK_SLACK_SECONDS = 0.01
 MOST_RUNS = 5
-# Beyond any build's id, and exact in JavaScript.
-SPARE_IDS = range(2**48, 2**53)
+# A shard that starts again gets its build's id plus a multiple of this.
+BEYOND_ANY_BUILD = 10**12
 # From this build of a tree on, the wait for its content has a limit of its own. A slow server would otherwise
 # lose every build, and never be slow enough for the leader to blame it.
 WAITING_ATTEMPTS, LONGEST_WAIT_SECONDS = 3, 3600.0
@@ -381,5 +380,6 @@ class Shard:
 
 def _under_new_ids(first: Assignment) -> Assignment:
     """The tests that the first start took from a shared queue are gone, so it needs a queue of its own."""
-    build = secrets.choice(SPARE_IDS)
-    return replace(first, build=build, run=f"{first.run}-{build:x}")
+    multiple, build = divmod(first.build, BEYOND_ANY_BUILD)
+    multiple = (multiple or first.shard) + first.job.shards
+    return replace(first, build=build + multiple * BEYOND_ANY_BUILD, run=f"{first.run}-{multiple}")

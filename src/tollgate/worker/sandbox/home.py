@@ -83,12 +83,12 @@ def swap_caches(mounts: Mounts, caches: list[Path], folder: Path, user: str | No
         mounts.swap(cache, stand_in)
 
 
-def own_places(mounts: Mounts, user: str | None) -> dict[str, str]:
+def own_places(mounts: Mounts, user: str | None) -> list[str]:
     """The home and what its hidden links lead to outside it, where the job has a copy of its own."""
     home = home_of(user)
-    targets = {link.name: link.resolve() for link in _linked_settings(home)}
-    places = {".": home} | {name: path for name, path in targets.items() if not path.is_relative_to(home)}
-    return {name: str(path) for name, path in places.items() if mounts.is_own(path)}
+    targets = (link.resolve() for link in _linked_settings(home))
+    places = {home, *(path for path in targets if not path.is_relative_to(home))}
+    return [str(path) for path in places if mounts.is_own(path)]
 
 
 def _linked_settings(home: Path) -> list[Path]:

@@ -124,6 +124,12 @@ class Mounts:
         """Whether what the job writes there ends with it. Call it after `steps`."""
         return self._access_to(str(folder)) in (Access.COPY, Access.OWN)
 
+    def not_copied(self) -> list[str]:
+        """Where the job has a folder or file of the machine's, and no copy. Call it after `steps`."""
+        return [
+            path for path, its in self._access.items() if its in (Access.WRITE, Access.SWAPPED, Access.READ)
+        ]
+
     def _existing(self, paths: Iterable[Path]) -> Iterator[str]:
         for path in paths:
             # A path that the account can't reach counts as a missing one.

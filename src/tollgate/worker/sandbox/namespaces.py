@@ -42,17 +42,25 @@ def line_to_init() -> tuple[socket.socket, socket.socket]:
     return ours, theirs
 
 
+def greeter(line: socket.socket) -> int:
+    """The id of the process that writes the next byte, or 0 if all have gone."""
+    with contextlib.suppress(ConnectionError):
+        greeting, senders, _, _ = line.recvmsg(1, socket.CMSG_SPACE(12))
+        return int(struct.unpack("3i", senders[0][2])[0]) if greeting else 0
+    return 0
+
+
 def furnish(
     line: socket.socket, steps: Sequence[Step], errors: int, ready: Callable[[int], None] | None = None
 ) -> None:
     """Lets `INIT` go on if all went well, after `ready` has had its id. Otherwise says why on `errors`."""
-    greeting, senders, _, _ = line.recvmsg(1, socket.CMSG_SPACE(12))
-    init = struct.unpack("3i", senders[0][2])[0] if greeting else 0
+    init = greeter(line)
     if init and _in_child(lambda: _join(init, steps, errors), errors):
         if ready:
             ready(init)
         line.send(b"\n")
-    line.shutdown(socket.SHUT_WR)
+    else:
+        line.shutdown(socket.SHUT_WR)
 
 
 def _in_child(work: Callable[[], bool], errors: int) -> bool:

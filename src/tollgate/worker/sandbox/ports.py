@@ -3,8 +3,8 @@
 The kernel shows the reaper each address that a job binds, connects to or sends to. If another job has that
 address, the call never returns: the job is stopped, and runs again once it has the address to itself. So no
 result depends on what a program would have made of a refusal. A lock in a job's own copy of the home would
-exclude nobody, so a job that takes one needs the whole machine. A job that switches to another account is
-stopped too, if that account could not reach its checkout.
+exclude nobody, so a job that writes or locks there needs the whole machine. A job that switches to another
+account is stopped too, if that account could not reach its checkout.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
@@ -20,13 +20,14 @@ import signal
 import socket
 import struct
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
 from tollgate.worker.sandbox.claims import MACHINE, PORTS, Claims, name_of
-from tollgate.worker.sandbox.own_locks import OwnLocks
+from tollgate.worker.sandbox.home_watch import HomeWatch
+from tollgate.worker.sandbox.tracer import ATTACHING, Tracer
 
 # A neighbour may bind an address between the look at it and the client's call, so it is looked at again.
 RECHECK_SECONDS = 0.25
@@ -43,13 +44,14 @@ class _Calls(NamedTuple):
     connect: int
     sendto: int
     flock: int
+    ptrace: int
     # `setuid`, `setreuid` and `setresuid`, which take one, two and three ids.
     switches: tuple[int, ...]
 
 
 _BY_PROCESSOR = {
-    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 73, (105, 113, 117)),
-    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 32, (146, 145, 147)),
+    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 73, 101, (105, 113, 117)),
+    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 32, 117, (146, 145, 147)),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
 _LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -60,6 +62,8 @@ _NOTIFY, _ALLOW = 0x7FC00000, 0x7FFF0000
 _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
 _RECEIVE, _ANSWER, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _PR_SET_NO_NEW_PRIVS = 38
+# The kernel's own error, after which it makes the call again.
+_RESTART = -513
 _LONGEST_ADDRESS = 128
 # By the kernel's name for a socket's protocol.
 _SOCKETS = {
@@ -86,14 +90,15 @@ class Address(NamedTuple):
 class AddressWatch:
     """Answers for the calls of one job, which `start` starts."""
 
-    def __init__(self, claims: Claims) -> None:
+    def __init__(self, claims: Claims, tracer: Tracer) -> None:
         self.listeners: list[int] = []
         # The name that this job needs to itself, and why. It must then be stopped, and has no result.
         self.taken: tuple[int, str] | None = None
         # The job is being stopped, and may use any account to clear up.
         self.is_ending = False
-        self._claims = claims
-        self._locks: OwnLocks | None = None
+        self._claims, self._tracer = claims, tracer
+        self._temporary: Path | None = None
+        self._home: HomeWatch | None = None
         # When to look again at each that the job has called, soonest first.
         self._called: dict[Address, float] = {}
         self._socket_files: set[int] = set()
@@ -106,15 +111,29 @@ class AddressWatch:
         self._thread = ThreadPoolExecutor(1)
 
     def start(
-        self, launch: Callable[[], T], *, clients: bool, servers: bool = True, accounts: bool = False
+        self,
+        launch: Callable[[], T],
+        *,
+        clients: bool,
+        servers: bool = True,
+        accounts: bool = False,
+        sudo: bool = False,
     ) -> T:
-        """Watches what the job calls, what it binds or locks, and whether it leaves root's account."""
-        self.listeners = self._thread.submit(_listen_to_calls, clients, servers, accounts).result()
+        """Watches what the job calls, what it binds or locks, and whether it leaves root's account.
+
+        With `sudo`, the job may gain privileges. The kernel then shows its calls only to root.
+        """
+        self.listeners = self._thread.submit(_listen_to_calls, clients, servers, accounts, sudo).result()
         self._mark()
         return self._thread.submit(launch).result()
 
-    def watch_home(self, places: Mapping[str, str], init: int) -> None:
-        self._locks = OwnLocks(places, init)
+    def watch_home(self, places: list[str], shared: list[str], temporary: str, init: int) -> None:
+        self._home, self._temporary = HomeWatch(places, shared, init), Path(temporary)
+
+    def begin(self) -> None:
+        """The job's own command comes next."""
+        if self._home:
+            self._home.begin()
 
     def close(self) -> None:
         self._stop_watching_home()
@@ -141,7 +160,7 @@ class AddressWatch:
     @property
     def due(self) -> float:
         """When `answer` must next be called, by the monotonic clock."""
-        return min(self._next_recheck, self._locks.due if self._locks else math.inf)
+        return min(self._next_recheck, self._home.due if self._home else math.inf)
 
     @property
     def _next_recheck(self) -> float:
@@ -158,12 +177,10 @@ class AddressWatch:
     def look_last(self) -> None:
         """Once the job has ended by itself."""
         self.recheck(math.inf)
-        if self._locks:
-            self._need_machine_for(self._locks.given_back())
 
     def recheck(self, until: float) -> None:
-        if self._locks and self._locks.due <= until:
-            self._need_machine_for(self._locks.look())
+        if self._home and self._home.due < until:
+            self._need_machine_for(self._home.look())
         while self._called and self._next_recheck <= until:
             del self._called[address := next(iter(self._called))]
             self._check_server(address)
@@ -174,6 +191,10 @@ class AddressWatch:
             fcntl.ioctl(listener, _RECEIVE, call := bytearray(80))
             id, thread_id, number, descriptor, *arguments = struct.unpack_from("QI4xi12x6Q", call)
             thread = Path("/proc", str(thread_id))
+            if _CALLS and number == _CALLS.ptrace:
+                self._make_way(listener, id, thread_id, descriptor & 0xFFFF, arguments[0] & _UNCHANGED)
+                self._last_id = id
+                return
             earlier, self.taken = self.taken, None
             with contextlib.suppress(OSError, ValueError, OverflowError):
                 try:
@@ -191,14 +212,32 @@ class AddressWatch:
             self._missed_a_call |= self._last_id not in (None, id - 1)
             self._last_id = id
 
+    def _make_way(self, listener: int, id: int, caller: int, request: int, target: int) -> None:
+        """For a debugger or a leak checker of the job's own."""
+        wanted = []
+        with contextlib.suppress(OSError):
+            wanted = self._tracer.interrupt(caller, request, target)
+        if caller in wanted:
+            # It can be released only outside its call.
+            with contextlib.suppress(OSError):
+                fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, _RESTART, 0))
+        for thread in wanted:
+            self._tracer.release(thread)
+        if caller not in wanted:
+            fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
+
     def _judge(self, thread: Path, number: int, descriptor: int, arguments: list[int]) -> None:
         assert _CALLS
         if number in _CALLS.switches:
             why = "the job switches to another account, which needs a way into the checkout"
             self.taken = None if self.is_ending else (OTHER_ACCOUNTS, why)
         elif number == _CALLS.flock:
-            if self._locks:
-                self._need_machine_for(self._locks.locked(thread / f"fd/{descriptor}"))
+            file = thread / f"fd/{descriptor}"
+            # A lock for all jobs has a fixed name. Tools keep their own in folders that they make.
+            if self._home and (path := file.readlink()).parent == self._temporary and not file.is_dir():
+                self._need_machine_for(path)
+            elif self._home:
+                self._need_machine_for(self._home.locked(file))
         elif address := _read_address(thread, *(arguments[3:] if number == _CALLS.sendto else arguments[:2])):
             if number == _CALLS.bind:
                 self._bind(address, thread / f"fd/{descriptor}")
@@ -217,7 +256,9 @@ class AddressWatch:
 
     def _need_machine_for(self, lock: Path | None) -> None:
         if lock:
-            self._need_machine(f"the lock {str(lock)!a} is in the job's own home, and keeps no other job out")
+            self._need_machine(
+                f"the job uses its own {str(lock)[:300]!a}, where a lock keeps no other job out"
+            )
 
     def _need_machine(self, why: str) -> None:
         self._stop_watching_home()
@@ -226,9 +267,9 @@ class AddressWatch:
             self.taken = MACHINE, why
 
     def _stop_watching_home(self) -> None:
-        if self._locks:
-            self._locks.close()
-        self._locks = None
+        if self._home:
+            self._home.close()
+        self._home = None
 
     def _bind(self, address: Address, its_socket: Path) -> None:
         protocol = os.getxattr(its_socket, "system.sockprotoname").rstrip(b"\0")
@@ -256,7 +297,7 @@ def _make_idle_call() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
 
 
-def _listen_to_calls(clients: bool, servers: bool, accounts: bool) -> list[int]:
+def _listen_to_calls(clients: bool, servers: bool, accounts: bool, sudo: bool) -> list[int]:
     """Has this thread and what it starts wait for an answer at each address. Empty if the kernel can't."""
     if not _CALLS or _LINUX < (5, 5):
         return []
@@ -269,6 +310,10 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool) -> list[int]:
     ]
     for number in [_CALLS.bind, _CALLS.flock] * servers + [_CALLS.connect] * clients:
         program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
+    attaches = [(_LOAD, 0, 0, _FIRST_ARGUMENT)]
+    for request in ATTACHING:
+        attaches += [(_JUMP_IF_EQUAL, 0, 1, request), notify]
+    program += [(_JUMP_IF_EQUAL, 0, len(attaches) + 1, _CALLS.ptrace), *attaches, allow]
     checks = []
     for argument, number in enumerate(_CALLS.switches if accounts else ()):
         # Make, for one, sets the ids that it has already.
@@ -282,7 +327,8 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool) -> list[int]:
     program.append(allow)
     code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *each) for each in program))
     flags = _SPEC_ALLOW | _NEW_LISTENER | (_WAIT_KILLABLE if _LINUX >= (5, 19) else 0)
-    _libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+    if not sudo:
+        _libc.prctl(_PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
     header = struct.pack("HP", len(program), ctypes.addressof(code))
     listener: int = _libc.syscall(_CALLS.seccomp, 1, flags, header)
     return [listener] if listener >= 0 else []

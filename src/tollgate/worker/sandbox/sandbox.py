@@ -83,8 +83,9 @@ class Launch(Struct, frozen=True):
     checkout: Path
     # Empty if it is not isolated.
     steps: list[Step]
-    # What the job has its own copy of, by its name in the home.
-    own_home: dict[str, str] = {}
+    # The parts of the home that the job has its own copy of, and the paths that any copy leaves out.
+    own_home: list[str] = []
+    not_copied: list[str] = []
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
     # The job could switch to another account, and that one could not reach the checkout.
@@ -236,6 +237,7 @@ class Sandbox:
                 slot.checkout,
                 steps,
                 own_places(mounts, self.user),
+                [*mounts.not_copied(), str(slot.folder)],
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
                 in_slot and not opens and not self.user and "SETUID" in self._capabilities,
             )

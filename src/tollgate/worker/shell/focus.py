@@ -40,8 +40,10 @@ def switches(focus: Focus | None, tool: str | None, files: ToolFiles) -> str:
 
 
 def _go(tests: Sequence[str], files: ToolFiles) -> str:
-    # A package is named only if none of its tests is. `go generate` has a -run too, but no -test.run.
-    flags = f" -test.v -test.run=^({'|'.join(filter(str.isidentifier, tests))})$"
+    # A package is named only if none of its tests is, and any of them may be what crashed.
+    wanted = f"^({'|'.join(tests)})$" if all(map(str.isidentifier, tests)) else ""
+    # `go generate` has a -run too, but no -test.run.
+    flags = f" -test.v -test.run={wanted}" if wanted else " -test.v"
     # The variable takes the place of the flags in Go's own file.
     usual = '$(GOTOOLCHAIN=local go env GOFLAGS 2>/dev/null || printf %s "$GOFLAGS")'
     return f'export GOFLAGS="-test.count=1 {usual}"{shlex.quote(flags)}\n'
@@ -50,7 +52,9 @@ def _go(tests: Sequence[str], files: ToolFiles) -> str:
 def _bazel(tests: Sequence[str], files: ToolFiles) -> str:
     labels = [test for test in tests if re.fullmatch(r"(@[\w@.+~-]*)?//[\w/.+-]*:[\w/.+=,@~-]+", test)]
     # No setting takes targets off a command line, so the others end at once. Their results get another key.
-    wrapper = f"""/bin/sh -c 'case "$TEST_TARGET" in {"|".join(labels)}) exec "$@";; esac' sh"""
+    # From Bazel 7, a sharded test fails unless it writes that file.
+    skip = ': >"${TEST_SHARD_STATUS_FILE:-/dev/null}"'
+    wrapper = f"""/bin/sh -c 'case "$TEST_TARGET" in {"|".join(labels)}) exec "$@";; esac; {skip}' sh"""
     return files.for_bazel(f"test --run_under={shlex.quote(wrapper)}") if labels else ""
 
 

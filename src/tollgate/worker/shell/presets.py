@@ -81,9 +81,7 @@ class Pytest(Preset):
             for name, text in self._WHEEL_FILES:
                 archive.writestr(name, text)
         path = os.pathsep.join(filter(None, [environment.get("PYTHONPATH"), str(wheel)]))
-        # The plugin would take the job for a run inside a test.
-        kept = {name: value for name, value in environment.items() if name != "PYTEST_CURRENT_TEST"}
-        return kept | {"PYTHONPATH": path}
+        return environment | {"PYTHONPATH": path, "TOLLGATE_PYTEST": "1"}
 
 
 class Bazel(Preset):

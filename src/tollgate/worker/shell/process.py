@@ -13,6 +13,7 @@ from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
+from tollgate.base.config import Job
 from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.memory_file import open_memory_file
 from tollgate.runtime.pipes import for_transport
@@ -69,6 +70,8 @@ class JobProcess:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = self.catches_sigterm = False
+        # As `CachingTools` reports them.
+        self.tools: set[str] = set()
         self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
@@ -79,16 +82,16 @@ class JobProcess:
         await race(self._has_turn.wait(), self.ended())
         return self._has_turn.is_set()
 
-    async def start(self, launch: Launch, check: str, command: str, env: dict[str, str], output: int) -> None:
-        """Runs `command` as `launch` says, if `check` passes in its shell."""
+    async def start(self, launch: Launch, check: str, job: Job, env: dict[str, str], output: int) -> None:
+        """Runs `job` as `launch` says, if `check` passes in its shell."""
         order = {
             "launcher": launch.launcher,
             "steps": launch.steps,
-            "own_home": launch.own_home,
+            "own": [launch.own_home, launch.not_copied, env["TMPDIR"]] if job.locks_in_home else [],
             "is_closed": launch.is_closed,
             "cwd": str(launch.checkout),
             "check": check,
-            "command": command,
+            "command": job.command,
             "env": env,
         }
         # An environment may be larger than one message, and a file would need room on a disk.
@@ -154,6 +157,8 @@ class JobProcess:
                     self._has_turn.set()
                 elif answer == reaper.CATCHES:
                     self.catches_sigterm = True
+                elif answer.startswith(reaper.USES):
+                    self.tools.add(answer[1:].decode())
                 else:
                     return answer
         return b""

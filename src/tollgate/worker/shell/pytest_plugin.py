@@ -15,11 +15,31 @@ import pytest
 NO_TESTS = 5
 # A test is named once it has run so many seconds, and then so many times longer than the last that was named.
 LONG_SECONDS, LONGER = 10.0, 1.1
+# The worker sets this variable. The job's own run takes it away for as long as it lasts, since a run that a
+# test starts must print what that test expects.
+OUTERMOST = "TOLLGATE_PYTEST"
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_load_initial_conftests(early_config: Any) -> None:
+    early_config.tollgate_is_outermost = bool(os.environ.pop(OUTERMOST, ""))
+    if early_config.tollgate_is_outermost:
+        early_config.add_cleanup(lambda: os.environ.update({OUTERMOST: "1"}))
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_configure_node(node: Any) -> None:
+    """Xdist's workers are part of the run that starts them."""
+    node.workerinput[OUTERMOST] = _is_outermost(node.config)
+
+
+def _is_outermost(config: Any) -> bool:
+    inherited = getattr(config, "workerinput", {}).get(OUTERMOST)
+    return bool(inherited or getattr(config, "tollgate_is_outermost", False))
 
 
 def pytest_configure(config: Any) -> None:
-    # A run that a test has started must print what that test expects.
-    if "PYTEST_CURRENT_TEST" not in os.environ and not config.option.collectonly:
+    if _is_outermost(config) and not config.option.collectonly:
         config.pluginmanager.register(FailurePrinter(config))
         config.pluginmanager.register(LongTests(config))
         only, first = os.environ.get("TOLLGATE_ONLY_TESTS", ""), os.environ.get("TOLLGATE_FIRST_TESTS", "")
@@ -97,6 +117,8 @@ class Focus:
             _say(self._config, "PASSED", name)
 
     def pytest_sessionfinish(self, session: Any) -> None:
+        if not self._then_rest:
+            _say(self._config, "This short run leaves out", "the other tests")
         # The tests may belong to a later step of the job.
         if session.exitstatus == NO_TESTS and not self._then_rest:
             session.exitstatus = 0

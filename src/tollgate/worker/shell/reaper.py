@@ -21,9 +21,11 @@ from collections.abc import Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
+from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
-from tollgate.worker.sandbox.namespaces import LINGER, furnish, line_to_init
+from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
+from tollgate.worker.sandbox.tracer import Tracer
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
 # the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
@@ -33,8 +35,12 @@ WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 GO = b"g"
 # To the worker, once a process of the job is seen to catch SIGTERM. A signal may then end in any status.
 CATCHES = b"c"
+# To the worker, followed by a word from `CachingTools`.
+USES = b"u"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
+# It exited with status 0, after something outside it had told it to end.
+ENDED_EARLY = b"e"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
 # count. After this one, nothing does.
 TAKEN = b"t"
@@ -47,13 +53,15 @@ ENDINGS = {0: PASSED} | {
 MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
 FIRST_LOOK_SECONDS, LOOK_SECONDS = 0.1, 1.0
+BUSY_SECONDS = 0.005
 PR_SET_CHILD_SUBREAPER = 36
 GROUP_SECONDS = 1.0
 # Enough to give back a lock or delete half a file. A job that ignores SIGTERM holds its worker this long.
 GRACE_SECONDS = 3.0
-GRACE_POLL_SECONDS = 0.005
-# Says on its standard input that the launcher and the check have worked. Their failure blames no change.
-SHELL = ("/bin/sh", "-c", 'eval "$1" </dev/null && echo >&0 && exec /bin/sh -c "$0" </dev/null')
+GRACE_POLL_SECONDS = 0.001
+# Says on its standard input that the launcher and the check have worked, and waits there until it is watched.
+# Their failure blames no change.
+SHELL = ("/bin/sh", "-c", 'eval "$1" </dev/null && echo >&0 && read -r _ && exec /bin/sh -c "$0" </dev/null')
 
 
 class Interrupted(Exception):
@@ -109,19 +117,28 @@ def attend(worker: Worker, addresses: AddressWatch, *others: int, until: float =
         raise Interrupted
 
 
-def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
+def wait_for(line: socket.socket, worker: Worker, addresses: AddressWatch) -> None:
+    """The launcher itself may call an address, as a look-up of an account does."""
+    while not select.select([line], [], [], 0)[0]:
+        attend(worker, addresses, line.fileno())
+
+
+def watch(job: int, worker: Worker, addresses: AddressWatch, tracer: Tracer) -> bytes:
     began = time.monotonic()
     look_at = began + FIRST_LOOK_SECONDS
     while True:
-        while (child := os.waitpid(-1, os.WNOHANG))[0]:
-            if child[0] == job:
-                return ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
+        # A busy job always has another process that waits to go on.
+        attend_at = time.monotonic() + BUSY_SECONDS
+        while (is_early := time.monotonic() < attend_at) and (child := tracer.wait())[0]:
+            if child[0] == job and not os.WIFSTOPPED(child[1]):
+                ending = ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
+                return (ENDED_EARLY if ending == PASSED else SIGNALLED) if tracer.was_told_to_end else ending
         if (now := time.monotonic()) >= look_at:
             look_at = now + min(now - began, LOOK_SECONDS)
             if any(map(catches_sigterm, descendants(os.getpid()))):
                 worker.line.send(CATCHES)
                 look_at = math.inf
-        attend(worker, addresses, until=look_at)
+        attend(worker, addresses, until=look_at if is_early else 0)
 
 
 def catches_sigterm(process: int) -> bool:
@@ -166,7 +183,7 @@ def signal_groups(groups: Iterable[int], number: int) -> set[int]:
     return reached
 
 
-def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: bool) -> None:
+def ask_to_end(job: int, output: int, addresses: AddressWatch, tracer: Tracer, *, is_isolated: bool) -> None:
     """Signals whole groups, which misses no fork, and spares the commands that a trap starts afterwards."""
     groups, deadline = set(groups_below(os.getpid())), time.monotonic() + GRACE_SECONDS
     addresses.is_ending = True
@@ -180,26 +197,24 @@ def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: b
             select.select(addresses.listeners, [], [], GRACE_POLL_SECONDS)
             addresses.answer()
             with contextlib.suppress(ChildProcessError):
-                os.waitpid(-1, os.WNOHANG)
+                while tracer.wait()[0] and time.monotonic() < deadline:
+                    pass
 
 
-def kill_all(job: int) -> None:
+def kill_all(job: int, tracer: Tracer) -> None:
     """Each child that dies hands its own children up to the reaper, until there are none."""
-    with contextlib.suppress(ProcessLookupError):
-        os.killpg(job, signal.SIGKILL)
-    # Most jobs are only that group. Waiting for it spares a scan of every process on the machine.
     deadline = time.monotonic() + GROUP_SECONDS
     with contextlib.suppress(ChildProcessError):
-        while time.monotonic() < deadline:
-            if not os.waitpid(-job, os.WNOHANG)[0]:
-                time.sleep(0.001)
-    with contextlib.suppress(ChildProcessError):
+        groups = signal_groups([job], signal.SIGKILL)
         while True:
-            while os.waitpid(-1, os.WNOHANG)[0]:
+            look_at = time.monotonic() + BUSY_SECONDS
+            while tracer.wait()[0] and time.monotonic() < look_at:
                 pass
-            for child in children():
-                os.kill(child, signal.SIGKILL)
-            time.sleep(0.002)
+            # Most jobs are only that group. Waiting for it spares a scan of every process on the machine.
+            if not (groups := signal_groups(groups, 0)) or time.monotonic() > deadline:
+                for child in children():
+                    os.kill(child, signal.SIGKILL)
+            time.sleep(0.001)
 
 
 def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: int) -> bytes:
@@ -207,7 +222,10 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
-        addresses = stack.enter_context(contextlib.closing(AddressWatch(claims)))
+        tracer = Tracer(
+            tools := CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
+        )
+        addresses = stack.enter_context(contextlib.closing(AddressWatch(claims, tracer)))
         launch = partial(
             subprocess.Popen,
             [*given["launcher"], *SHELL, given["command"], given["check"]],
@@ -220,32 +238,45 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         )
         with its_input:
             is_watched, is_closed = bool(given["steps"]) and widest_name != MACHINE, given["is_closed"]
-            calls = {"clients": widest_name < EVERY_ADDRESS, "servers": is_watched, "accounts": is_closed}
-            job = addresses.start(launch, **calls) if is_watched or is_closed else launch()
+            calls = {
+                "clients": is_watched and widest_name < EVERY_ADDRESS,
+                "servers": is_watched,
+                "accounts": is_closed,
+            }
+            job = addresses.start(launch, **calls, sudo=not given["steps"])
         ending = INTERRUPTED
         try:
             if given["steps"]:
-                # The launcher itself may call an address, as a look-up of an account does.
-                while not select.select([line], [], [], 0)[0]:
-                    attend(worker, addresses, line.fileno())
-                watch_home = partial(addresses.watch_home, given["own_home"]) if is_watched else None
+                wait_for(line, worker, addresses)
+                watch_home = (
+                    partial(addresses.watch_home, *given["own"]) if is_watched and given["own"] else None
+                )
                 furnish(line, given["steps"], output, watch_home)
-            ending = watch(job.pid, worker, addresses)
+            wait_for(line, worker, addresses)
+            if not (shell := greeter(line)):
+                return NOT_STARTED
+            # Only the filter shows when to make way for a debugger.
+            if addresses.listeners:
+                tracer.begin(shell)
+            if not tracer.is_tracing:
+                tools.may_be_any()
+            addresses.begin()
+            with contextlib.suppress(ConnectionError):
+                line.send(b"\n")
+            ending = watch(job.pid, worker, addresses, tracer)
             addresses.look_last()
         except Interrupted:
             ending = INTERRUPTED
         finally:
             if ending == INTERRUPTED:
                 with contextlib.suppress(OSError):
-                    ask_to_end(job.pid, output, addresses, is_isolated=bool(given["steps"]))
-            kill_all(job.pid)
+                    ask_to_end(job.pid, output, addresses, tracer, is_isolated=bool(given["steps"]))
+            kill_all(job.pid, tracer)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
         if addresses.taken:
             name, why = addresses.taken
             return TAKEN + f"{name} {why}".encode()
-        if ending != INTERRUPTED and not line.recv(1):
-            return NOT_STARTED
         if addresses.lost_a_socket_file():
             return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
         if widest_name < EVERY_ADDRESS and addresses.missed_a_call():

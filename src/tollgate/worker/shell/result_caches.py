@@ -3,8 +3,8 @@
 Such a build tests a tree that has often passed before. A replay would hide an outage, and a good change could
 then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
 tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
-Only a job that moves those files itself, as its scripts or its output show, gets a variable. A build of main
-that replays even then fails. See journal/same-job.md.
+Only a job that moves those files itself, as its scripts, processes or output show, gets a variable. A build
+of main that replays even then fails. See journal/same-job.md.
 
 A short run gets the same, and must also keep no result: a whole run could replay its pass, and land a break.
 """
@@ -14,6 +14,7 @@ import time
 from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
+from tollgate.worker.sandbox.caching_tools import GO, GRADLE
 from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell.failures import LONGEST_LINE_BYTES
 from tollgate.worker.shell.job_scripts import lines_with
@@ -21,6 +22,8 @@ from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
+# The precaution for a job that has replayed one.
+SHORT_RUN = "short run"
 MOST_PACKAGES = 20_000
 STILL_REPLAYS = (
     b"\n[tollgate: this build of main replayed cached results, which could hide an outage, so it fails. When"
@@ -28,6 +31,11 @@ STILL_REPLAYS = (
 )
 # These tools read no such file, and their variables mean nothing else.
 _FORCE = "export NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
+# The option `--cache` beats the first. With the second, Turborepo refuses that option and runs nothing.
+_TURBO_KEEPS_NOTHING = "export TURBO_CACHE=local:,remote: TURBO_REMOTE_CACHE_READ_ONLY=true"
+_TURBO_REFUSES = b"Cannot set `cache` config"
+# The pytest plugin prints it, and tools replay a task's output with its result.
+_SHORT_RUNS_LINE = b"[tollgate] This short run leaves out"
 _BAZEL_LINE = "test --nocache_test_results"
 _GRADLE_SCRIPT = f"""// Written by Tollgate. It acts only in the gate's builds of main, and may be deleted.
 for (def folder = gradle.startParameter.currentDir; folder; folder = folder.parentFile) {{
@@ -56,19 +64,22 @@ class Replays:
 
     def __init__(self) -> None:
         self.tools: set[str] = set()
+        self.has_short_run = self.insists_on_cache = False
         self._tested: set[bytes] = set()
         self._partial = b""
 
     def feed(self, data: bytes) -> None:
         lines, _, partial = (self._partial + data).rpartition(b"\n")
         self._partial = partial[-LONGEST_LINE_BYTES:]
+        self.has_short_run |= _SHORT_RUNS_LINE in lines
+        self.insists_on_cache |= _TURBO_REFUSES in lines
         for package, cached in _GO_PASS.findall(lines):
             if cached and package not in self._tested:
-                self.tools.add("go")
+                self.tools.add(GO)
             elif len(self._tested) < MOST_PACKAGES:
                 self._tested.add(package)
         if _GRADLE_REPLAY.search(lines):
-            self.tools.add("gradle")
+            self.tools.add(GRADLE)
 
 
 def switches(files: ToolFiles, command: str, replayed: Collection[str], *, is_short: bool) -> str:
@@ -76,11 +87,11 @@ def switches(files: ToolFiles, command: str, replayed: Collection[str], *, is_sh
     said = lines_with(_WORDS, command, files.launch.checkout)
     edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
-    variables = [_FORCE, "export TURBO_CACHE=local:,remote:" if is_short else "export TURBO_FORCE=true"]
-    if _MOVES_GO.search(said) or "go" in replayed:
+    variables = [_FORCE, _TURBO_KEEPS_NOTHING if is_short else "export TURBO_FORCE=true"]
+    if _MOVES_GO.search(said) or GO in replayed:
         # Go ignores a word that it does not know, but makes it part of each result's key.
         variables += _extend("GODEBUG", ",", f"tollgate={time.time_ns()}", said)
-    if _MOVES_GRADLE.search(said) or "gradle" in replayed:
+    if _MOVES_GRADLE.search(said) or GRADLE in replayed:
         variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
     return edits + "\n".join([*variables, ""])
 

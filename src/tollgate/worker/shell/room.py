@@ -5,17 +5,23 @@ import contextlib
 import math
 import os
 import shutil
+import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
 
 from tollgate.packs.room import NO_ROOM, TIGHT_BYTES, free_bytes, is_full, is_nearly_full
+from tollgate.worker.runner import PATIENT_ATTEMPTS
 
 # No writer takes TIGHT_BYTES between two close looks, or ROOMY_BYTES between two others.
 CLOSE_LOOK_SECONDS, LOOK_SECONDS = 0.02, 0.25
 ROOMY_BYTES = 16 * TIGHT_BYTES
 # What a job leaves is deleted at once, unless the disk has room for so many more like it.
 SPARE_LEFTOVERS = 8
+# So many builds of a tree are excused by a disk that has room left, and that the job shows no sign of using.
+DOUBTFUL_ATTEMPTS = 2
+MOST_COMPLAINT_BYTES = 2**16
 _SYSTEMS_OWN = ("/boot/", "/efi/", "/proc/", "/run/", "/sys/")
 _COMPLAINTS = [
     *(os.strerror(number).lower().encode() for number in NO_ROOM),
@@ -39,7 +45,8 @@ class RoomWatch:
         )
         self._most_free, self._least_free = 0, math.inf
         self._was_full = self._has_complained = False
-        self._last_output = b""
+        self._last_output = self._complaints = b""
+        self._began = time.time()
 
     @property
     def may_have_run_out(self) -> bool:
@@ -56,14 +63,22 @@ class RoomWatch:
         free = free_bytes(self._checkouts)
         return (self._most_free - free) * SPARE_LEFTOVERS > free
 
-    async def other_full_disk(self) -> str | None:
-        """One that was short before the job and has run out, or any that explains the job's complaint."""
-        if self._used_up:
-            return str(self._used_up)
-        is_unexplained = self._has_complained and not self.ran_out
-        if is_unexplained and self._free_at_first:
-            return str(next(iter(self._free_at_first)))
-        return await asyncio.to_thread(_full_disk, self._checkouts) if is_unexplained else None
+    async def other_full_disk(self, attempt: int) -> Path | None:
+        """One that was short before the job and has run out, or any that may explain the job's complaint."""
+        if self._used_up or not self._has_complained or self.ran_out:
+            return self._used_up
+        # A test may print those words, so in the end its failure counts. A control then tells whose it is.
+        return await asyncio.to_thread(self._likely_disk, attempt) if attempt < PATIENT_ATTEMPTS else None
+
+    def _likely_disk(self, attempt: int) -> Path | None:
+        for disk in (*self._free_at_first, *_short_disks(self._checkouts)):
+            with contextlib.suppress(OSError):
+                is_used = (
+                    bytes(disk).lower() + b"/" in self._complaints or disk.stat().st_ctime >= self._began
+                )
+                if is_used or is_full(disk) or disk in self._free_at_first or attempt <= DOUBTFUL_ATTEMPTS:
+                    return disk
+        return None
 
     async def run(self) -> None:
         while True:
@@ -89,11 +104,13 @@ class RoomWatch:
 
     def printed(self, data: bytes) -> None:
         text = self._last_output + data.lower()
-        self._has_complained |= any(complaint in text for complaint in _COMPLAINTS)
+        if any(complaint in text for complaint in _COMPLAINTS):
+            self._has_complained = True
+            self._complaints = (self._complaints + text)[-MOST_COMPLAINT_BYTES:]
         self._last_output = text[-max(map(len, _COMPLAINTS)) :]
 
 
-def _full_disk(but_for: Path) -> str | None:
+def _short_disks(but_for: Path) -> Iterator[Path]:
     for disk in psutil.disk_partitions(all=True):
         is_for_jobs = "rw" in disk.opts.split(",") and not f"{disk.mountpoint}/".startswith(_SYSTEMS_OWN)
         # A look at an automount point would mount it.
@@ -102,5 +119,4 @@ def _full_disk(but_for: Path) -> str | None:
                 folder = Path(disk.mountpoint)
                 is_usable = folder.is_dir() and folder.stat().st_dev != but_for.stat().st_dev
                 if is_usable and is_nearly_full(folder):
-                    return disk.mountpoint
-    return None
+                    yield folder

@@ -18,14 +18,15 @@ from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
+from tollgate.worker.sandbox.caching_tools import MOVED
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
-from tollgate.worker.shell import focus, reaper
+from tollgate.worker.shell import focus, reaper, temporary
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
-from tollgate.worker.shell.result_caches import STILL_REPLAYS, Replays, switches
+from tollgate.worker.shell.result_caches import SHORT_RUN, STILL_REPLAYS, Replays, switches
 from tollgate.worker.shell.room import RoomWatch
 from tollgate.worker.shell.tool_files import ToolFiles
 
@@ -54,6 +55,7 @@ SLOW_PATTERN = (
 CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
     reaper.INTERRUPTED: (TreeFault, "the job was cut short: its worker froze"),
+    reaper.ENDED_EARLY: (TreeFault, "the job was cut short: a process outside it told it to end"),
     b"": (TreeFault, "the job was cut short: the process that watches over it died"),
 }
 
@@ -94,7 +96,8 @@ class ShellRunner(Runner):
     @property
     def _kind(self) -> str:
         """Jobs turn their caches of results off for `main`, as a short run needs too."""
-        return "main" if self._is_short else self.assignment.supply.ticket.kind
+        is_anew = self._is_short or SHORT_RUN in self._precautions
+        return "main" if is_anew else self.assignment.supply.ticket.kind
 
     async def prepare(self) -> str:
         if self._running_flag.exists():
@@ -120,14 +123,13 @@ class ShellRunner(Runner):
 
         def print_output(data: bytes) -> None:
             room.printed(data)
-            if self._kind == "main":
-                replays.feed(data)
+            replays.feed(data)
             log(data)
 
         try:
             verdict = await self._run_to_verdict(print_output)
             room.look()
-            if not verdict.passed and (disk := await room.other_full_disk()):
+            if not verdict.passed and (disk := await room.other_full_disk(self.assignment.attempt)):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
             if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
                 if room.ran_out:
@@ -139,14 +141,10 @@ class ShellRunner(Runner):
                 raise self._disturbed(
                     "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
                 )
-            if verdict.passed and replays.tools - self._precautions:
-                raise self._disturbed("a build of main must not replay cached results", *replays.tools)
-            if verdict.passed and replays.tools:
-                if self._is_short:
-                    # It may hold a change, which is not at fault. So it passes, and confirms no test.
-                    return Verdict(True)
-                log(STILL_REPLAYS)
-                return Verdict(False)
+            if verdict.passed:
+                verdict = self._unless_replayed(verdict, replays, log)
+            elif self._is_short and replays.insists_on_cache:
+                verdict = Verdict(True)
             failed = not verdict.passed
             return verdict
         finally:
@@ -155,6 +153,28 @@ class ShellRunner(Runner):
             await self.workspace.after_job(
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
             )
+
+    def _unless_replayed(self, passed: Verdict, replays: Replays, log: LogSink) -> Verdict:
+        if replays.has_short_run and not self._is_short:
+            if SHORT_RUN in self._precautions:
+                raise MachineFault(
+                    "the job keeps replaying a short run: empty its cache, and unset runs_named_tests"
+                )
+            raise self._disturbed("the job replayed the result of a short run", SHORT_RUN)
+        if self._kind != "main" or not self._job:
+            return passed
+        used = self._job.tools
+        moved = {tool for tool in used if tool + MOVED in used}
+        if doubted := (replays.tools | moved) - self._precautions:
+            raise self._disturbed("a build of main must not replay cached results", *doubted)
+        # Any test may print a line that looks like a tool's.
+        if not replays.tools & used:
+            return passed
+        if self._is_short:
+            # It may hold a change, which is not at fault. So it passes, and confirms no test.
+            return Verdict(True)
+        log(STILL_REPLAYS)
+        return Verdict(False)
 
     def was_signalled(self) -> bool:
         return self._job is not None and self._job.was_signalled()
@@ -190,20 +210,27 @@ class ShellRunner(Runner):
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
-        async with self.sandbox.launch(
-            self._checkout, shared, other_accounts=str(OTHER_ACCOUNTS) in self._precautions
-        ) as launch:
-            return await self._run_job(launch, log, watch, stop)
+        other_accounts = str(OTHER_ACCOUNTS) in self._precautions
+        async with (
+            temporary.temporary_folder(self.workspace.folder) as own_folder,
+            self.sandbox.launch(self._checkout, shared, other_accounts=other_accounts) as launch,
+        ):
+            return await self._run_job(launch, own_folder, log, watch, stop)
 
-    async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
+    async def _run_job(
+        self, launch: Launch, own_folder: Path, log: LogSink, watch: FailureWatch, stop: asyncio.Event
+    ) -> bool:
         job = self._job
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
+        environment |= temporary.variables(own_folder)
         if watch.preset:
             environment = watch.preset.adapt(environment, launch.checkout)
         files = ToolFiles(launch, environment, self.sandbox.user)
         first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
+        # The sandbox may hide the worker's temporary folder.
+        first = f'test -d "$TMPDIR" || mkdir -p "$TMPDIR"\n{first}'
         if self._kind == "main":
             command, is_short = self.assignment.job.command, self._is_short
             first = (
@@ -221,7 +248,7 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
-                await job.start(launch, first, given.job.command, environment, write_end)
+                await job.start(launch, first, given.job, environment, write_end)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             try:

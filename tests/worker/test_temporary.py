@@ -1,0 +1,28 @@
+"""What one job leaves outside its checkout does not reach the next."""
+
+import tempfile
+
+import pytest
+
+from tests.worker.jobs import start
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.sandbox import Isolation
+
+SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="jobs share their caches")
+
+
+@pytest.mark.parametrize(
+    ("place", "is_isolated"),
+    [("$TMPDIR", True), ("$TMPDIR", False), pytest.param("~/.cache", True, marks=SHARED)],
+)
+async def test_a_job_finds_nothing_that_a_failed_one_left(tmp_path, monkeypatch, place, is_isolated):
+    for name in ("tmp", "home"):
+        (tmp_path / name).mkdir()
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path / "tmp"))
+    monkeypatch.setenv("TMPDIR", str(tmp_path / "tmp"))
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    isolation = Isolation(enabled=is_isolated)
+    job, output = start(tmp_path, f"cd {place} && mkdir out && touch out/built && ls out; false", isolation)
+    assert (await job, output) == (Verdict(False), b"built\n")
+    assert await start(tmp_path, f"mkdir {place}/out", isolation)[0] == Verdict(True)
+    assert not list(tmp_path.rglob("out"))
