@@ -1,5 +1,7 @@
 # A home whose changes end with the job
 
+Since 0.6.0 the worker [does not guess what a lock is](bugs/171-lock-in-the-home.md): any write in the private home makes a job run alone, unless it sets `locks_in_home = false`.
+
 The gate's git, ssh and Python read the account's home, and jobs could write it. [A list of protected names](isolation.md) kept missing some.
 
 | option | outcome |

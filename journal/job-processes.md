@@ -1,5 +1,7 @@
 # Killing a job, whatever happens to its worker
 
+Since 0.6.0 the reaper also [traces the job](bugs/168-status-0-after-a-signal.md), to see signals from outside.
+
 ## The problem
 
 A job must not outlive its build or its worker, even when the worker gets SIGKILL or SIGSTOP and so runs no code.

@@ -1,5 +1,7 @@
 # Running a lost shard again alone
 
+Since 0.6.0 a shard that runs again alone has [ids of its own](one-start.md).
+
 ## The problem
 
 One lost worker cost its whole build. With a fifth of the workers preempted each hour, that is 37% of 35-minute builds on four separate machines, and 85% on sixteen.

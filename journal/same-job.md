@@ -1,5 +1,7 @@
 # Turning caches off without changing the job
 
+Since 0.6.0 the worker also [sees which tools start, and with which cache](bugs/172-replays-and-their-likeness.md). That ends the missed replay and the printed line that are described below.
+
 ## The problem
 
 A control must run its tests, and it must be the same job as the build that it is compared with. Release 0.4.0 gave builds of main

@@ -1,5 +1,7 @@
 # One checkout for a machine, and why it is not the default
 
+Release 0.6.0 [removed this feature](bugs/162-shared-checkout-passes-broken-change.md), after it gave wrong results in five ways. What follows is how it was chosen and built.
+
 ## Problem
 
 Each worker had a whole checkout. In an outside study, a new machine with 32 workers and 100,000 files took 12.8 GB and 170 CPU seconds, and on tmpfs every build wrote all its files again. At three million files, no machine would have the disk.

@@ -26,10 +26,11 @@ async def test_a_new_leader_adopts_recorded_builds_and_stops_the_others(rig):
 async def test_a_build_whose_start_was_never_stored_is_not_run_twice(rig):
     await rig.up(each=4)
     await rig.run(1)
-    rig.heard.started.clear()
-    await rig.lead(1)
-    await rig.run(1)
-    await rig.expect_pass(1)
+    await rig.lead()
+    await until(lambda: not any(map(alive, rig.pids(1))))
+    await rig.run(2)
+    await rig.expect_pass(2)
+    assert len(rig.pids(1)) == 2
 
 
 async def test_jobs_and_results_outlast_a_long_time_without_a_leader(rig):
@@ -253,15 +254,17 @@ async def test_a_lost_worker_takes_its_job_along_and_loses_the_build(rig, fault)
     assert rig.heard.outcomes(1) == []
 
 
-async def test_a_build_offered_to_a_frozen_worker_goes_elsewhere(rig):
+async def test_a_build_offered_to_a_frozen_worker_is_lost_and_the_next_goes_elsewhere(rig):
     await rig.up(each=3)
     for frozen in range(2):
         rig.pause(f"m0-{frozen}")
     rig.dispatch(1)
     await until(lambda: rig.pool.live == 1)
     rig.resume("m0-0")
+    rig.pool.release(1)
+    rig.dispatch(2)
     await until(lambda: rig.heard.started)
-    assert {seat.worker for seat in rig.heard.started[1]} == {"m0-0", "m0-2"}
-    rig.end(1)
-    await until(lambda: rig.heard.outcomes(1) == ["passed", "passed"])
-    assert not rig.heard.lost
+    assert {seat.worker for seat in rig.heard.started[2]} == {"m0-0", "m0-2"}
+    rig.end(2)
+    await until(lambda: rig.heard.outcomes(2) == ["passed", "passed"])
+    assert [(build, machine) for build, (_, machine) in rig.heard.lost.items()] == [(1, None)]

@@ -14,7 +14,7 @@ async def test_a_build_whose_offer_fails_is_lost_and_never_starts_twice(rig):
     rig.pause("m0-1")
     rig.dispatch(1)
     await until(lambda: any(rig.marks.glob("taken-*")))
-    await until(lambda: rig.histories()["m0-0"][-1]["event"] == "end")
+    await until(lambda: rig.heard.lost or rig.histories()["m0-0"][-1]["event"] == "end")
     (rig.marks / "go").touch()
     rig.kill("m0-1")
     rig.start("m0-1")

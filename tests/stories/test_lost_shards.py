@@ -24,6 +24,17 @@ def restart(gate, build, shard=0):
     gate.settle()
 
 
+def test_a_new_leader_starts_no_build_that_the_last_may_have_begun(begin, monkeypatch):
+    gate = begin()
+    with monkeypatch.context() as patch:
+        patch.setattr(type(gate.world.gate), "build_started", lambda *_: True)
+        gate.approve("A")
+        unrecorded = {build.id for build in gate.world.state.live()}
+    gate.fail_over()
+    assert {gate.world.state.builds[id].state for id in unrecorded} == {"lost"}
+    assert gate.run("A").build not in unrecorded
+
+
 @pytest.mark.parametrize("fails_over", [False, True])
 def test_the_build_lands_once_the_lost_shard_has_passed_on_another_machine(gate, fails_over):
     gate.wait(100)

@@ -1,6 +1,8 @@
 """A job runs the tests that it is asked for, and confirms only those that ran. Pytest and Go are real."""
 
+import asyncio
 import json
+import shlex
 import shutil
 
 import pytest
@@ -137,6 +139,15 @@ async def test_a_whole_run_that_replays_a_short_one_has_not_passed(tmp_path):
     assert (await ask_pytest(tmp_path, command, "t.py::test_good"))[0].passed
     verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
     assert not verdict.passed and "replayed the result of a short run" in output
+
+
+@pytest.mark.usefixtures("home")
+async def test_bazels_wrapper_skips_a_sharded_target_as_bazel_demands(tmp_path):
+    _, settings = await ask(tmp_path, "grep run_under ~/.bazelrc", "//a:wanted", test_output="bazel")
+    wrapper = shlex.split(settings)[1].removeprefix("--run_under=")
+    variables = {"TEST_TARGET": "//a:other", "TEST_SHARD_STATUS_FILE": str(tmp_path / "status")}
+    process = await asyncio.create_subprocess_shell(f"{wrapper} false", env=variables)
+    assert await process.wait() == 0 and (tmp_path / "status").exists()
 
 
 async def test_a_short_run_tells_a_job_to_turn_its_own_caches_off(tmp_path):
