@@ -220,7 +220,7 @@ async def test_other_accounts_reach_a_checkout_only_from_inside_its_job(
     command += " mv $OUTSIDE/new $OUTSIDE/path && until [ -e $OUTSIDE/done ]; do sleep 0.02; done"
     runner = shell_runner(tmp_path, command)
     runner.workspace.checkout.chmod(0o755)
-    runner._needs = [MACHINE] * is_alone
+    runner._precautions.update([str(MACHINE)] * is_alone)
     job = asyncio.create_task(run_to_the_end(runner))
     await until(lambda: job.done() or (tmp_path / "path").exists())
     assert not job.done(), job.result()

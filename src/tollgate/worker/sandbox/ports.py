@@ -94,6 +94,8 @@ class AddressWatch:
         self.listeners: list[int] = []
         # The name that this job needs to itself, and why. It must then be stopped, and has no result.
         self.taken: tuple[int, str] | None = None
+        # The threads whose calls get no answer.
+        self.held: list[int] = []
         # The job is being stopped, and may use any account to clear up.
         self.is_ending = False
         self._claims, self._tracer = claims, tracer
@@ -209,6 +211,8 @@ class AddressWatch:
             # The reaper's own call must return in any case.
             if not is_held or Path(f"/proc/self/task/{thread_id}").exists():
                 fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
+            else:
+                self.held.append(thread_id)
             self._missed_a_call |= self._last_id not in (None, id - 1)
             self._last_id = id
 

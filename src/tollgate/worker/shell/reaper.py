@@ -19,6 +19,7 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 from functools import partial
+from itertools import filterfalse
 from pathlib import Path
 
 from tollgate.worker.sandbox.caching_tools import CachingTools
@@ -193,6 +194,10 @@ def ask_to_end(job: int, output: int, addresses: AddressWatch, tracer: Tracer, *
     # The worker may have died, and a job that printed to a pipe with no reader would die too.
     with Path(f"/proc/self/fd/{output}").open("rb"):
         signal_groups(groups, signal.SIGTERM)
+        # A traced process dies of that signal only once its call has returned.
+        for thread in filterfalse(catches_sigterm, addresses.held):
+            with contextlib.suppress(OSError):
+                os.kill(thread, signal.SIGKILL)
         while (groups := signal_groups(groups, 0)) and time.monotonic() < deadline:
             select.select(addresses.listeners, [], [], GRACE_POLL_SECONDS)
             addresses.answer()
