@@ -27,6 +27,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [hangs](hangs.md): Learning when a job is hung
 - [unbuildable](unbuildable.md): When to stop retrying lost builds
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines
+- [one-start](one-start.md): Why nothing starts twice under one id, and who remembers what a job lacked
 - [lost-shards](lost-shards.md): Running a lost shard again alone, and how little it gains
 
 ## The policy

@@ -9,10 +9,12 @@ Release 0.5.0 added `TOLLGATE_RUN`, which helps only jobs that are edited to use
 
 | Way to start again | Now |
 | --- | --- |
-| A worker fails to accept an offer, or restarts before it is heard | The build is lost, and blames no machine. |
-| A new leader finds a build waiting for workers | It is lost, since workers begin before their seats are stored. The code that took offers over is gone. |
+| A worker fails to accept an offer, or restarts before it is heard | The build is cancelled, and another takes its place. |
+| A new leader finds a build waiting for workers | It is cancelled, since workers begin before their seats are stored. The code that took offers over is gone. |
 | A port, a lock, another account, a replay, or a want of disk or memory | The build is lost, and the worker names what the job lacked. |
 | `rerun_lost_shards`, or a disturbed job under a leader of 0.5.0 | The shard starts again with ids of its own, and so with a whole queue. |
+
+We first called the builds of the first two rows lost. That failed 71 tests of the promise that a change of leader loses no build, and would have delayed their retries. They had not started on record.
 
 ## Who remembers what a job lacked
 

@@ -10,6 +10,6 @@
 
 **Test.** `tests/pool/test_shared_queues.py`, `tests/pool/test_losses.py` and `test_a_new_leader_starts_no_build_that_the_last_may_have_begun`.
 
-**Cost.** More builds are lost: those that wait for workers at a change of leader, those for whose worker two gates race, and the first few of a job that needs a port or the machine.
+**Cost.** More builds are replaced: those that wait for workers at a change of leader, those for whose worker two gates race, and the first few of a job that needs a port or the machine.
 
 **Left.** A queue that is named after the tree is empty for any second build of that tree. The manual says so. Workers of 0.5.0 still start a disturbed job again in place.

@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 from tests.cluster.harness import until
+from tollgate.worker.shard import BEYOND_ANY_BUILD
 
 
 @contextlib.contextmanager
@@ -53,7 +54,7 @@ def test_merging_waits_for_a_label_and_a_lost_shard_goes_to_another_machine_that
         with machine(gate, "gpu2", "--label=gpu", "--label=arm"):
             until(lambda: "arm gpu" in gate.cli("machines").stdout)
             first.kill()
-            until(lambda: gate.runs().count(build) == 2)
+            until(lambda: build + BEYOND_ANY_BUILD in gate.runs())
             gate.release()
             assert api.verdict(change)["build"] == build
             plain, render = api.get(f"/v1/builds/{build}")["shards"]

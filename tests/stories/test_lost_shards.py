@@ -31,8 +31,21 @@ def test_a_new_leader_starts_no_build_that_the_last_may_have_begun(begin, monkey
         gate.approve("A")
         unrecorded = {build.id for build in gate.world.state.live()}
     gate.fail_over()
-    assert {gate.world.state.builds[id].state for id in unrecorded} == {"lost"}
+    assert {gate.world.state.builds[id].state for id in unrecorded} == {"cancelled"}
     assert gate.run("A").build not in unrecorded
+    gate.passes("A")
+
+
+def test_a_build_that_a_worker_fails_to_accept_is_replaced_and_not_lost(begin, monkeypatch):
+    gate = begin()
+    with monkeypatch.context() as patch:
+        patch.setattr(type(gate.world.gate), "build_started", lambda *_: True)
+        gate.approve("A")
+        (offered,) = gate.world.state.live()
+    gate.world.gate.build_lost(gate.world.now, offered.id, "a worker went away", None)
+    gate.settle()
+    assert offered.state == "cancelled" and gate.run("A").build != offered.id
+    gate.passes("A")
 
 
 @pytest.mark.parametrize("fails_over", [False, True])

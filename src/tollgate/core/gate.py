@@ -133,9 +133,7 @@ class Gate:
                 ledger.fail(build, broken)
             elif build.live and build.attempt and not self._config.ci:
                 # Workers begin before their seats are on record, and no build may start twice.
-                ledger.end(
-                    r.BuildEnded(ledger.now, build.id, "lost", note="the leader changed as it started")
-                )
+                ledger.cancel(build, "the leader changed before it started")
         ledger.cancel_void(look_at_all=True)
         self.planner.ladders.cancel_strays()
         for build in state.live():
@@ -287,7 +285,8 @@ class Gate:
         candidate, ledger = self.state.candidates[candidate_id], self._at(now)
         for build in self.state.builds_of(candidate):
             if build.state == "waiting" and candidate.probe:
-                self.build_lost(now, build.id, "the commits of this probe could not be read", None)
+                why = "the commits of this probe could not be read"
+                self._at(now).end(r.BuildEnded(now, build.id, "lost", note=why))
             elif build.state == "waiting" and candidate.void:
                 ledger.cancel(build, candidate.void)
 
@@ -424,6 +423,10 @@ class Gate:
         if build is None or not build.live:
             return
         ledger, candidate = self._at(now), state.candidates[build.candidate]
+        if build.state == "waiting" and not self._config.ci:
+            # Its workers did not all accept it. That cost no run, and must put off no retry.
+            ledger.cancel(build, why)
+            return
         ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
         if not machine or build.kind == "scout" or candidate.void or state.pause_of("deadly_builds"):
             return
