@@ -16,6 +16,6 @@
 
 **Test.** `tests/worker/test_signals.py`, and `test_a_job_that_alone_is_signalled_and_exits_with_0_has_not_passed`.
 
-**Cost.** Each new process, thread, program and signal makes a trip through the reaper. COST_168 A job can see that it is traced.
+**Cost.** Each new process, thread, program and signal makes a trip through the reaper. A job that only starts 2,000 processes took 8.0 s, against 5.3 s under 0.5.0, in one run each at a load of over 100. Real `gdb`, `strace -f` and LeakSanitizer still ran. A job can see that it is traced.
 
 **Left.** No tracer is told of a signal that is read by `sigwait` or `signalfd`, which has a strict xfail. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.
