@@ -1,0 +1,29 @@
+"""Known issues of jobs that have no fix yet. See docs/known-issues.md."""
+
+import pytest
+
+from tests.worker.jobs import run_to_the_end, shell_runner
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+
+
+async def passes(folder, command, kind="chain"):
+    return (await run_to_the_end(shell_runner(folder, command, kind=kind)))[0].passed
+
+
+async def test_a_second_build_skips_no_test_of_a_queue_that_is_named_after_the_tree(tmp_path):
+    command = "if mkdir $OUTSIDE/taken-$TOLLGATE_TREE; then false; fi"
+    assert [await passes(tmp_path, command) for _ in range(2)] == [False, False]
+
+
+async def test_a_cache_that_the_worker_does_not_know_hides_no_outage_from_main(tmp_path):
+    command = "cd $OUTSIDE; test -e passed || { ! test -e down && touch passed; }"
+    await passes(tmp_path, command)
+    (tmp_path / "down").touch()
+    assert not await passes(tmp_path, command, "main")
+
+
+async def test_a_quoted_line_fails_no_build_of_main_though_gradle_has_run(tmp_path):
+    (tmp_path / "java").symlink_to("/bin/sh")
+    command = "$OUTSIDE/java -c true org.gradle.launcher.GradleMain; echo '> Task :fixture FROM-CACHE'"
+    assert await passes(tmp_path, command, "main")
