@@ -52,3 +52,7 @@ That costs one fetch a batch. The host was too busy to time it: a lone approval 
 ## Still open
 
 - Pins that are renumbered in such a clash go behind the others.
+
+## A copy in another place
+
+A restored copy used to replace its original unasked, wherever it ran. One forgotten setting then stopped a live gate, so the fence now [says where its gate runs](bugs/221-backup-replaces-live-gate.md).

@@ -48,3 +48,7 @@ A dry run's second copies, and a resume that waits for the origin, were measured
 
 `tests/coordinator/test_random_restores.py` was run on about 135 seeds. Eight stalled because its fake pool never reported a restored backup's builds as lost.
 One found a real fault in the orders, which is in [their entry](bugs/061-orders-lost-in-restore.md).
+
+## A third witness
+
+The store and the origin can go back together, and then agree with each other. So each coordinator now notes how far it saw the record get, as [bug 217](bugs/217-store-and-refs-go-back.md) tells. A pause is also [confirmed only once the origin has it](bugs/216-restore-loses-pause-or-failure.md).

@@ -12,4 +12,4 @@
 
 **Cost.** One system call for each such request. A client that closes its connection without waiting for the answer can't count on its request being served.
 
-**What is left.** A freeze that begins between that check and the forwarding, or a proxy that keeps the connection open, still delivers a late request.
+**What is left.** A freeze that begins between that check and the forwarding, or a proxy that keeps the connection open, still delivered a late request, until [a later fix](215-late-request-through-proxy.md).

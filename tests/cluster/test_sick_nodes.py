@@ -4,6 +4,7 @@ import json
 import secrets
 import signal
 import socket
+import time
 from pathlib import Path
 
 import psutil
@@ -11,6 +12,7 @@ import pytest
 from yarl import URL
 
 from tests.cluster.harness import Api, until
+from tollgate.runtime.lateness import FREEZE_SECONDS
 
 
 def fill_disk(pid: int, *, full: bool = True) -> None:
@@ -188,3 +190,25 @@ def test_a_request_whose_sender_gave_up_on_a_frozen_coordinator_is_not_served(ga
     assert [each["reason"] for each in api.get("/v1/events")["events"] if each["type"] == "paused"] == [
         "fresh"
     ]
+
+
+@pytest.mark.parametrize("path", ["/v1/changes", "/v1/resume"])
+def test_a_request_that_waited_in_a_frozen_standby_undoes_no_later_order(gate, path):
+    api = gate.up("--coordinators", 2)
+    name = api.status()["leader"]
+    leader, standby = sorted(gate.cluster.nodes("coordinator"), key=lambda each: each.name != name)
+    api.urls, commit = [leader.url], gate.project.many_commits(1)[0]
+    body = json.dumps({"commit": commit, "key": "old"} if path == "/v1/changes" else {})
+    head = f"POST {path} HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer {api.token}\r\n"
+
+    gate.cluster.send([standby], signal.SIGSTOP)
+    thaw_at = time.monotonic() + FREEZE_SECONDS
+    # As a proxy does, it keeps the connection though the sender has given up.
+    with socket.create_connection(("127.0.0.1", URL(standby.url).port)) as connection:
+        connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
+        assert api.ask("POST", "/v1/pause", {"reason": "later"})[0] == 200
+        assert api.ask("DELETE", f"/v1/changes/{api.approve(commit)}")[0] == 200
+        until(lambda: time.monotonic() > thaw_at)
+        gate.cluster.send([standby], signal.SIGCONT)
+        assert connection.recv(100).split()[1] == b"503"
+    assert (api.status()["paused"], api.status()["queued"]) == ("later", 0)

@@ -312,6 +312,8 @@ class Site:
         self._numbers = itertools.count(1)
         self._term: Term | None = None
         self.disk: Path | None = None
+        # Whether the next leader was running, as a standby, while the origin still had its fence.
+        self.was_standby = False
         # Requests that a leader had not answered when it was replaced.
         self.unanswered: list[asyncio.Task[Any]] = []
 
@@ -329,6 +331,7 @@ class Site:
         self._stack.push_async_callback(store.close)
         mirror = WatchedMirror(self.folder / name, self.config.repo)
         mirror.checkpoints, merger = checkpoints, Merger(mirror)
+        mirror.has_seen_fence = self.was_standby
         await mirror.open()
         self._stack.push_async_callback(mirror.close)
         self._stack.push_async_callback(merger.close)

@@ -117,7 +117,7 @@ async def test_a_withdrawal_outlasts_a_restore_on_a_coordinators_disk(site, disk
     later = await site.approve(site.host.change("C"))
     told = [await withdraw(site, each) for each in (regretted, later)]
     if disk == "a standby's":
-        following = asyncio.create_task(DryRunNotes(folder).follow_as_standby(site.store))
+        following = asyncio.create_task(DryRunNotes(folder).follow_as_standby(site.store, lambda: None))
         await until(lambda: later.commit in (folder / FILE).read_text())
         following.cancel()
 

@@ -1,9 +1,11 @@
 """The git host lags, or fails over to a copy that lacks pushes which it had acknowledged."""
 
+import asyncio
+
 import pytest
 
 from tests.coordinator.backups import catch_up_from, endings_on_origin, resume, take_backup
-from tests.coordinator.rig import until
+from tests.coordinator.rig import Trap, until
 from tests.git.replica import Replica, fail_over, snapshot
 from tests.git.rig import FENCE
 from tollgate.api.schemas import RetryRequest
@@ -329,3 +331,23 @@ async def test_merging_goes_on_while_fetches_lag_and_a_new_leader_moves_the_fenc
     assert (await site.verdict((await site.approve(commits[2])).id)).state == "merged"
     assert checkpoints.done["push fence"] == 1 and len(await site.events("main_moved")) == 1
     await site.check()
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_a_lost_landing_that_comes_back_after_its_withdrawal_pauses_and_is_named(site, method):
+    site.configure("repo", merge_method=method)
+    site.farm.held = True
+    await site.elect(trap := Trap("after push main"))
+    change = await site.approve(site.host.change("A"))
+    await site.ask(lambda service: service.pause("until the host is well"))
+    copy, site.farm.held = snapshot(site.host), False
+    site.unanswered.append(asyncio.create_task(site.current.service.resume()))
+    await until(lambda: trap.sprung)
+    await site.current.kill()
+    fail_over(site.host, copy)
+    site.configure("queue", min_workers=1000)
+    await site.elect()
+    await until(lambda: not site.current.leader.engine.state.landing)
+    await site.ask(lambda service: service.withdraw(change.id))
+    fail_over(site.host, copy)
+    assert "main holds change 1, which ended without merging" in await until_paused_for_lost_merges(site)

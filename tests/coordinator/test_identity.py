@@ -12,6 +12,8 @@ from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.restore.homes import is_elsewhere
+from tollgate.git.origin.fence import Fence, Home
 from tollgate.git.origin.origin import Fenced
 
 
@@ -138,7 +140,7 @@ async def test_a_second_gate_for_a_branch_is_refused_until_it_takes_over(site, o
     await until_refused(site)
 
 
-async def test_a_take_over_keeps_a_pause_that_the_new_gate_has_acknowledged(site, other):
+async def test_a_take_over_keeps_a_pause_that_is_in_force_in_the_new_gate(site, other):
     old = await site.elect()
     await site.verdict((await site.approve(site.host.change("A"))).id)
     await site.ask(lambda service: service.pause("over"))
@@ -146,7 +148,9 @@ async def test_a_take_over_keeps_a_pause_that_the_new_gate_has_acknowledged(site
     await old.kill()
     away = site.host.path.rename(site.folder / "away")
     await other.elect()
-    await other.ask(lambda service: service.pause("a freeze"))
+    await other.ask(lambda service: service.changes())
+    with pytest.raises(Unavailable, match="in force"):
+        await other.current.service.pause("a freeze")
     away.rename(site.host.path)
     await until_refused(other)
     await take_over(other)
@@ -203,3 +207,33 @@ async def test_a_restored_copy_and_its_original_do_not_take_turns(site, other, m
     assert (await other.change(2)).state == "merged"
     await site.elect()
     await until_refused(site)
+
+
+@pytest.mark.parametrize("marked", [True, False])
+async def test_a_copy_that_is_started_elsewhere_takes_the_branch_only_when_asked(site, other, marked):
+    live = await site.elect()
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    backup = await take_backup(site)
+    await other.elect()
+    await restore_into(other, backup, marked=marked)
+    other.configure("cluster", coordinators={"copy": "http://127.0.0.1:1"})
+    await other.elect()
+    await until_refused(other)
+    assert (await site.verdict((await site.approve(site.host.change("B"))).id)).state == "merged"
+    await live.kill()
+    site.unanswered.append(asyncio.create_task(other.current.service.take_over()))
+    await until(lambda: other.current.task.done() or other.current.leader._takeover.may_answer)
+    if other.current.task.done():
+        await elect_again(other)
+    assert (await other.change(2)).state == "merged"
+
+
+def test_a_backup_on_another_machine_is_elsewhere_even_at_the_same_local_addresses():
+    here, there = (Home("store", "coordinators", machine) for machine in ("here", "there"))
+    assert is_elsewhere(here, there, is_older=True)
+    assert not is_elsewhere(here, there, is_older=False)
+
+
+@pytest.mark.xfail(strict=True, reason="the fence of an earlier release does not say where its gate runs")
+def test_a_copy_beside_a_live_gate_of_an_earlier_release_is_elsewhere():
+    assert is_elsewhere(Home("store", "coordinators", "here"), Fence().home, is_older=True)

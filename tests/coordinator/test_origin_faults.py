@@ -59,6 +59,7 @@ async def test_a_day_goes_as_usual_when_every_so_many_replies_are_lost(site, mon
 @pytest.mark.parametrize("failover", [False, True])
 @pytest.mark.usefixtures("pin_layout")
 async def test_deleted_refs_are_put_back(site, refs, failover):
+    site.was_standby = True
     await site.elect()
     site.farm.held = True
     changes = [await site.approve(site.host.change(name)) for name in "ABC"]
@@ -102,6 +103,7 @@ async def test_an_old_leader_does_not_land_when_its_successors_fence_is_deleted(
 
 @pytest.mark.parametrize("method", ["merge", "squash"])
 async def test_a_landing_in_doubt_is_found_on_main_once_its_fence_is_deleted(site, method):
+    site.was_standby = True
     site.configure("repo", merge_method=method)
     host = site.host
     old = await site.elect(trap := Trap("after push main"))

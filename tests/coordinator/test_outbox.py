@@ -180,13 +180,15 @@ async def test_promotions_pauses_and_drains_outlast_a_restore(site, backup_has):
 
 
 @pytest.mark.usefixtures("impatient")
-async def test_with_the_origin_down_an_admin_can_pause_and_other_orders_are_not_confirmed(site):
+async def test_with_the_origin_down_orders_take_effect_and_are_not_confirmed(site):
     leader = await site.elect()
     site.farm.held = True
     _, second = [await site.approve(site.host.change(name)) for name in "AB"]
     await site.ask(lambda service: service.drain("machine-0", drained=True))
     away = site.host.path.rename(site.folder / "away")
-    status = await site.ask(lambda service: service.pause("a freeze"))
+    with pytest.raises(Unavailable, match="in force, but the origin has not taken it"):
+        await leader.service.pause("a freeze")
+    status = await site.ask(lambda service: service.status())
     assert status.paused == "a freeze" and "a restore would" in " ".join(status.notices)
     for order in (
         leader.service.promote(second.id, urgent=False),

@@ -78,6 +78,7 @@ async def test_a_push_in_doubt_counts_whole_or_is_made_again(site, point, troubl
     if trouble != "the reply is lost":
         await site.current.kill()
         if trouble == "the fence goes too":
+            site.was_standby = True
             site.host.delete_refs("refs/tollgate")
         await site.elect()
     assert await endings(site) == ENDINGS and site.titles() == ["A", "B"]

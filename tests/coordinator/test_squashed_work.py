@@ -224,6 +224,27 @@ async def test_a_child_of_a_squash_that_was_rewritten_must_merge_main_first(site
     assert "A" not in names(site)
 
 
+@pytest.mark.parametrize("text", ["A\n", "amended too\n"])
+async def test_a_child_that_undoes_part_of_a_squash_with_no_trailers_is_refused(site, host, text):
+    await landed(site, parent := host.change("A"))
+    host.set_main(host.commit(host.first, {"src/A.txt": text}, "A better title\n"))
+    with pytest.raises(Conflict, match="a merge would drop some of the edits"):
+        await site.approve(host.commit(parent, {"src/A.txt": None, "notes": "it is gone"}))
+
+
+async def test_so_is_one_that_was_queued_before_that_squash_came_and_no_other(site, host):
+    await landed(site, parent := host.change("A"))
+    host.set_main(host.first)
+    site.farm.held = True
+    undoing = await site.approve(host.commit(parent, {"src/A.txt": None, "notes": "it is gone"}))
+    adding = await site.approve(host.change("B", parent))
+    host.set_main(host.commit(host.first, {"src/A.txt": "A\n"}, "A better title\n"))
+    site.farm.held = False
+    assert "would drop some of the edits" in (await site.verdict(undoing.id)).verdict
+    assert (await site.verdict(adding.id)).state == "merged"
+    await site.check()
+
+
 @pytest.mark.parametrize("then", ["nothing", "a queued edit", "a landed edit"])
 async def test_a_branch_that_is_queued_behind_its_own_revert_fails_and_says_why(site, host, then):
     id = await landed(site, feature := host.commit(host.first, lines(_3="mine")))

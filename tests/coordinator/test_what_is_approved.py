@@ -124,6 +124,21 @@ async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_e
     assert await retry(site, anew.id, key="again")
 
 
+@pytest.mark.xfail(
+    strict=True, reason="a commit that comes and goes between two reads of main leaves no trace"
+)
+async def test_nor_what_came_and_went_while_no_leader_ran(site):
+    await site.elect()
+    host, site.farm.held = site.host, True
+    await withdraw(site, change := await site.approve(host.change("B", secret := host.change("Secret"))))
+    await site.current.kill()
+    host.set_main(secret)
+    host.set_main(host.first)
+    await site.elect()
+    with pytest.raises(Conflict):
+        await retry(site, change.id)
+
+
 @pytest.mark.parametrize("leader", ["the same", "a new one", "a new one, and the host has purged the rest"])
 async def test_nor_does_it_once_the_older_of_those_commits_are_back(site, leader):
     await site.elect()

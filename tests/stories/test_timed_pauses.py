@@ -98,3 +98,18 @@ def test_a_full_calendar_leaves_room_for_an_incident(gate):
     gate.resume(gate.pause("incident"))
     for id in ids:
         gate.resume(id)
+
+
+@pytest.mark.parametrize("start", [None, 10])
+def test_pauses_that_differ_only_in_their_keys_end_apart(gate, start):
+    start = start and gate.world.now + start
+
+    def pause(key):
+        return gate.world.gate.requests.pause(gate.world.now, "", "admin", start, key=key).id
+
+    anns, robs = pause("ann"), pause("rob")
+    gate.wait(10)
+    assert pause("rob") == robs
+    gate.resume(anns)
+    assert [each.id for each in gate.world.state.pauses] == [robs]
+    gate.resume(robs)

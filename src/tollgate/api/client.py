@@ -9,6 +9,7 @@ from typing import Any, NamedTuple, Self
 import aiohttp
 import msgspec
 
+from tollgate.api.headers import SEEN_HEADER, UNDATED
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.runtime.net import client_session
 
@@ -75,10 +76,19 @@ class Client:
     """Sends a request again, unchanged, after no answer or a 503, for up to `patience` seconds."""
 
     def __init__(
-        self, urls: Sequence[str], token: str, tls_ca: str | None = None, patience: float = 20
+        self,
+        urls: Sequence[str],
+        token: str,
+        tls_ca: str | None = None,
+        patience: float = 20,
+        *,
+        dates_requests: bool = False,
     ) -> None:
+        """`dates_requests` costs a round trip, and makes a copy harmless however late a proxy delivers it."""
         self.urls = [url.rstrip("/") for url in urls]
         self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        if dates_requests:
+            self._headers[SEEN_HEADER] = "0"
         self._patience = patience
         self._session = client_session(tls_ca)
         self._current: str | None = None
@@ -118,7 +128,10 @@ class Client:
         url = self._current = self._current or await self._first_alive()
         failures: list[Reply] = []
         while True:
+            sent_with = self._headers.get(SEEN_HEADER)
             reply = await self._attempt(url, method, path, body, query or {})
+            if reply.status == UNDATED and self._learns_from(reply, sent_with):
+                continue
             on_attempt(reply)
             if reply.definite:
                 self._current = url
@@ -132,6 +145,11 @@ class Client:
                     raise (Unavailable if best.status else NoAnswer)(best.error)
                 await asyncio.sleep(min(0.05 * rounds, 0.5))
             url = self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+
+    def _learns_from(self, undated: Reply, sent_with: str | None) -> bool:
+        if undated.is_gates_error and "index" in undated.json():
+            self._headers[SEEN_HEADER] = str(undated.json()["index"])
+        return self._headers.get(SEEN_HEADER) != sent_with
 
     async def _attempt(self, url: str, method: str, path: str, body: object, query: Query) -> Reply:
         exchange = asyncio.create_task(self._exchange(url, method, path, body, query))

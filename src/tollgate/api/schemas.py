@@ -65,6 +65,7 @@ class PauseRequest(Request, frozen=True):
     reason: Text = ""
     start: Moment | None = field(default=None, name="from")
     until: Moment | None = None
+    key: Annotated[str, Meta(max_length=128, description="Keeps it apart from a pause that is alike.")] = ""
 
     @property
     def times(self) -> tuple[float | None, float | None]:

@@ -117,6 +117,7 @@ class MergeChecks:
             self._grafted.beyond(main, commit) - approved
             or (first and first.merged_as and not self._plain.holds(main, first.merged_as))
             or not self._work.is_on(main, commit)
+            or self._is_on_a_lost_landing(main, commit, approved)
             or self._has_edited_what_it_reverts(main, commit)
             or self._has_merged_across_a_squash(main, commit)
         )
@@ -127,6 +128,17 @@ class MergeChecks:
         else:
             what = f"change {id} was failed for bringing other work than was approved, but would not have"
             self._require("conflict", has_cause, what)
+
+    def _is_on_a_lost_landing(self, main: str, commit: str, approved: set[str]) -> bool:
+        """Whether main has lost its parent's landing, and it merges otherwise than right after that."""
+        for each in self._history.changes.values():
+            covers = each.approval.get("covers", ()) if each.merged_as and each.approval else ()
+            if fork := next((id for id in covers if id in approved and id != commit), None):
+                direct, first = self._grafted.merge_each([(main, commit), (main, fork)])
+                onto = first and self._plain.commit_tree(first, [main, fork])
+                if not onto or self._grafted.merge_each([(onto, commit)]) != [direct]:
+                    return True
+        return False
 
     def _landed_since(self, index: int) -> Iterator[str]:
         """An approval from before them no longer covers these commits, even if main loses them."""

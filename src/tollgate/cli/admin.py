@@ -1,6 +1,7 @@
 """An admin's controls over merging and machines."""
 
 import re
+import secrets
 from collections.abc import Mapping
 from datetime import datetime
 from typing import Any
@@ -31,13 +32,18 @@ def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float
 async def pause(gate: Gate, reason: str, start: float | None, until: float | None) -> None:
     """Stop landing and failing changes. Approvals are still taken, and builds still run.
 
-    Each reason is a pause of its own, with an id for `resume`. A TIME is in ISO 8601, such as
+    Each run makes a pause of its own, with an id for `resume`. A TIME is in ISO 8601, such as
     2030-12-24T18:00Z. Without a zone, it is this machine's local time.
     """
     # An earlier release refuses these fields.
     times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}
     async with gate.client() as client:
-        status = await client.call("POST", "/v1/pause", {"reason": reason, **times})
+        body = {"reason": reason, **times}
+        reply = await client.request("POST", "/v1/pause", body | {"key": secrets.token_hex(8)})
+        if reply.status == 400 and "`key`" in reply.error:
+            # An admin must be able to pause in the middle of an upgrade.
+            reply = await client.request("POST", "/v1/pause", body)
+        status = reply.result()
     _print_merging(gate, status)
     for own in () if gate.as_json else status.get("pauses", ()):
         if own["id"] == status["pause_id"]:

@@ -44,7 +44,7 @@ class Gate(NamedTuple):
     as_json: bool
 
     def client(self, patience: float = 10) -> Client:
-        return Client(self.urls, self.token, self.tls_ca, patience)
+        return Client(self.urls, self.token, self.tls_ca, patience, dates_requests=True)
 
     @property
     def name(self) -> str:

@@ -24,7 +24,9 @@ def pause(state: State, record: r.Paused) -> None:
         state.pauses = [each for each in state.pauses if each.kind != kind]
     id, since = record.first_id or state.event_index(state.index), record.first_at or record.at
     state.pauses.append(
-        Pause(kind, record.reason, record.change, record.by, id, since, record.start, record.until)
+        Pause(
+            kind, record.reason, record.change, record.by, id, since, record.start, record.until, record.key
+        )
     )
     if record.start is not None:
         unplan_pause(state, id)
@@ -35,7 +37,7 @@ def pause(state: State, record: r.Paused) -> None:
 def plan_pause(state: State, record: r.PausePlanned) -> None:
     id, start = record.first_id or state.event_index(state.index), record.start
     state.planned_pauses.append(
-        Pause("admin", record.reason, None, record.by, id, start, start, record.until)
+        Pause("admin", record.reason, None, record.by, id, start, start, record.until, record.key)
     )
     note_order(state)
 

@@ -71,6 +71,8 @@ class Pause(Struct, frozen=True, omit_defaults=True, gc=False):
     # For an admin's pause that was set in advance, or that ends by itself.
     start: float | None = None
     until: float | None = None
+    # Of an admin's request.
+    key: str = ""
 
 
 class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):

@@ -393,6 +393,7 @@ class Paused(Fact, frozen=True):
     # Set if it was planned.
     start: float | None = None
     until: float | None = None
+    key: str = ""
 
     @property
     def kind(self) -> PauseKind:
@@ -410,6 +411,7 @@ class PausePlanned(Fact, frozen=True):
     until: float | None
     # As in `Paused`.
     first_id: int = 0
+    key: str = ""
 
 
 class PauseCancelled(Fact, frozen=True):

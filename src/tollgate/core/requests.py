@@ -89,9 +89,10 @@ class Requests:
         start: float | None = None,
         until: float | None = None,
         *,
+        key: str = "",
         time_of_day: float | None = None,
     ) -> Pause:
-        """The same words and times from the same admin are the same pause, so it is safe to repeat."""
+        """The same words, times and key from the same admin are the same pause, so it is safe to repeat."""
         state, time_of_day = self._state, time_of_day or now
         if until is not None and until <= time_of_day:
             raise Conflict(
@@ -100,17 +101,17 @@ class Requests:
         start = start if start and start > time_of_day else None
         for each in state.planned_pauses if start else state.pauses:
             is_alike = (each.kind, each.detail, each.by, each.until) == ("admin", reason, by, until)
-            if is_alike and start in (None, each.start):
+            if is_alike and each.key == key and start in (None, each.start):
                 return each
         # Each has its own limit, so that a full calendar never keeps an admin from pausing now.
         if start:
             if len(state.planned_pauses) >= MOST_PAUSES:
                 raise Conflict(f"{MOST_PAUSES} pauses are planned, which is the most: add this one later")
-            self._write(r.PausePlanned(now, reason, by, start, until))
+            self._write(r.PausePlanned(now, reason, by, start, until, key=key))
             return state.planned_pauses[-1]
         if (count := len(state.pauses)) >= MOST_PAUSES:
             raise Conflict(f"{count} pauses are in force, which is the most: end one, then add this")
-        self._write(r.Paused(now, reason, by=by, replaces=False, until=until))
+        self._write(r.Paused(now, reason, by=by, replaces=False, until=until, key=key))
         return state.pauses[-1]
 
     @fatal_errors

@@ -12,7 +12,7 @@ def follow_clock(ledger: Ledger, time_of_day: float) -> float | None:
     state, now = ledger.state, ledger.now
     for due in [each for each in state.planned_pauses if (each.start or 0) <= time_of_day]:
         begun = r.Paused(now, due.detail, by=due.by, replaces=False, first_id=due.id, first_at=due.since)
-        ledger.write(replace(begun, start=due.start, until=due.until))
+        ledger.write(replace(begun, start=due.start, until=due.until, key=due.key))
     if over := [each for each in state.pauses if each.until and each.until <= time_of_day]:
         ledger.write(replace(r.Resumed.of(now, over), expired=True))
     return (moment := next_moment(state)) and moment + (now - time_of_day)

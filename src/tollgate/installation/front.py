@@ -18,6 +18,7 @@ from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYT
 from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
+from tollgate.runtime.lateness import watch_freezes
 from tollgate.runtime.net import gate_in, has_hung_up, json_errors, json_response
 from tollgate.runtime.tokens import Tokens
 
@@ -37,6 +38,7 @@ class Front:
     def __init__(self, doors: Doors, tokens: Tokens, gates: Mapping[str, Config]) -> None:
         self._doors, self._tokens, self.gates = doors, tokens, gates
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_WEBHOOK_BYTES)
+        watch_freezes(self.app)
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
         self.app.router.add_post("/v1/checks", self._report_check)
         self.app.router.add_get(GATE_ROUTE, self._to_dashboard)

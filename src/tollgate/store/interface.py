@@ -79,3 +79,5 @@ class RestoreMark(msgspec.Struct, frozen=True):
     took_over: bool = False
     # The gate was set to a dry run at the restore, so the origin may not know of every id that it gave.
     dry_run: bool = False
+    # An admin has said that the gate which holds the branch is gone.
+    may_replace: bool = False

@@ -12,6 +12,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
+from tollgate.runtime.lateness import AGE_HEADER, possible_age
 from tollgate.runtime.net import has_hung_up
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import thin_out
@@ -26,6 +27,7 @@ _NOT_FORWARDED = {
     *("accept-encoding", "content-encoding", "transfer-encoding"),
     # The first coordinator has checked it against the host that was asked for.
     "origin",
+    AGE_HEADER.lower(),
 }
 
 T = TypeVar("T")
@@ -76,7 +78,8 @@ class Forwarder:
                 request.method,
                 term.url + request.raw_path,
                 data=None if request.method == "GET" else await request.read(),
-                headers=headers | {FORWARDED: "1", "Accept-Encoding": "identity"},
+                headers=headers
+                | {FORWARDED: "1", AGE_HEADER: str(possible_age(request)), "Accept-Encoding": "identity"},
                 allow_redirects=False,
             ) as reply:
                 return Reply(reply.status, await reply.read(), reply.content_type)

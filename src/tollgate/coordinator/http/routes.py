@@ -223,9 +223,9 @@ async def get_overview(service: GateService, _: Parameters, __: None) -> object:
 async def pause(service: GateService, _: Parameters, body: views.PauseRequest, by: Caller) -> object:
     """Stop landings and verdicts, now or between two times. Approvals and builds go on.
 
-    The answer has a `pause_id`. The same reason and times from the same token are the same pause.
+    The answer has a `pause_id`. The same reason, times and key from the same token are the same pause.
     """
-    return await service.commands.pause(body.reason, by, *body.times)
+    return await service.commands.pause(body.reason, by, *body.times, key=body.key)
 
 
 @route("POST /v1/resume", ADMIN, views.Status)

@@ -6,6 +6,7 @@ import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
+from tollgate.api.headers import SEEN_HEADER
 from tollgate.api.schemas import CheckReport
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
@@ -23,6 +24,7 @@ from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standb
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
+from tollgate.runtime.lateness import number_in, possible_age, watch_freezes
 from tollgate.runtime.net import json_errors, json_response
 
 MOST_BODY_BYTES = 2**16
@@ -37,6 +39,7 @@ class Api:
         self._forwarder = Forwarder(context.session, election)
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
+        watch_freezes(self.app)
         self._callers = Callers(context.config, context.tokens)
         self._callers.add_routes(self.app)
         for route in ROUTES:
@@ -71,6 +74,10 @@ class Api:
             raise TollgateError("the body is not plain JSON in UTF-8") from None
 
         async def answer(leader: Leader) -> Reply:
+            if route.method != "GET":
+                leader.late_requests.require_timely(
+                    route.path, possible_age(request), number_in(request, SEEN_HEADER)
+                )
             reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
             status, reply = (201, reply.body) if isinstance(reply, Created) else (200, reply)
             return Reply(status, msgspec.json.encode(reply))

@@ -12,6 +12,7 @@ from collections.abc import Sequence
 import structlog
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.stray_landings import pause_for_strays
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
@@ -66,6 +67,7 @@ class LostMerges:
     async def follow(self, main: Main, *, may_have_lost: bool) -> None:
         """Call before a move of main from outside is recorded."""
         state, mirror = self._state, self._mirror
+        await pause_for_strays(self._engine, self._archive, mirror, self._origin, main)
         if may_have_lost and (lost := await self._newly_lost(main)):
             self._record(lost, by_host=False)
         if state.off_main:

@@ -13,6 +13,8 @@ from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DO
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.restore.format_1 import Format1Upgrade
+from tollgate.coordinator.restore.homes import is_elsewhere
+from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.restore.lineage import Lineage, holder_of, next_change_of
 from tollgate.coordinator.restore.recovery import Recovery, Trace
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
@@ -30,6 +32,9 @@ from tollgate.git.origin.pins import Pin
 from tollgate.git.origin.replicas import Lagging
 from tollgate.runtime.notifier import Notifier
 from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
+
+# An archive row. Unlike a dry run, the gate has had a fence and pins.
+WAS_LIVE_KEY = "was-live"
 
 
 class EpochTooLow(Fenced):
@@ -55,7 +60,7 @@ class Takeover:
     ) -> None:
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
-        self._mirror = mirror
+        self._mirror, self._notes = mirror, notes
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
         archive = Archive(store, engine.state)
         self._lineage = Lineage(engine.state, archive, mirror, origin, identity)
@@ -96,7 +101,9 @@ class Takeover:
             await self._changed.wait()
 
     async def until_known_to_be_no_backup(self) -> None:
-        """One that is only looked at must not dial the live gate's cells. A live gate is never that."""
+        """One that is only looked at must not dial the live gate's cells."""
+        while self._branch in (BranchState.BEHIND, BranchState.REFUSED):
+            await self._changed.wait()
 
     def _move_to(self, branch: BranchState) -> None:
         if branch is not self._branch and branch not in NEXT[self._branch]:
@@ -158,6 +165,8 @@ class Takeover:
         mark, vouch = self._engine.mark, self._lineage.made_here
         fence = await self._origin.move_fence(mark, self._replacing, doubts_pins=is_stale, vouch=vouch)
         self._replacing = None
+        if not self._state.last_endings:
+            await self._store.put(self._term, {WAS_LIVE_KEY: b"1"})
         if landing := self._state.landing:
             await self._settle(landing, fence)
 
@@ -170,7 +179,7 @@ class Takeover:
         ):
             pins, fence = await origin.read_pins(), await origin.read_fence()
         await self._check_owner(fence, pins)
-        if self._is_ahead(fence, pins) or await self._is_main_ahead():
+        if self._is_ahead(fence, pins) or await self._is_main_ahead() or await self._may_be_old(pins):
             await self._note_restored()
         if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:
             raise EpochTooLow(epoch)
@@ -184,7 +193,8 @@ class Takeover:
         landings = await self._landings()
         if not await self._origin.has_fence():
             return Trace(fence, pins, landings, refs="gone")
-        if await self._lineage.is_stale(fence, pins, mark, landings):
+        went_back = await self._lineage.are_older_than(self._sighting, fence, pins)
+        if went_back or await self._lineage.is_stale(fence, pins, mark, landings):
             return Trace(fence, pins, landings, refs="stale")
         return Trace(fence, pins)
 
@@ -193,6 +203,23 @@ class Takeover:
         if not self._state.main or await self._origin.has_fence() or await self._is_restored():
             return False
         return await self._lineage.store_lacks(await self._landings())
+
+    @property
+    def _sighting(self) -> Sighting:
+        return self._notes.last_seen.read(self._identity.owner.gate)
+
+    async def _may_be_old(self, pins: Sequence[Pin]) -> bool:
+        """An old copy may have been put in place by hand, while the origin has lost what would show that."""
+        state = self._state
+        if await self._is_restored():
+            return False
+        if self._sighting.index > state.event_index(self._last_index):
+            return True
+        # A coordinator that ran while the fence was there has compared the store with that.
+        if self._mirror.has_seen_fence or self._identity.upgrading:
+            return False
+        was_live = state.last_endings or (await self._store.get([WAS_LIVE_KEY]))[0]
+        return bool(was_live) and not {pin.approval.id for pin in pins}.issuperset(state.queue)
 
     def _is_ahead(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
@@ -210,7 +237,15 @@ class Takeover:
         if holder != own and not ((is_replaced or await self._is_restored()) and holder.gate == own.gate):
             await self._succeed()
             await self._identity.become_copy_of(holder.gate)
+        elif await self._is_unasked_copy(fence, pins):
+            await self._succeed()
         self._replacing = holder
+
+    async def _is_unasked_copy(self, fence: Fence, pins: Sequence[Pin]) -> bool:
+        mark = await self._read_mark()
+        if mark.may_replace if mark else fence.owner != self._identity.owner:
+            return False
+        return is_elsewhere(self._origin.home, fence.home, is_older=bool(mark) or self._is_ahead(fence, pins))
 
     def _refuse_for(self, obstacle: str | None) -> None:
         if obstacle:
@@ -231,7 +266,7 @@ class Takeover:
             self._refuse(None)
         await self._engine.stored()
         await self._note_restored(
-            RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids)
+            RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids), may_replace=True
         )
 
     async def _is_restored(self) -> bool:
@@ -243,8 +278,9 @@ class Takeover:
             return None
         return RestoreMark(self._last_index) if row == b"1" else msgspec.json.decode(row, type=RestoreMark)
 
-    async def _note_restored(self, mark: RestoreMark | None = None) -> None:
+    async def _note_restored(self, mark: RestoreMark | None = None, *, may_replace: bool = False) -> None:
         mark = await self._read_mark() or mark or RestoreMark(self._last_index)
+        mark = msgspec.structs.replace(mark, may_replace=may_replace or mark.may_replace)
         # If this write succeeds, no later leader explains what the origin has: the store lacks records.
         await self._store.put(self._term, {RESTORED_KEY: msgspec.json.encode(mark)})
         self._move_to(BranchState.BEHIND)

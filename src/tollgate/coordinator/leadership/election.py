@@ -92,7 +92,9 @@ class Election:
             following.append(
                 keep_rehearsing(self._follower.state, self._context.mirror, self._context.merger)
             )
-            following.append(mode_of(config.repo).notes(folder).follow_as_standby(self._store))
+            following.append(
+                mode_of(config.repo).notes(folder).follow_as_standby(self._store, self._follower.state)
+            )
             await self._lead(
                 await race(self._win(), self._keep_mirror_warm(), self._watch_leader(), *following)
             )

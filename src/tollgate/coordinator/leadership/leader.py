@@ -19,7 +19,7 @@ from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.history.indexer import Indexer
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.landing import host_trials
-from tollgate.coordinator.landing.branch_state import BranchState
+from tollgate.coordinator.landing.branch_state import ANSWERING, BranchState
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.context import CoordinatorContext
@@ -30,11 +30,13 @@ from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
+from tollgate.coordinator.restore.homes import home_of
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
 from tollgate.coordinator.service.gate_service import GateService
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.late_requests import LateRequests
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
@@ -73,9 +75,10 @@ class Leader:
         self.publisher = Publisher(
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)
         )
+        self.late_requests = LateRequests(state.event_index(last_index + 1))
         identity, lander_is_due = Identity(store, term), asyncio.Event()
         mode = mode_of(config.repo)
-        self.origin = origin = mode.origin(mirror, lambda: identity.owner)
+        self.origin = origin = mode.origin(mirror, lambda: identity.owner, home_of(config))
         archive = Archive(store, state)
         self._kept = kept = mode.kept(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
         self._identity, self._restore_notes = identity, mode.notes(context.folder)
@@ -232,7 +235,12 @@ class Leader:
     def _act(self, records: Sequence[Record], due: Sequence[effects.Effect]) -> None:
         self._metrics.count(self.engine.state, records)
         self._restore_notes.add(self._identity.owner.gate, self.engine.state, records)
+        if self.origin.takes_pushes and self._takeover.branch in ANSWERING:
+            self._restore_notes.last_seen.note(
+                self._identity.owner.gate, self.engine.state, self.engine.mark.index
+            )
         self._outbox.observe(records)
+        self.late_requests.observe(records, self.engine.mark.index)
         self._webhooks.observe(records)
         self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):

@@ -3,6 +3,7 @@
 from collections.abc import Sequence, Set
 
 from tollgate.base.errors import Conflict, TollgateError
+from tollgate.coordinator.merging.lost_squashes import LostSquashes
 from tollgate.coordinator.merging.trailers import on_record
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
@@ -19,6 +20,7 @@ class Coverage:
     def __init__(self, state: State, archive: Archive, mirror: Mirror, merger: Merger) -> None:
         self._state, self._archive, self._mirror, self._merger = state, archive, mirror, merger
         self._undone = UndoneWork(mirror, merger)
+        self._lost = LostSquashes(state, archive, mirror, merger)
 
     async def inspect(self, commits: Sequence[str], main: Main) -> list[Inspected | TollgateError]:
         """As the mirror's, and it refuses a commit that an earlier squash would make land wrongly."""
@@ -28,7 +30,9 @@ class Coverage:
             if isinstance(found, Inspected | Conflict):
                 # The conflict is that main has the commit, which may be as a squash.
                 forks = found.forks if isinstance(found, Inspected) else {commit}
-                if why := unlinked.get(commit) or await self._undone.objection(commit, forks, main):
+                brought = set(found.covers if isinstance(found, Inspected) else ())
+                why = unlinked.get(commit) or await self._lost.objection(commit, brought, main)
+                if why := why or await self._undone.objection(commit, forks, main):
                     results[place] = Conflict(why)
         return results
 
@@ -84,6 +88,8 @@ class Coverage:
                     " approve it again, after that work or without the condition"
                 )
         if why := await hidden_conflict(self._mirror, self._merger, change.commit, onto):
+            return why
+        if why := await self._lost.objection(change.commit, own, main, onto):
             return why
         return await self._undone.objection(change.commit, forks, main, onto, forks.intersection(shared))
 

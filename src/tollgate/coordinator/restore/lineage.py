@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
+from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.state import State
@@ -115,6 +116,12 @@ class Lineage:
         if known and not await self._holds(fence.endings, known):
             return True
         return await self._lacks_landing(fence, pins, landings)
+
+    async def are_older_than(self, seen: Sighting, fence: Fence, pins: Sequence[Pin]) -> bool:
+        """The refs may have gone back to the very time of the backup, which then can't tell."""
+        if next_change_of(fence, pins) < seen.next_change:
+            return True
+        return bool(seen.last_endings) and not await self._holds(fence.endings, seen.last_endings)
 
     async def _lacks_landing(
         self, fence: Fence, pins: Sequence[Pin], landings: Sequence[LandingCommit]

@@ -3,7 +3,10 @@
 import itertools
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from tollgate.core import records as r
+from tollgate.core.diffs.debts import merged
 from tollgate.core.model import Change, Pause
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Freeze, Orders, Promotion
@@ -30,7 +33,8 @@ def orders_of(state: State) -> Orders:
 def _freezes(state: State) -> dict[Freeze, Pause]:
     admins = (each for each in (*state.pauses, *state.planned_pauses) if each.kind == "admin")
     return {
-        Freeze(each.detail, each.by, each.id, each.since, each.start, each.until): each for each in admins
+        Freeze(each.detail, each.by, each.id, each.since, each.start, each.until, each.key): each
+        for each in admins
     }
 
 
@@ -46,6 +50,22 @@ def lack_something(saved: Orders, state: State) -> bool:
 
 def _is_promoted(change: Change) -> bool:
     return change.place != change.id or change.urgent or bool(change.promoted_by)
+
+
+def with_sighted(state: State, told: Orders | None, sighted: Orders) -> Orders:
+    """The origin's orders, and what holds changes back in those that a coordinator last saw.
+
+    Its folder may be from a record that an earlier restore has replaced, so it ends and undoes nothing.
+    """
+    told = told or Orders(0)
+    widened = told.widened | {
+        id: merged(told.widened.get(id, ()), spans) for id, spans in sighted.widened.items()
+    }
+    newest = max(orders_of(state), told, key=lambda each: each.index)
+    if sighted.index > newest.index:
+        more = (each for each in sighted.freezes if each not in newest.freezes)
+        told = replace(newest, index=sighted.index, more_freezes=(*newest.more_freezes, *more))
+    return replace(told, widened=widened)
 
 
 def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> Iterator[r.Record]:
@@ -79,7 +99,7 @@ def _catching_up_pauses(
             continue
         if freeze.start:
             # If its time has come, the next step begins it before anything is decided.
-            yield r.PausePlanned(now, freeze.reason, freeze.by, freeze.start, freeze.until, id)
+            yield r.PausePlanned(now, freeze.reason, freeze.by, freeze.start, freeze.until, id, freeze.key)
         else:
             yield r.Paused(
                 now,
@@ -90,4 +110,5 @@ def _catching_up_pauses(
                 first_id=id,
                 first_at=freeze.since,
                 until=freeze.until,
+                key=freeze.key,
             )

@@ -75,15 +75,23 @@ class Recovery:
         state, fence = self._state, trace.fence
         # Without current refs, only these tell of an earlier restore after which nothing landed.
         earlier = [] if trace.refs == "current" else self._notes.skips(self._identity.owner.gate)
+        seen = self._notes.last_seen.read(self._identity.owner.gate)
         changes = max(
-            [state.next_change, next_change_of(fence, trace.pins), *(e.next_change for e in earlier)]
+            [
+                state.next_change,
+                seen.next_change,
+                next_change_of(fence, trace.pins),
+                *(e.next_change for e in earlier),
+            ]
         )
         ids = (each.id for landed in trace.landings for each in landed.changes)
         next_change = _beyond(ids, changes, CHANGE_ID_GAP)
         next_change += 0 if trace.refs == "current" and not mark.dry_run else CHANGE_ID_GAP
         builds = max([state.next_build, fence.mark.next_build, *(each.next_build for each in earlier)])
         next_build = _beyond((each.build for each in trace.landings), builds, BUILD_ID_GAP) + BUILD_ID_GAP
-        index = max([state.event_index(state.index), fence.mark.index, *(pin.index for pin in trace.pins)])
+        index = max(
+            [state.event_index(state.index), seen.index, fence.mark.index, *(pin.index for pin in trace.pins)]
+        )
         # Without a fence, only the ids of builds tell how many restores there have been.
         index = max(index + EVENT_INDEX_GAP, next_build // BUILD_ID_GAP * 2 * EVENT_INDEX_GAP)
         first = mark.last_index + 1
@@ -139,11 +147,13 @@ class Recovery:
         forced_off = await self._lost_meanwhile(trace.fence, main_now)
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
-        told = trace.fence.orders
-        unconfirmed = told.untraced if told and told.index > state.orders_index else state.untraced
+        self._engine.keep_in_one_append()
+        seen = self._notes.last_seen.read(self._identity.owner.gate)
+        told = orders.with_sighted(state, trace.fence.orders, seen.orders)
+        unconfirmed = told.untraced if told.index > state.orders_index else state.untraced
         doubted = {*untraced, *unconfirmed}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
-        records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day())) if told else []
+        records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day()))
         for record in records:
             self._write(record)
         if forced_off:

@@ -6,7 +6,7 @@ That is a dry run's withdrawals, and how far each restore has skipped the ids.
 import asyncio
 import contextlib
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NoReturn
 
@@ -16,6 +16,7 @@ from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.restore.endings import ending_of
+from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_snapshot, replay
 from tollgate.core.model import Ending
@@ -42,6 +43,7 @@ class RestoreNotes:
 
     def __init__(self, folder: Path) -> None:
         self._path = folder / FILE
+        self.last_seen = LastSeen(folder)
 
     def add(self, gate: str, state: State, records: Iterable[Record]) -> None:
         if not (notes := [note for each in records if (note := self._note_of(gate, state, each))]):
@@ -75,9 +77,8 @@ class RestoreNotes:
     def _note_of(self, gate: str, state: State, record: Record) -> _Note | None:
         return _Note(gate, skip=record) if isinstance(record, Restored) else None
 
-    async def follow_as_standby(self, store: Store) -> NoReturn:
-        """In a live gate, only the leader keeps notes."""
-        await asyncio.Future[NoReturn]()
+    async def follow_as_standby(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
+        await self.last_seen.follow(store, copy)
 
 
 class DryRunNotes(RestoreNotes):
@@ -86,7 +87,7 @@ class DryRunNotes(RestoreNotes):
             return _Note(gate, ending_of(state, state.changes[record.change]))
         return super()._note_of(gate, state, record)
 
-    async def follow_as_standby(self, store: Store) -> NoReturn:
+    async def follow_as_standby(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
         while True:
             try:
                 await self._follow(store)

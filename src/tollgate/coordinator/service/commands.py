@@ -71,7 +71,12 @@ class Commands:
             return self._views.change(change)
 
     async def pause(
-        self, reason: str, by: Caller = THE_GATE, start: float | None = None, until: float | None = None
+        self,
+        reason: str,
+        by: Caller = THE_GATE,
+        start: float | None = None,
+        until: float | None = None,
+        key: str = "",
     ) -> Status:
         async with self._guard.changing():
             pause = self._engine.request(
@@ -80,6 +85,7 @@ class Commands:
                 by.name,
                 start,
                 until,
+                key=key,
                 time_of_day=self._engine.now.time_of_day(),
             )
             state = self._engine.state
@@ -88,13 +94,8 @@ class Commands:
                 async with asyncio.timeout(LANDING_SECONDS):
                     if pause in state.pauses and state.landing and not self._lander.call_off_landing():
                         await self._lander.outcome_known.wait()
-            return replace(await self._status_once_saved(), pause_id=pause.id)
-
-    async def _status_once_saved(self) -> Status:
-        """An outage of the origin must not keep an admin from pausing or resuming."""
-        if not self._engine.view.pauses.find("origin"):
-            await self._pins.outbox.until_orders_saved()
-        return self._views.status()
+            await self._pins.outbox.require_orders()
+            return replace(self._views.status(), pause_id=pause.id)
 
     async def resume(
         self, by: Caller = THE_GATE, pause: int | None = None, *, confirm: str = "", every: bool = False
@@ -108,7 +109,12 @@ class Commands:
                 raise
             if confirm:
                 self._pins.sweep_soon()
-            return await self._status_once_saved()
+            if pause:
+                await self._pins.outbox.require_orders()
+            elif not self._engine.view.pauses.find("origin"):
+                # No 503, since a repeat could end a later pause. Losing it in a restore lands nothing.
+                await self._pins.outbox.until_orders_saved()
+            return self._views.status()
 
     async def take_over(self) -> Status:
         self._takeover.take_over()

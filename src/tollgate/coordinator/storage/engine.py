@@ -74,6 +74,7 @@ class Engine:
         self._has_work = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._closed = False
+        self._least_append = PIECE_BYTES
         self._rest_until = 0.0
         self._woken = False
         self._wake()
@@ -140,6 +141,10 @@ class Engine:
             else:
                 self.step()
 
+    def keep_in_one_append(self) -> None:
+        """The records that are written before the caller's next wait are stored all or none."""
+        self._least_append = BATCH_BYTES
+
     async def stored(self) -> None:
         """Returns once all that the gate knows now is stored, by a write that proves that it leads."""
         if self._closed:
@@ -176,7 +181,8 @@ class Engine:
 
     async def _append_all(self, records: Sequence[Record]) -> None:
         """With none, it still checks that the term goes on."""
-        stride, done = Stride(PIECE_BYTES, BATCH_BYTES, writes=True), 0
+        stride, done = Stride(self._least_append, BATCH_BYTES, writes=True), 0
+        self._least_append = PIECE_BYTES
         while True:
             with stride.piece() as most_bytes:
                 await self._append(batch := _batch(records, done, most_bytes))

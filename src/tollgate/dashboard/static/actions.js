@@ -8,6 +8,7 @@ import { changeUrl } from "./parts.js";
 const dialog = document.getElementById("ask");
 
 const field = (label, attributes) => h("label", {}, label, h("input", attributes));
+const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 const unixTime = (local) => (local ? new Date(local).getTime() / 1000 : undefined);
 
 // `run` may resolve to sentences about the part that was not done.
@@ -23,7 +24,7 @@ const ACTIONS = {
     fields: h("label", {}, h("input", { type: "checkbox", name: "urgent" }), "Urgent: let it land during an admin's pause"),
     run: ({ urgent }) => send("POST", `changes/${id}/promote`, { urgent: Boolean(urgent) }).then(() => []),
   }),
-  retry: (id, key = crypto.getRandomValues(new Uint32Array(4)).join("-")) => ({
+  retry: (id, key = newKey()) => ({
     question: `Retry change ${id}?`,
     about: "Its commit goes to the back of the queue, with its failed parents and the changes that failed because of it.",
     async run() {
@@ -32,7 +33,7 @@ const ACTIONS = {
       return skipped;
     },
   }),
-  pause: () => ({
+  pause: (_, key = newKey()) => ({
     question: "Pause merging?",
     about: "Approvals and builds go on, but only urgent changes land. The times are in your own time zone.",
     fields: [
@@ -40,7 +41,7 @@ const ACTIONS = {
       field("From (now, if left empty)", { name: "from", type: "datetime-local" }),
       field("Until (it is resumed, if left empty)", { name: "until", type: "datetime-local" }),
     ],
-    run: ({ reason, from, until }) => send("POST", "pause", { reason, from: unixTime(from), until: unixTime(until) }).then(() => []),
+    run: ({ reason, from, until }) => send("POST", "pause", { reason, key, from: unixTime(from), until: unixTime(until) }).then(() => []),
   }),
   resume: (id) => ({
     question: `End pause ${id}?`,

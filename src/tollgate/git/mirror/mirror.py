@@ -51,6 +51,8 @@ class Mirror:
         self.fence_ref, self.pins_folder = FENCE.format(repo.branch), PINS.format(repo.branch)
         # The last fence that the origin was seen to have, in case someone deletes it.
         self.last_fence: str | None = None
+        # Whether this process has. A mirror on the disk may be as old as any copy of the store.
+        self.has_seen_fence = False
         # Whether a fetch has ever been older than this coordinator's last push.
         self.has_lagged = False
         self.maintenance = maintenance = Maintenance(folder, repo)
@@ -133,6 +135,7 @@ class Mirror:
                     raise
                 await self._fetch_refs(refspecs, padded=padded)
             self._pins_are_stale &= not pins
+            self.has_seen_fence = self.has_seen_fence or bool(self.ref(self.fence_ref))
             return await self.last_main()
 
     async def probe(self) -> None:

@@ -33,6 +33,15 @@ class Owner(Struct, frozen=True):
     copy: str = ""
 
 
+class Home(Struct, frozen=True):
+    """Where a gate runs, as digests of its addresses."""
+
+    store: str
+    coordinators: str
+    # Empty if the store is on several.
+    machine: str
+
+
 class Freeze(Struct, frozen=True, omit_defaults=True):
     """An admin's pause, which may be planned or have run out. Before format 5 it had no id or time."""
 
@@ -42,6 +51,7 @@ class Freeze(Struct, frozen=True, omit_defaults=True):
     since: float | None = None
     start: float | None = None
     until: float | None = None
+    key: str = ""
 
 
 class Promotion(Struct, frozen=True):
@@ -88,6 +98,7 @@ class Fence(Struct, frozen=True):
     orders: Orders | None = None
     # A restore has found the pins to be old, and the next orders will list their changes as untraced.
     doubts_pins: bool = False
+    home: Home | None = None
     version: Literal[1] = 1
 
     @property

@@ -11,7 +11,7 @@ from tollgate.git.commits import LandingCommit, LandingStep
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
-from tollgate.git.origin.fence import Fence, Mark, Orders, Owner
+from tollgate.git.origin.fence import Fence, Home, Mark, Orders, Owner
 from tollgate.git.origin.fenced_refs import Fenced, FencedRefs, FenceLost
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.landing_commits import write_landing
@@ -45,11 +45,11 @@ class Origin:
     takes_pushes = True
     _replicas, _host_check = Replicas, HostCheck
 
-    def __init__(self, mirror: Mirror, owner: Callable[[], Owner] = Owner) -> None:
+    def __init__(self, mirror: Mirror, owner: Callable[[], Owner] = Owner, home: Home | None = None) -> None:
         """`owner` says in whose name to write. A takeover may change the answer."""
         self._mirror = mirror
         self._objects = mirror.objects
-        self._owner = owner
+        self._owner, self.home = owner, home
         # Reads take it too, so that none returns an older main than a landing has.
         # Whoever needs a turn of the pace too takes that first.
         self._lock = asyncio.Lock()
@@ -116,7 +116,9 @@ class Origin:
                     else await relink(self._mirror, self._owner().gate, mark, main, seen, vouch)
                 )
                 doubts = doubts_pins or seen.fence.doubts_pins
-                fence = replace(seen.fence, mark=mark, owner=self._owner(), doubts_pins=doubts)
+                fence = replace(
+                    seen.fence, mark=mark, owner=self._owner(), doubts_pins=doubts, home=self.home
+                )
                 try:
                     await self._refs.push_fenced(seen, fence, kept, {})
                 except PushRefused:

@@ -1,0 +1,17 @@
+# A restore lost a confirmed pause, or forgot a failure on a widened diff
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** Both happened while the origin took no pushes, and the store was then lost. A change landed in the freeze, and another without the test that it had failed.
+
+**Cause.** A restore knew only what the origin had, and a pause was confirmed without waiting for that.
+
+**Fix.** A pause holds at once, but gets 503 until the origin has it. So does a resume that names its pause. A bare resume does not, since its repeat could end another pause. Each coordinator also keeps the latest orders and widened failures in its folder (`coordinator/restore/last_seen.py`), and a catch-up adds those that hold changes back.
+
+**Test.** `test_with_the_origin_down_orders_take_effect_and_are_not_confirmed` and `test_a_widened_failure_that_the_origin_never_took_is_still_owed`.
+
+**Cost.** `tollgate pause` exits with 1 while the origin is down, and says that the pause is in force. Each coordinator rewrites a small file after each batch of approvals or endings.
+
+**Found on the way.** A catch-up's orders could be split over several appends, and half of them would have passed for all. They now go in one, of up to 512 KiB (`test_a_catch_up_stores_all_of_the_orders_or_none`).
+
+**Still open.** The failure is forgotten if the new leader's folder is lost too. Starting a widened build only once the origin knows of it would close that, and was not tried.

@@ -1,0 +1,35 @@
+"""Tells a restore from a copy of the gate that was started somewhere else, perhaps beside the live one."""
+
+import hashlib
+import socket
+from pathlib import Path
+
+from yarl import URL
+
+from tollgate.base.config import Config
+from tollgate.git.origin.fence import Home
+from tollgate.runtime.net import is_loopback
+
+
+def home_of(config: Config) -> Home:
+    cluster = config.cluster
+    members = sorted(cluster.stores.values())
+    is_on_one_machine = all(is_loopback(URL(each).host or "") for each in members)
+    return Home(
+        store=_digest(config.gate, *(members or [str(Path(cluster.sqlite_file).resolve())])),
+        coordinators=_digest(*sorted(cluster.coordinators.values())),
+        machine=_digest(socket.gethostname()) if is_on_one_machine else "",
+    )
+
+
+def is_elsewhere(own: Home | None, holders: Home | None, *, is_older: bool) -> bool:
+    """Two gates can't run on one store, or at the same addresses. Before 0.6.0 a fence named no home."""
+    if not (own and holders):
+        return False
+    # A container gets a new name at each start, so that alone says nothing of a store that is current.
+    has_moved = is_older and all((own.machine, holders.machine)) and own.machine != holders.machine
+    return has_moved or (own.store != holders.store and own.coordinators != holders.coordinators)
+
+
+def _digest(*words: str) -> str:
+    return hashlib.sha256(repr(words).encode()).hexdigest()[:16]

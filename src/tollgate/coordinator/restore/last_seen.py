@@ -1,0 +1,82 @@
+"""How far each coordinator last saw the record get. The store and the origin may both have gone back."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+import structlog
+from msgspec import Struct
+
+from tollgate.coordinator.restore.orders import orders_of
+from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
+from tollgate.core.state import State
+from tollgate.git.origin.fence import Orders
+from tollgate.store.interface import Store, StoreUnavailable
+
+log = structlog.get_logger()
+
+FILE = "last-seen.json"
+FOLLOW_SECONDS = 0.5
+
+
+class Sighting(Struct, frozen=True):
+    gate: str = ""
+    # Of an event.
+    index: int = 0
+    next_change: int = 0
+    last_endings: str = ""
+    orders: Orders = Orders(0)
+
+
+class LastSeen:
+    """Trouble with the file is only logged: a restore then goes by the store and the origin alone."""
+
+    def __init__(self, folder: Path) -> None:
+        self._path = folder / FILE
+        self._noted: object = None
+        self._unstored: Sighting | None = None
+
+    def read(self, gate: str) -> Sighting:
+        with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
+            if (found := msgspec.json.decode(self._path.read_bytes(), type=Sighting)).gate == gate:
+                return found
+        return Sighting()
+
+    def note(self, gate: str, state: State, stored: int) -> None:
+        """It keeps nothing beyond the event `stored`, or a crash would look like a store that went back."""
+        self._write_if(stored)
+        if not self._unstored and self._has_news(state):
+            self._noted = _essence(state)
+            index = state.event_index(state.index)
+            self._unstored = Sighting(gate, index, state.next_change, state.last_endings, orders_of(state))
+            self._write_if(stored)
+
+    async def follow(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
+        """For a standby."""
+        while True:
+            await asyncio.sleep(FOLLOW_SECONDS)
+            if (state := copy()) and self._has_news(state):
+                with contextlib.suppress(StoreUnavailable):
+                    if (row := (await store.get([IDENTITY_KEY]))[0]) and state is copy():
+                        self.note(read_identity(row)[0], state, state.event_index(state.index))
+
+    def _has_news(self, state: State) -> bool:
+        return state.known_below is None and _essence(state) != self._noted
+
+    def _write_if(self, stored: int) -> None:
+        if not (sighting := self._unstored) or sighting.index > stored:
+            return
+        self._unstored, partial = None, self._path.with_suffix(".new")
+        if sighting.index > self.read(sighting.gate).index:
+            try:
+                partial.write_bytes(msgspec.json.encode(sighting))
+                partial.replace(self._path)
+            except OSError as error:
+                log.warning("can't note how far the record has got", error=str(error))
+
+
+def _essence(state: State) -> object:
+    return state.next_change, state.last_endings, state.orders_index, dict(state.widened)

@@ -1,0 +1,48 @@
+"""Turns a request away if it may be older than an order that it could undo. A sender who waits repeats it."""
+
+import time
+from collections.abc import Iterable
+
+from tollgate.api.headers import SEEN_HEADER, UNDATED
+from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.core import records as r
+
+# By the end of a request's path, the records that it could undo. A withdrawal undoes only what it names.
+_COULD_UNDO: dict[str, tuple[type[r.Fact], ...]] = {
+    "changes": (r.Withdrawn,),
+    "retries": (r.Withdrawn,),
+    "promote": (r.Promoted, r.Paused),
+    "pause": (r.Resumed, r.PauseCancelled),
+    "resume": (r.Paused,),
+    "drain": (r.Drained,),
+}
+
+
+class Undated(TollgateError):
+    status = UNDATED
+
+
+class LateRequests:
+    def __init__(self, index: int) -> None:
+        # By kind of record, an event and a time that are no earlier than the last. Any may precede the term.
+        self._last = {kind: (index, time.monotonic()) for kinds in _COULD_UNDO.values() for kind in kinds}
+
+    def observe(self, records: Iterable[r.Record], index: int) -> None:
+        for kind in self._last.keys() & set(map(type, records)):
+            self._last[kind] = index, time.monotonic()
+
+    def require_timely(self, path: str, possible_age: float, seen: float | None) -> None:
+        """`seen` is an event that the sender knew of."""
+        if not (kinds := _COULD_UNDO.get(path.rpartition("/")[2])):
+            return
+        index, at = max(map(self._last.__getitem__, kinds))
+        if seen is not None and seen < index:
+            refusal = Undated(
+                f"this request may be older than event {index}: repeat it with that {SEEN_HEADER}"
+            )
+            refusal.facts = {"index": index}
+            raise refusal
+        if seen is None and possible_age > time.monotonic() - at:
+            raise Unavailable(
+                "this request was held up, and may be older than an order that it would undo: send it again"
+            )

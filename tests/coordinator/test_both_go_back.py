@@ -1,0 +1,84 @@
+"""The store goes back, and the origin has lost, or never had, what would show that."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
+from tests.coordinator.rig import until
+from tests.git.replica import fail_over, snapshot
+from tollgate.coordinator.restore.last_seen import LastSeen
+from tollgate.coordinator.storage import engine
+from tollgate.coordinator.storage.snapshots import load_state
+from tollgate.core.model import Span
+
+NO_TRACE = pytest.mark.xfail(strict=True, reason="nothing is left that could show what was lost")
+FOLDERS = ["the leader's", "a standby's", pytest.param("none", marks=NO_TRACE)]
+
+
+async def one_queued_in_a_backup(site):
+    (disk := site.folder / "leader").mkdir()
+    site.disk, site.farm.held = disk, True
+    await site.elect()
+    return await site.approve(site.host.change("A")), await take_backup(site)
+
+
+async def keep_folder(site, whose):
+    if whose != "the leader's":
+        site.disk = site.folder / "other"
+        site.disk.mkdir()
+    if whose == "a standby's":
+        state, seen = await load_state(site.store), LastSeen(site.disk)
+        following = asyncio.create_task(seen.follow(site.store, lambda: state))
+        await until(lambda: seen.read(site.current.leader._identity.owner.gate).index)
+        following.cancel()
+
+
+@pytest.mark.parametrize("marked", [True, False])
+@pytest.mark.parametrize("folder", FOLDERS)
+async def test_refs_from_the_very_time_of_the_backup_are_known_to_be_old(site, folder, marked):
+    change, backup = await one_queued_in_a_backup(site)
+    copy = snapshot(site.host)
+    await site.ask(lambda service: service.withdraw(change.id))
+    later = await site.approve(site.host.change("B"))
+    await site.ask(lambda service: service.pause("a freeze"))
+    await keep_folder(site, folder)
+    await restore_into(site, backup, marked=marked)
+    fail_over(site.host, copy)
+    state = (await lead_until_caught_up(site)).leader.engine.state
+    assert state.untraced == {change.id} and state.next_change > later.id
+    assert (await resume(site, confirm=str(change.id))).paused == "a freeze"
+
+
+async def test_a_queue_with_no_refs_is_confirmed_before_it_lands(site):
+    change, backup = await one_queued_in_a_backup(site)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await keep_folder(site, "none")
+    await restore_into(site, backup, marked=False)
+    site.host.delete_refs("refs/tollgate")
+    await lead_until_caught_up(site)
+    assert "may have been withdrawn: 1." in (await resume(site)).paused
+
+
+@pytest.mark.parametrize("folder", [FOLDERS[0], FOLDERS[-1]])
+async def test_a_widened_failure_that_the_origin_never_took_is_still_owed(site, folder):
+    change, backup = await one_queued_in_a_backup(site)
+    hook, span = site.host.hook("pre-receive", "exit 1"), Span.of_last_landings(site.host.main)
+    leader = site.current.leader
+    await until(lambda: leader.engine.state.changes[change.id].builds)
+    leader.engine.state.widened[change.id] = (span,)
+    leader.engine.request(lambda requests, now: requests.drain(now, "machine-1", drained=True))
+    await leader.engine.stored()
+    await keep_folder(site, folder)
+    await site.current.kill()
+    hook.unlink()
+    assert span in (await catch_up_from(site, backup)).leader.engine.state.debts[change.id].spans
+
+
+async def test_a_catch_up_stores_all_of_the_orders_or_none(site, monkeypatch):
+    _, backup = await one_queued_in_a_backup(site)
+    for machine in ("machine-1", "machine-2"):
+        await site.ask(lambda service: service.drain(machine, drained=True))  # noqa: B023
+    monkeypatch.setattr(engine, "PIECE_BYTES", 1)
+    checkpoints = (await catch_up_from(site, backup)).checkpoints
+    assert checkpoints.in_order("before store caught_up", "after store drained")
