@@ -170,7 +170,8 @@ def test_the_record_names_who_asked_and_a_waiting_author_hears_of_the_pause(gate
 def test_ending_one_pause_leaves_the_others(gate, project):
     api = gate.up()
     incident, freeze, _ = (gate.json("pause", "--reason", why)["pause_id"] for why in ("fire", "ice", "move"))
-    assert f"tollgate resume {freeze}`" in gate.cli("pause", "--reason", "ice").stdout
+    alike = gate.json("pause", "--reason", "ice")["pause_id"]
+    assert "ice" in gate.json("resume", alike)["paused"]
     assert re.search(rf"pause {incident} +fire \(by the admin token\)", gate.cli("status").stdout)
     assert f"none was ended: {incident} (fire), {freeze} (ice)" in gate.refusal("resume")
     assert "no pause 999 is in force" in gate.refusal("resume", 999)
