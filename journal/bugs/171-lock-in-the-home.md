@@ -10,4 +10,4 @@
 
 **Test.** `test_every_lock_in_the_home_is_noticed`.
 
-**Cost.** Jobs that use Go, Gradle or Cargo run one at a time on a machine until that key is set. With many workers and long jobs, the shards that wait longest are lost and built again.
+**Cost.** Jobs that use Go, Gradle or Cargo run one at a time on a machine until that key is set. In the first version they took turns at random, and gave up after two hours, so on a large machine no build would have had all its shards run. They now wait in order, for as long as others end. The leader still gives such a machine a shard for each worker, so waits are long.

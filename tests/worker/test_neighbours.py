@@ -298,6 +298,16 @@ async def test_a_job_that_has_been_alone_goes_on_from_its_lock_and_stays_alone(t
     assert await job == Verdict(True)
 
 
+def test_jobs_get_the_machine_in_the_order_in_which_they_asked():
+    running, first = Claims(claims_file()), Claims(claims_file())
+    assert running.take_turn([MACHINE]) and not first.take_turn([MACHINE])
+    with contextlib.closing(Claims(claims_file())) as second:
+        running.close()
+        assert not second.take_turn([MACHINE]) and first.take_turn([MACHINE])
+        first.close()
+        assert second.take_turn([MACHINE])
+
+
 def test_a_job_has_not_been_alone_if_a_neighbour_came_and_went():
     with contextlib.closing(Claims(claims_file())) as claims:
         assert claims.take_turn([])

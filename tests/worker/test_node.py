@@ -220,6 +220,26 @@ async def test_restarts_and_waits_for_a_turn_end(node, monkeypatch, trouble):
     assert trouble in await until(lambda: node.report().held.error, 30)
 
 
+async def test_a_job_waits_for_its_turn_for_as_long_as_others_take_theirs(node, monkeypatch):
+    looks = []
+
+    class Last(shard.runner_named("any")):
+        @contextlib.asynccontextmanager
+        async def turn(self):
+            await until(lambda: len(looks) >= 3)
+            yield
+
+        def others_progress(self):
+            looks.append(None)
+            return len(looks)
+
+    monkeypatch.setattr(shard, "runner_named", lambda name: Last)
+    monkeypatch.setattr(shard, "TURN_SECONDS", 0)
+    node.obey(start(1, timeout_seconds=1))
+    await until(lambda: node.ran or node.report().held.error, 30)
+    assert node.ran
+
+
 @pytest.mark.parametrize(("answers", "writes"), [(True, True), (True, False), (False, True)])
 async def test_a_tree_that_was_tried_before_waits_longer_for_its_content(node, monkeypatch, answers, writes):
     async def fetch(*_):

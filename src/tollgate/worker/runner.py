@@ -87,6 +87,10 @@ class Runner(ABC):
         """Waits until the job can run undisturbed, and is held while it runs. No timeout counts the wait."""
         yield
 
+    def others_progress(self) -> object:
+        """Anything that changes while the jobs that it waits for take their turns."""
+        return None
+
     @abstractmethod
     async def run(self, log: LogSink) -> Verdict:
         """Runs the job. However this ends, cancellation included, nothing of the job may be left running."""

@@ -45,7 +45,7 @@ BEYOND_ANY_BUILD = 10**12
 # From this build of a tree on, the wait for its content has a limit of its own. A slow server would otherwise
 # lose every build, and never be slow enough for the leader to blame it.
 WAITING_ATTEMPTS, LONGEST_WAIT_SECONDS = 3, 3600.0
-# A job waits for its turn this long, or for as long as it may run if that is longer.
+# While no other job ends, a job waits for its turn this long, or for as long as it may run if that is longer.
 TURN_SECONDS = 3600.0
 HUNG = (
     "as hung after {seconds:.0f} s, with no output for the last {silence:.0f} s. That is past both recent "
@@ -331,9 +331,22 @@ class Shard:
         raise MachineFault(f"other jobs on this machine disturbed the job {MOST_RUNS} times")
 
     async def _wait_for_turn(self, runner: Runner, turn: contextlib.AsyncExitStack) -> None:
+        seconds = max(TURN_SECONDS, self.watchdog.fixed_limit)
+
+        async def give_up_once_nothing_moves() -> None:
+            last = object()
+            while last != (progress := runner.others_progress()):
+                last = progress
+                await asyncio.sleep(seconds)
+            deadline.reschedule(asyncio.get_running_loop().time())
+
         try:
-            async with asyncio.timeout(seconds := max(TURN_SECONDS, self.watchdog.fixed_limit)):
-                await turn.enter_async_context(runner.turn())
+            async with asyncio.timeout(None) as deadline:
+                watching = asyncio.create_task(give_up_once_nothing_moves())
+                try:
+                    await turn.enter_async_context(runner.turn())
+                finally:
+                    watching.cancel()
         except TimeoutError:
             raise MachineFault(f"other jobs on this machine kept the job waiting for {seconds:g} s") from None
 

@@ -21,8 +21,9 @@ from pathlib import Path
 PORTS = 2**16
 EVERY_ADDRESS, MACHINE = 2**46, 2**47
 # A name's bytes in the file: one for a job that wants it to itself, one for its users, and one for deciding.
-# The last range marks each socket that a job has bound, by its inode.
-_RESERVED, _USED, _DECIDING, _SOCKET = range(4)
+# Two more ranges mark each socket that a job has bound, by its inode, and each job that wants the whole
+# machine, by when it asked.
+_RESERVED, _USED, _DECIDING, _SOCKET, _IN_LINE = range(5)
 # How long a neighbour that was just allowed a port takes to bind it, and how long one may take to decide.
 SETTLE_SECONDS = 0.05
 DECIDE_SECONDS = 2.0
@@ -43,7 +44,8 @@ class Claims:
     def __init__(self, file: Path) -> None:
         self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT, 0o600)
         self._used: set[int] = set()
-        self._has_all = False
+        self._has_all = self._is_first = False
+        self._asked_at = time.monotonic_ns() // 10**4
         self._began_ns = 0
 
     def close(self) -> None:
@@ -56,6 +58,8 @@ class Claims:
 
     def take_turn(self, names: Sequence[int]) -> bool:
         """Returns whether the job may start, with `names` to itself. Call it until it may."""
+        if MACHINE in names and not self._leads_the_line():
+            return False
         # In order, so that no two jobs wait for each other.
         for name in sorted(names):
             if not self._try_lock(fcntl.F_WRLCK, _RESERVED, name) or self._held_by_another(_USED, name):
@@ -69,6 +73,13 @@ class Claims:
         if waits := self._held_by_another(_RESERVED, MACHINE):
             self._try_lock(fcntl.F_UNLCK, _USED, MACHINE)
         return not waits
+
+    def _leads_the_line(self) -> bool:
+        """A build needs all its shards, so none may be overtaken for ever."""
+        self._try_lock(fcntl.F_RDLCK, _IN_LINE, self._asked_at)
+        ahead = self._lock(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, _IN_LINE, 0, self._asked_at)
+        self._is_first |= ahead == fcntl.F_UNLCK
+        return self._is_first
 
     def take_machine(self) -> bool:
         """Returns whether the job has been alone since it began. If so, it stays alone."""
@@ -147,8 +158,8 @@ class Claims:
             return False
         return True
 
-    def _lock(self, command: int, kind: int, purpose: int, name: int) -> int:
-        first, count = (0, name) if (purpose, name) == (_USED, EVERY_ADDRESS) else (name, 1)
+    def _lock(self, command: int, kind: int, purpose: int, name: int, count: int = 1) -> int:
+        first, count = (0, name) if (purpose, name) == (_USED, EVERY_ADDRESS) else (name, count)
         request = struct.pack("hhqqq", kind, os.SEEK_SET, purpose << 48 | first, count, 0)
         return int(struct.unpack_from("h", fcntl.fcntl(self._descriptor, command, request))[0])
 

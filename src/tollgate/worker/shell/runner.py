@@ -115,6 +115,12 @@ class ShellRunner(Runner):
         finally:
             await job.close(KILL_SECONDS)
 
+    def others_progress(self) -> object:
+        # Each job writes there as it ends.
+        with contextlib.suppress(OSError):
+            return claims_file().stat().st_mtime_ns
+        return None
+
     async def run(self, log: LogSink) -> Verdict:
         cache = home_of(self.sandbox.user) / ".cache"
         room = RoomWatch(self.workspace.folder, Path(tempfile.gettempdir()), cache)
@@ -161,7 +167,7 @@ class ShellRunner(Runner):
                     "the job keeps replaying a short run: empty its cache, and unset runs_named_tests"
                 )
             raise self._disturbed("the job replayed the result of a short run", SHORT_RUN)
-        if self._kind != "main" or not self._job:
+        if not (self._job and (self._is_short or self.assignment.supply.ticket.kind == "main")):
             return passed
         used = self._job.tools
         moved = {tool for tool in used if tool + MOVED in used}
