@@ -10,7 +10,6 @@ import statistics
 import click
 
 from benchmarks.plays import seed_range
-from tollgate.core.verdicts.ladder import MARGIN
 from tollgate.lab.workloads.catalog import RECIPES, generate
 from tollgate.lab.workloads.floor import ProvedAt, floor_percentiles
 
@@ -20,18 +19,12 @@ def control_alone(known: float, settled: float, fails_after: float, run: float) 
     return max(known, settled) + run
 
 
-def declared(known: float, settled: float, fails_after: float, run: float) -> float:
-    """The second failure follows the control's start, and the pass of an early witness."""
-    opened, witnessed = max(known, settled), known - fails_after + (1 + MARGIN) * run
-    return max(opened + run, max(opened + MARGIN * run, witnessed) + fails_after)
+def in_order(known: float, settled: float, fails_after: float, run: float) -> float:
+    """Its exact tree fails, a control passes, and it fails again."""
+    return max(known, settled) + fails_after + run + fails_after
 
 
-def undeclared(known: float, settled: float, fails_after: float, run: float) -> float:
-    """The second failure follows the control's pass."""
-    return max(known, settled) + run + fails_after
-
-
-RULES: tuple[ProvedAt, ...] = (control_alone, declared, undeclared)
+RULES: tuple[ProvedAt, ...] = (control_alone, in_order)
 
 
 @click.command()

@@ -10,7 +10,6 @@ from collections.abc import Iterator
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.planner import Planner
 from tollgate.core.records import Record
-from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.lab.sim import Simulation
 from tollgate.policy.landing import cancel_other_futures, end_front
 
@@ -133,10 +132,6 @@ class Foresight:
 
     def _try(self, planner: Planner, suspect: Candidate, position: int) -> None:
         if not suspect.broken:
-            change = self._state.changes[suspect.change]
-            tests = [owned.defect.test for owned in self._defects.get(change.commit, ())]
-            builds = self._state.builds_of(change)
-            leads = [Lead(build, test) for test in tests for build in builds if test in build.named_at]
-            planner.suspect(suspect, position, leads=leads[:1])
+            planner.suspect(suspect, position, is_likely=True)
         elif not planner.failures(suspect):
             planner.start(suspect, "chain", position, "it does not merge")

@@ -3,7 +3,6 @@
 python -m benchmarks.wrong_verdicts --group hangs --worlds flapping --queue quiet --suspects 20000
 
 A cell has the rate, its upper bound with 95% confidence, and the wrong verdicts and suspects that were seen.
-If the first rule is `in-turn`, each other cell also says whether the bounds prove the bar.
 """
 
 import re
@@ -14,8 +13,8 @@ from typing import get_args
 
 import click
 
-from tollgate.lab.verdicts.rates import Method, Tally, against_the_bar, count
-from tollgate.lab.verdicts.worlds import GROUPS, RULES, SHORT_RULES, Setting, World
+from tollgate.lab.verdicts.rates import Method, Tally, count
+from tollgate.lab.verdicts.worlds import GROUPS, RULES, Setting, World
 
 BATCH = 100
 
@@ -37,24 +36,22 @@ def cell(tally: Tally) -> str:
 @click.command()
 @click.option("--group", "groups", type=click.Choice(list(GROUPS)), multiple=True, default=list(GROUPS))
 @click.option("--worlds", default="", help="Only those whose names match this regular expression.")
-@click.option(
-    "--rule", "rules", type=click.Choice([*RULES, *SHORT_RULES]), multiple=True, default=list(RULES)
-)
+@click.option("--rule", "rules", type=click.Choice(list(RULES)), multiple=True, default=list(RULES))
 @click.option("--queue", type=click.Choice(["busy", "quiet"]), default="busy")
 @click.option(
     "--suspects", default=150_000, help="For each cell. With none failed, 150,000 show 20 a million."
 )
 @click.option("--seconds", default=float("inf"), help="Ends a cell early, after so much processor time.")
-@click.option("--named", is_flag=True, help="The job names its test in every world, as short runs need.")
+@click.option("--named", is_flag=True, help="The job names its test in every world.")
 @click.option("--first-seed", default=0)
-@click.option("--method", type=click.Choice(get_args(Method)), default="quick", help="See `Method`.")
+@click.option("--method", type=click.Choice(get_args(Method)), default="gate", help="See `Method`.")
 @click.option("--jobs", default=7)
 def main(groups, worlds, rules, queue, suspects, seconds, named, first_seed, method, jobs) -> None:
     chosen = {
         name: each for group in groups for name, each in GROUPS[group].items() if re.search(worlds, name)
     }
     chosen = {name: replace(world, named=named or world.named) for name, world in chosen.items()}
-    settings = [replace((RULES | SHORT_RULES)[rule], busy=queue == "busy") for rule in rules]
+    settings = [replace(RULES[rule], busy=queue == "busy") for rule in rules]
     seeds = range(first_seed, first_seed + suspects)
     print("| World | " + " | ".join(rules) + " |\n|" + " --- |" * (len(rules) + 1))
     with ProcessPoolExecutor(jobs) as pool:
@@ -65,8 +62,6 @@ def main(groups, worlds, rules, queue, suspects, seconds, named, first_seed, met
         for name, row in rows.items():
             tallies = [each.result() for each in row]
             cells = list(map(cell, tallies))
-            for n in range(1, len(rules)) if rules[0] == "in-turn" else ():
-                cells[n] += f" {against_the_bar(chosen[name], settings[n], tallies[n], tallies[0])}"
             print(f"| {name} | {' | '.join(cells)} |", flush=True)
 
 

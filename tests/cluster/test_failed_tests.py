@@ -38,7 +38,7 @@ def test_other(): assert "TOLLGATE_ONLY_TESTS" not in os.environ
 """
 
 
-def test_short_runs_of_real_pytest_prove_a_verdict_with_no_setting(gate, project):
+def test_only_whole_runs_of_real_pytest_prove_a_verdict(gate, project):
     suite = project.branch("suite", {"test_a.py": TWO_TESTS})
     project.git("push", "origin", f"{suite}:refs/heads/main")
     gate.job = f"{sys.executable} -m pytest -q -p no:asyncio"
@@ -47,8 +47,6 @@ def test_short_runs_of_real_pytest_prove_a_verdict_with_no_setting(gate, project
     change = api.approve(project.branch("broken"))
 
     assert api.verdict(change)["reason"] == "tests"
-    (proved,) = [each for each in api.get("/v1/events?limit=10000")["events"] if each["type"] == "proved"]
-    assert proved["cited"]["again"]
-    assert "a short run" in gate.cli("show", change).stdout
+    assert not any("focus" in each for each in api.get("/v1/events?limit=10000")["events"])
     gate.check_promises()
-    assert gate.json("audit")["checked"]["ladder"]
+    assert gate.json("audit")["checked"]["control"]

@@ -6,7 +6,6 @@ import shlex
 import pytest
 
 from tests.cluster.harness import tollgate, until
-from tollgate.core.verdicts.watch import AS_A_SENTRY
 
 # B breaks a test of A's, which runs only while A's file is in the diff. So the ladder must keep its base.
 JOB = """
@@ -16,7 +15,6 @@ fi
 while [ -e {holds}/$TOLLGATE_KIND ]; do sleep 0.2; done
 """
 LARGE_POOL = (*("--workers", 100, "--nodes-per-process", 25, "--workers-per-machine", 25),)
-# With `test_output`, short runs would be tried first.
 NAMES_TESTS = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.+)'\n"
 
 
@@ -51,31 +49,9 @@ def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, met
     assert events(api, "ladder_opened") == opened
     (verdict,) = events(api, "rejected")
     assert events(api, "planned", build=verdict["control"])[0]["index"] < elected
-    # Either leader may have planned the rung that failed again, but only the new one can complete the proof.
+    # Only the new leader can complete the proof.
     assert verdict["control"] < verdict["second_failure"] and events(api, "proved")[0]["index"] > elected
-    assert api.get(f"/v1/builds/{verdict['second_failure']}")["purpose"] == "ladder"
     assert project.files() == {"first", "a", "c"}
-    gate.check_promises()
-    assert gate.json("audit")["checked"]["ladder"]
-
-
-def test_a_sentry_of_bare_main_outlives_a_landing(gate, project, tmp_path):
-    (holds := tmp_path / "holds").mkdir()
-    gate.job = JOB.format(holds=shlex.quote(str(holds)))
-    api = gate.up(
-        "--workers", 40, "--nodes-per-process", 20, settings=f"{NAMES_TESTS}runs_all_tests = true\n"
-    )
-    assert api.endings(api.approve(project.branch("first"))) == ["merged"]
-    for kind in ("chain", "main"):
-        (holds / kind).touch()
-    a, b = (api.approve(project.branch(name)) for name in "ab")
-    until(lambda: events(api, "planned", why=AS_A_SENTRY))
-    (holds / "chain").unlink()
-    assert api.endings(a) == ["merged"]
-    (holds / "main").unlink()
-    assert api.endings(b) == ["failed"]
-    sentry = events(api, "planned", why=AS_A_SENTRY)[0]["build"]
-    assert not events(api, "build_ended", build=sentry, note="it has landed")
     gate.check_promises()
     assert gate.json("audit")["checked"]["ladder"]
 

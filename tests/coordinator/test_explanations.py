@@ -21,7 +21,7 @@ async def test_one_query_explains_a_waiting_a_failed_and_a_merged_change(site):
     # It gets more tries while blame is unsure, and a search for a partner may add scouts.
     first_try, *tries = (build for build in failed.builds if build.kind == "chain")
     (failure,) = (build for build in tries if build.id == failed.change.build)
-    assert len(tries) <= 4
+    assert len(tries) <= 8
     landing = (await site.change(first.id)).merged_as
     for build in (first_try, *tries):
         assert (build.base, build.ahead) in [(site.host.first, [first.id]), (landing, [])]

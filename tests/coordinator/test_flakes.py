@@ -44,7 +44,7 @@ async def test_a_flake_costs_the_builds_on_top_and_the_second_try(history):
 
 
 def fail_by_flakes() -> Story:
-    """A fails after 100, 300 and 600 seconds, and its verdict comes after 700. B and C stay queued."""
+    """A fails after 100 and 300 seconds, and six times at its verdict, after 600. B and C stay queued."""
     gate = Story("classic")
     gate.approve(*"ABC")
     for seconds in (100, 200):
@@ -53,8 +53,10 @@ def fail_by_flakes() -> Story:
     gate.wait(300)
     gate.passes("-A")
     gate.fails("A", test="test_clock")
+    while gate.change("A").state == "queued":
+        gate.passes(*(name for name in gate.running if name == "-A"))
+        gate.fails(*(name for name in gate.running if name == "A"), test="test_clock")
     gate.wait(100)
-    gate.passes("-A")
     gate.expect(failed="A", queued="BC")
     return gate
 
@@ -69,9 +71,9 @@ async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(h
     gate.play()
     assert gate.change("A").state == "merged"
     (flake,) = (await history(gate).flakes(10)).flakes
-    assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 3, unlucky)
-    assert (flake.proven, flake.same_tree_passed) == (True, 3)
-    assert (flake.wasted_runs, flake.worker_seconds) == (5, 2 * (3 * 100 + 200))
+    assert (flake.test, flake.failures, flake.since_change) == ("test_clock", 8, unlucky)
+    assert (flake.proven, flake.same_tree_passed) == (True, 8)
+    assert (flake.wasted_runs, flake.worker_seconds) == (10, 2 * (3 * 100 + 200))
     assert flake.wait_seconds == 700 + 2 * 100
 
 
@@ -160,7 +162,7 @@ async def test_a_busy_queue_lists_each_flaky_test_though_few_of_its_passes_land(
 async def test_a_test_that_fails_half_the_time_is_listed(tmp_path, monkeypatch, workers, seed):
     monkeypatch.setattr(replay, "RECORDS_BETWEEN_ARCHIVES", math.inf)
     # Two builds at a time carry so many changes that 24 may give only a few failures, as two outages would.
-    count = 48 if workers == 8 else 24
+    count = 96 if workers == 8 else 24
     play = Play(changes(count, 4), seed=seed, workers=workers, flake_rate=0.5, flaky_tests=1)
     play.to_the_end()
     indexer = Indexer(play.sim.config, tmp_path, EmptyStore(), play.state)

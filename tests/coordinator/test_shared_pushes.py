@@ -159,18 +159,21 @@ async def test_an_intent_in_a_backup_counts_only_if_that_very_push_happened(site
     await site.check()
 
 
-async def test_a_pass_that_comes_before_the_push_calls_the_failure_off(site, monkeypatch):
+async def test_enough_passes_that_come_before_the_push_call_the_failure_off(site, monkeypatch):
     await all_decided(site)
     engine, state = site.current.leader.engine, state_of(site)
     site.farm.held, suspect = True, state.candidates[state.changes[2].candidates[-1]]
-    late = engine.submit(lambda gate, _: gate.planner.start(suspect, "chain", 0, "one more try"))
-    await until(lambda: late.seats)
+    late = [
+        engine.submit(lambda gate, _: gate.planner.start(suspect, "chain", 0, "one more try"))
+        for _ in list(state.chain_builds(suspect))
+    ]
 
     async def passes_meanwhile(self, steps):
-        result = ShardResult(
-            shard=0, worker=late.seats[0].worker, tree=suspect.tree, outcome="passed", seconds=1
-        )
-        engine.submit(Gate.shard_ended, late.id, result)
+        for build in late:
+            await until(lambda build=build: build.seats)
+            worker = build.seats[0].worker
+            result = ShardResult(shard=0, worker=worker, tree=suspect.tree, outcome="passed", seconds=1)
+            engine.submit(Gate.shard_ended, build.id, result)
 
     monkeypatch.setattr(AddedContent, "first_unconfirmed", passes_meanwhile)
     await resume(site)

@@ -39,7 +39,7 @@ LISTED = {
         ("a failure under a failing main blames nobody", "not build.excused", "True"),
         ("a timeout must repeat", "len(hung_on) > 1", "hung_on"),
         ("a timeout must repeat elsewhere", "len(set(hung_on)) >= min(2, machines)", "True"),
-        ("a red main blames nobody", 'if state.health == "red":', "if False:"),
+        ("a red main blames nobody", 'if state.health == "red" or ', "if "),
         (
             "unbuildable needs a try after its machines passed",
             "losses.is_confirmed(state, build, machines)",
@@ -54,20 +54,14 @@ LISTED = {
             "return True",
         ),
     ],
-    "core/verdicts/proof.py": [
-        ("a control follows the first failure", "control.started_index > sign.told_at", "True"),
-        ("the deciding build follows the control", "control.ended_index < failure.started_index", "True"),
-        ("the last control ends after it", "each.ended_index > build.ended_index", "True"),
-        ("a control runs the tests that failed", " and bases.selects_all_of(state, control, sign.build)", ""),
-        ("so does the last", "if bases.selects_all_of(state, each, build)", ""),
-        ("a scout must fail the same test", "self.test is None or self.test in failed_tests(build)", "True"),
-        ("no other change may have failed it", " and prefix.holds_all_ahead_in(each)", ""),
-        (
-            "a control holds what that scout did",
-            "(is_exact or prefix.holds_all_ahead_in(sign.build))",
-            "True",
-        ),
-        ("an unsteady test needs more runs", " and not any(lacking(state, suspect, failed, build))", ""),
+    "core/verdicts/order.py": [
+        ("a control follows the first failure", " if begins_after(control, each)", ""),
+        ("the deciding build follows the control", " and begins_after(each, control)", ""),
+        ("the last control ends after it", "control.ended_index > failed.ended_index", "True"),
+        ("so does its job", " and has_outlasted", ""),
+        ("by one leader's clock", " and is_one_clock", ""),
+        ("a control runs the tests that failed", " if bases.selects_all_of(self.state, control, each)", ""),
+        ("so does the last", " if bases.selects_all_of(self.state, each, deciding)", ""),
     ],
     "core/verdicts/apply_doubt.py": [
         ("tests that main fails are a pause", "return doubt.widest_failed in doubt.failing", "return False"),

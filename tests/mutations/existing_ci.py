@@ -16,7 +16,6 @@ LISTED = {
         ("an ignored build blames no tree", "filter(_was_tried, ", "filter(None, "),
         ("a hang's last try is whole", "< LEAST_LOSSES - 1", "< LEAST_LOSSES"),
     ],
-    "core/verdicts/watch.py": [("a pass on a CI is no witness", "if build.ci:", "if False:")],
     "ci/branches.py": [
         ("a sweep spares other gates", "self._own.fullmatch(name)", "re.match('(.)()', name)"),
         ("a refusal is one tree's", "isinstance(error, PushRefused) and (half", "False and (half"),

@@ -16,10 +16,6 @@ LISTED = {
         LOST_SHARDS,
         ("only a job that allows it has a shard moved", " or shard not in self._config.movable_shards", ""),
     ),
-    "core/verdicts/watch.py": (
-        "tests/stories/test_ladder_rules.py",
-        ("a witness began all at once", " or build.lost_shards", ""),
-    ),
     "core/verdicts/lost_shards.py": (
         LOST_SHARDS,
         ("a proof's shards stay together", ' or (build.kind, build.purpose) != ("chain", "queue")', ""),

@@ -117,12 +117,23 @@ LISTED = {
         ),
     ],
     ("core/verdicts/proof.py", "tests/stories/test_control_rules.py"): [
-        ("so do flakes of many tests", "if is_repeated or len(failed) < LEAST_FAILURES else", "if True else"),
+        ("the plain proof takes many runs", "by_ladder or not any(lacking(order))", "True"),
+        ("a doubt calls for more failures", " + MORE_FAILURES * doubts", ""),
+        ("so does a test that has flaked", "UNSTEADY) if share else 0", "UNSTEADY) if False else 0"),
+    ],
+    ("core/state.py", "tests/stories/test_endings.py"): [
         (
-            "a test that hangs at times needs more runs",
-            "    if not deciding.failure:",
-            '    if deciding.reason != "tests":',
+            "a lucky pass lands nothing",
+            "if not 0 < limits.outvoted_from <=",
+            "if not 0 > limits.outvoted_from <=",
         ),
+    ],
+    ("core/apply.py", "tests/stories/test_endings.py"): [
+        ("only a whole pass proves a machine", "if not state.thresholds.whole_results:", "if True:"),
+    ],
+    ("core/rules.py", "tests/stories/test_endings.py"): [
+        ("ladders give way to the plain proof", " or setbacks >= MOST_SETBACKS", ""),
+        ("one machine's timeouts count in the end", " or len(seats) >= TIMEOUTS_ON_ONE_MACHINE", ""),
     ],
     ("core/verdicts/partner_search.py", DIFFS): [
         ("a probe shows what the failed build did", "also=verdict.also,", ""),

@@ -43,15 +43,14 @@ def test_a_suspect_whose_ladder_has_failed_stays_out_though_blame_forgets_it():
     assert not play.policy.blame.hunts
 
 
-def test_blame_reads_a_ladder_only_for_as_long_as_it_is_silent():
+def test_blame_does_not_read_a_ladders_many_failures():
     play = Play(changes(400, 150, {220: defect(0.6)}), job=ALL_TESTS, workers=2400)
     seen = []
-    for tenth in range(20, 35):
+    for tenth in range(20, 41):
         ladder = [build for build in play.until(tenth / 10).builds if build.purpose == "ladder"]
         is_read = any(build.id in play.policy.evidence.rows for build in ladder)
         seen.append((any(build.failure for build in ladder), is_read))
-    assert (False, True) in seen
-    assert seen.count((True, True)) <= 1 < seen.count((True, False))
+    assert set(seen) == {(False, False), (True, False)}
 
 
 @pytest.mark.parametrize(("test", "outcome"), [("t", 1.0), (None, None)])

@@ -73,9 +73,15 @@ def late_break(**tuning) -> Play:
     return Play(traffic, tuning=Tuning(own_builds=False, **tuning), workers=3000, job=job)
 
 
+def longest_wait_for_a_pass(play: Play) -> float:
+    play.to_the_end()
+    passes = (each for each in play.builds if (each.kind, each.state) == ("chain", "passed"))
+    return max(each.ended_at - play.sim.world.change(each.change).approved_at for each in passes)
+
+
 def test_each_likely_outcome_of_a_late_doubt_is_built_at_once(vague_looks):
     play, patient = late_break(), late_break(futures_after=math.inf)
-    assert play.to_the_end().wait_max * 60 < 2.3 * RUN < 2.7 * RUN < patient.to_the_end().wait_max * 60
+    assert longest_wait_for_a_pass(play) < 2.3 * RUN < 2.7 * RUN < longest_wait_for_a_pass(patient)
     assert play.failed == patient.failed == [20, 50, 80, 110, 251]
 
 

@@ -66,7 +66,7 @@ def test_a_new_leader_cancels_no_more_than_the_old_one_would_have(seed):
     """The two days are the same until the failover, and are compared before chance drives them apart."""
     calm, play = long_queue(seed=seed).until(2.3), long_queue(FAILOVER, seed=seed).until(2.3)
     at_once = (build for build in cancelled_chain_builds(play, 2) if build.ended_at < 2.1 * RUN)
-    assert {build.note for build in at_once} <= {"it has landed"}
+    assert {build.note for build in at_once} <= {"it has landed", "the leader changed before it started"}
     failed = [build for build in calm.chain_builds() if build.state == "failed"]
     for why in ("fail", "land"):
         assert adopted(given_up(play, why)) <= adopted([*given_up(calm, why), *failed])
@@ -93,7 +93,8 @@ def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
     play = long_queue(FAILOVER).until(3)
     # Builds for other outcomes of a doubt are given up under any leader.
     forked_at = {build.planned_at for build in play.builds if build.why == futures.WHY}
-    assert not [build for build in given_up(play, "land") if build.planned_at not in forked_at]
+    mistakes = {build.note for build in given_up(play, "land") if build.planned_at not in forked_at}
+    assert mistakes <= {build.note for build in given_up(long_queue().until(3), "land")}
     assert not [id for id in BROKEN if cancelled_chain_builds(play, 2, f"change {id} is expected to land")]
 
 

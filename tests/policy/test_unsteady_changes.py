@@ -11,7 +11,6 @@ def test_a_lucky_rung_does_not_land_a_change_that_fails_nine_runs_in_ten(case, s
     assert failed_after(0.9, seed, **CASES[case])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize(("case", "in_turn"), [("hangs", 0.65), ("small pool, short runs", 0.81)])
 def test_a_change_that_fails_seven_runs_in_ten_lands_no_more_often_than_in_turn(case, in_turn):
     landed = [failed_after(0.7, seed, **CASES[case]) is None for seed in range(30)]

@@ -126,7 +126,7 @@ def test_a_landed_test_that_fails_half_the_time_hardly_fails_anyone_else(per_run
         for seed in (1, 2, 3)
     ]
     assert any(report.merged >= 239 and report.carried_share > 0.2 for report in reports)
-    assert all(runs(report.wait_p99) < 6 for report in reports)
+    assert all(runs(report.wait_p99) < 5 + PROOF for report in reports)
     # Its first few failures can look just like a break.
     assert sum(report.wrongly_failed * 240 for report in reports) < 1.5
 

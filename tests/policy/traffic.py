@@ -12,8 +12,8 @@ from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Work
 from tollgate.policy.scouted.policy import Scouted
 
 RUN = 600.0
-# The runs that a verdict adds after a first failure, at the worst: a control, and then most of another build.
-PROOF = 1.5
+# The runs that a verdict adds at the worst: most of a build, a control, and most of another build.
+PROOF = 2.5
 
 
 def defect(at: float, *partners: int, test: str = "t") -> Defect:

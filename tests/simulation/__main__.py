@@ -10,7 +10,6 @@ import click
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
-from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
 from tests.simulation.slow_origin import SlowOrigin
 
 
@@ -29,7 +28,6 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--policy", "policies", multiple=True, type=click.Choice(POLICY_NAMES), default=POLICY_NAMES)
 @click.option("--jobs", type=int, help="Processes. Default: one for each core.")
 @click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
-@click.option("--short", is_flag=True, help="With a job that runs named tests.")
 @click.option("--slow-origin", is_flag=True, help="Instead: with pushes that each end many changes.")
 @click.option("--moves", is_flag=True, help="Instead: with lost shards that run again alone.")
 def main(
@@ -38,12 +36,11 @@ def main(
     policies: tuple[str, ...],
     jobs: int | None,
     large: bool,
-    short: bool,
     slow_origin: bool,
     moves: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
-    kind = ((Simulation, ShortRuns), (LargePool, LargePoolWithShortRuns))[large][short]
+    kind = LargePool if large else Simulation
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:

@@ -5,13 +5,12 @@ from collections.abc import Callable
 from contextlib import suppress
 
 from tollgate.base.config import Config
-from tollgate.core.model import HUNG, Build, Change
+from tollgate.core.model import Build, Change
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Memory
 from tollgate.core.records import Record
 from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
-from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.policy.classic import Classic
 
 
@@ -110,20 +109,15 @@ class Hostile:
         planner.prioritize(self._recent_build("waiting"), self._chance.randrange(-5, 5))
 
     def _accuse(self, planner: Planner) -> None:
-        """Any tree, of any failure, whoever's it was."""
+        """Any tree, whether it has failed or not."""
         chance, state = self._chance, self._state
         candidate = chance.choice(list(state.candidates.values())[-12:])
         if chance.random() < 0.5:
             candidate = state.root
             for id in sorted({*chance.choices(state.queue[:3], k=2)}, key=state.queue.index):
                 candidate = planner.extend(candidate, state.changes[id])
-        leads = [
-            Lead(
-                build, chance.choice(("", HUNG, "flaky", *build.named_at)), chance.choice((None, -1, 0, 1, 3))
-            )
-            for build in (self._recent_build("failed") for _ in range(chance.randint(1, 3)))
-        ]
-        planner.suspect(candidate, chance.randrange(-5, 5), chance.choice((None, 1, 4)), leads)
+        copies = chance.choice((None, 1, 4))
+        planner.suspect(candidate, chance.randrange(-5, 5), copies, is_likely=True)
 
     def _cancel(self, planner: Planner) -> None:
         planner.cancel(self._recent_build("running"), "out of spite")

@@ -47,7 +47,6 @@ class LargePool(Simulation):
         elif isinstance(record, LadderClosed):
             self.world.referee.seen[f"ladder {record.setback}"] += 1
         elif isinstance(record, Proved):
-            self.world.referee.seen["proved by witnesses"] += bool(record.cited.witnesses)
             self.world.referee.seen["proved in the storm"] += not self._calm
 
     def _fate(self, run: Run, shard: int) -> tuple[str, str | None]:

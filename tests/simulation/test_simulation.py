@@ -5,7 +5,6 @@ import pytest
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
-from tests.simulation.short_runs import LargePoolWithShortRuns, ShortRuns
 from tests.stories.story import Story
 
 SEEDS = 200
@@ -45,14 +44,6 @@ def test_they_hold_in_a_pool_that_fails_changes_by_ladders(policy, first):
     seen = play(policy, first, LargePool, "--large")
     assert not [landmark for landmark in LADDER_LANDMARKS if not seen[landmark]]
     assert seen["runs with a verdict by a ladder"] > SEEDS_PER_TEST / 3
-
-
-@pytest.mark.parametrize("policy", POLICY_NAMES)
-@pytest.mark.parametrize(
-    ("kind", "option"), [(ShortRuns, "--short"), (LargePoolWithShortRuns, "--short --large")]
-)
-def test_they_hold_where_short_runs_prove_verdicts(policy, kind, option):
-    assert play(policy, 0, kind, option)["proved by short runs"]
 
 
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])
@@ -106,10 +97,6 @@ def test_a_stored_pass_stands_though_a_deposed_leader_has_its_shard_run_again():
 
 def test_a_stored_result_stands_though_its_worker_ends_that_shard_again():
     assert simulate(771277, "scouted", LargePool)["landed"]
-
-
-def test_a_hostile_policy_cannot_supply_a_witness_of_bare_main():
-    assert simulate(880453, "hostile", LargePool)["proved by a ladder"]
 
 
 def test_no_landing_rests_on_shards_of_two_offers():

@@ -18,6 +18,8 @@ from tollgate.core.model import Build, Change, Outcome
 from tollgate.core.planner import Planner
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, record_decoder
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.proof import MOST_FAILURES
 from tollgate.lab.sim.workers import Run
 from tollgate.policy.registry import POLICIES
 
@@ -153,12 +155,19 @@ class Story:
         self.is_convicted(name)
 
     def is_convicted(self, name: str, *, hangs: bool = False) -> None:
-        """Its control passes, its next build fails, and the last control passes."""
-        control = f"-{name[-1]}"
-        self.passes(control)
-        for run in [run for run in self.workers.runs if self.name(run.build) == name]:
-            self.shard_ends(run, 0, "timeout" if hangs else "failed")
-        self.passes(control)
+        """Its controls pass and its builds fail, in turn, until the proof asks for no more."""
+        state = self.world.state
+        suspect = state.candidates[state.suspect_of(state.builds[self.run(f"-{name[-1]}").build])]
+        for _ in range(MOST_FAILURES):
+            for build in (*controls.of(state, suspect), *state.chain_builds(suspect)):
+                if build.state == "running" and build.subject:
+                    self.passes(self.workers.history[build.id][-1])
+                elif build.state == "running":
+                    self.shard_ends(self.workers.history[build.id][-1], 0, "timeout" if hangs else "failed")
+            if suspect.void:
+                return
+            self.planner.suspect(suspect, 0)
+            self.settle()
 
     def hangs(self, name: str) -> None:
         self.shard_ends(self.run(name), 0, "timeout")

@@ -5,11 +5,12 @@ import pytest
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
 from tollgate.core import rules
 from tollgate.core.diffs import bases
-from tollgate.core.model import Base
+from tollgate.core.model import Base, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.records import MAIN
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.control_planner import EARLY_ROUNDS, RETRY_SECONDS
+from tollgate.core.verdicts.order import Order
 
 
 @pytest.fixture
@@ -53,6 +54,12 @@ def verdict(gate, names):
     return rules.verdict(gate.world.state, candidate(gate, names), machines=4)
 
 
+def is_in_order(gate, names):
+    """Whether it meets the one rule, whatever the number of its failures."""
+    order = Order(gate.world.state, candidate(gate, names))
+    return any(order.last_control(each.deciding) for each in order.repeats(order.failures))
+
+
 @pytest.mark.parametrize(
     ("order", "is_proof"),
     [
@@ -73,61 +80,85 @@ def test_a_verdict_needs_a_failure_a_pass_and_a_failure_in_turn_and_a_pass_after
             ends(gate, builds[name], "failed" if name.isdigit() else "passed")
         else:
             builds[name] = start(gate, "AB") if name.isdigit() else control(gate, "AB")
-    assert bool(verdict(gate, "AB")) == is_proof
+    assert is_in_order(gate, "AB") == is_proof
 
 
 def convict(gate, names, test=None, **bases):
-    """All of a proof but its first failure."""
+    """A pass, a failure and a pass."""
     ends(gate, control(gate, names, bases.get("between")))
     ends(gate, start(gate, names), "failed", test)
     ends(gate, control(gate, names, bases.get("last")))
     return verdict(gate, names)
 
 
-@pytest.mark.parametrize(
-    ("scout", "named", "prefix", "is_proof"),
-    [
-        ("C", "t", "AC", True),
-        ("AC", "t", "ABC", True),
-        ("C", "other", "AC", False),
-        ("C", None, "AC", False),
-        ("BC", "t", "AC", False),
-    ],
-)
-def test_a_scout_is_the_first_failure_only_if_it_fails_that_test_and_no_other_change_can_have(
-    gate, scout, named, prefix, is_proof
-):
-    ends(gate, start(gate, scout, "scout"), "failed", named)
-    test, retry = "t" if named else None, start(gate, prefix)
-    assert not convict(gate, prefix, test)
-    ends(gate, retry, "failed", test)
-    assert bool(verdict(gate, prefix)) == is_proof
+def failures_to_convict(gate, names, test=None):
+    """It has failed once."""
+    return next(count for count in range(2, 30) if convict(gate, names, test))
 
 
-def test_a_chain_build_that_lacked_a_change_ahead_is_no_first_failure(gate):
-    ends(gate, start(gate, "C"), "failed", "t")
-    retry = start(gate, "BC")
+@pytest.mark.parametrize(("first", "kind"), [("C", "chain"), ("ABC", "chain"), ("BC", "scout")])
+def test_only_a_chain_build_of_the_exact_tree_is_a_first_failure(gate, first, kind):
+    ends(gate, start(gate, first, kind), "failed", "t")
     convict(gate, "BC", "t")
-    ends(gate, retry, "failed", "t")
-    assert not verdict(gate, "BC")
+    assert not is_in_order(gate, "BC")
+
+
+def test_a_printed_name_is_no_first_failure(gate):
+    first = start(gate, "AB")
+    gate.world.gate.symptom_seen(gate.world.now, first.id, Symptom(0, 1, "t"))
+    between = control(gate, "AB")
+    ends(gate, first, "failed", "t")
+    ends(gate, between)
+    ends(gate, start(gate, "AB"), "failed", "t")
+    ends(gate, control(gate, "AB"))
+    assert not is_in_order(gate, "AB")
+
+
+@pytest.mark.parametrize(
+    ("ran", "fails_over", "counts"), [(9, False, False), (11, False, True), (11, True, False)]
+)
+def test_a_last_control_must_have_run_past_the_failure_however_late_its_report(gate, ran, fails_over, counts):
+    ends(gate, start(gate, "AB"), "failed")
+    ends(gate, control(gate, "AB"))
+    deciding, last = start(gate, "AB"), control(gate, "AB")
+    if fails_over:
+        gate.fail_over()
+    gate.wait(10)
+    ends(gate, deciding, "failed")
+    gate.wait(10)
+    run = gate.workers.history[last.id][0]
+    for shard in run.unfinished:
+        gate.world.report_result(run, run.end(shard, "passed", ran, None))
+    assert is_in_order(gate, "AB") == counts
+
+
+def test_it_takes_eight_failures(gate):
+    ends(gate, start(gate, "AB"), "failed")
+    assert failures_to_convict(gate, "AB") == 8
+
+
+@pytest.mark.parametrize(("outcome", "failures"), [("failed", 8), ("timeout", 6)])
+def test_it_takes_six_passes_without_the_suspect(gate, outcome, failures):
+    ends(gate, start(gate, "AB"), outcome)
+    ends(gate, control(gate, "AB"))
+    for _ in range(failures - 1):
+        ends(gate, start(gate, "AB"), outcome)
+    assert next(n for n in range(2, 20) if ends(gate, control(gate, "AB")) and verdict(gate, "AB")) == 6
+
+
+def test_a_pass_of_the_suspect_calls_for_four_more_failures(gate):
+    for outcome in ("failed", "failed", "passed"):
+        ends(gate, start(gate, "AB"), outcome)
+    assert 1 + failures_to_convict(gate, "AB") == 12
 
 
 def test_a_test_that_has_flaked_stays_unsteady_however_many_builds_skip_it(gate):
-    ends(gate, start(gate, "C", "scout"), "failed", "coin")
+    for _ in range(3):
+        ends(gate, start(gate, "C", "scout"), "failed", "coin")
     for _ in range(110):
         ends(gate, start(gate, "C", "scout"))
     ends(gate, start(gate, "AB"), "failed", "coin")
-    assert not convict(gate, "AB", "coin") and not convict(gate, "AB", "coin")
-
-
-@pytest.mark.parametrize(("prefix", "is_proof"), [("AC", True), ("BC", False)])
-def test_a_control_on_another_prefix_counts_if_it_holds_what_the_first_failure_did(gate, prefix, is_proof):
-    ends(gate, start(gate, "AC", "scout"), "failed", "t")
-    ends(gate, control(gate, prefix))
-    for build in (start(gate, "ABC"), start(gate, "ABC")):
-        ends(gate, build, "failed", "t")
-    ends(gate, control(gate, "ABC"))
-    assert bool(verdict(gate, "ABC")) == is_proof
+    assert failures_to_convict(gate, "AB", "coin") == 10
 
 
 @pytest.mark.parametrize("which", ["between", "last"])
@@ -135,7 +166,8 @@ def test_a_control_on_a_newer_base_may_have_skipped_the_test(gate, which):
     ends(gate, start(gate, "ABC"), "failed")
     gate.planner.land([ends(gate, start(gate, "A"))])
     gate.settle()
-    assert not convict(gate, "BC", **{which: Base(1, gate.origin.main)})
+    convict(gate, "BC", **{which: Base(1, gate.origin.main)})
+    assert not is_in_order(gate, "BC")
 
 
 def make_red(gate):
@@ -157,7 +189,7 @@ def test_a_control_from_before_a_red_spell_shows_nothing_after_it(gate):
 
 def test_nobody_is_blamed_while_main_is_red(gate):
     ends(gate, start(gate, "AB"), "failed")
-    assert convict(gate, "AB")
+    assert failures_to_convict(gate, "AB")
     fail(gate, start(gate, "A"))
     make_red(gate)
     assert not verdict(gate, "AB")
@@ -171,17 +203,16 @@ def test_a_short_pool_spends_no_control_on_a_suspect_whose_build_may_yet_pass(ga
     assert gate.running == ["-A", "A"]
 
 
-def test_a_test_that_has_failed_a_control_needs_more_failures_and_as_many_passes(gate):
+def test_a_test_that_has_failed_a_control_needs_more_failures(gate):
     ends(gate, start(gate, "AB"), "failed", "coin")
     ends(gate, control(gate, "AB"))
     ends(gate, control(gate, "AB"), "failed", "coin")
-    rounds = next(count for count in range(1, 20) if convict(gate, "AB", "coin"))
-    assert rounds >= 5 and sum(each.state == "passed" for each in gate.builds("-B")) >= 5
+    assert failures_to_convict(gate, "AB", "coin") >= 12
 
 
 @pytest.mark.parametrize("struck", ["a control", "good trees"])
 def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
-    for _ in range(3 * (struck == "good trees")):
+    for _ in range(5 * (struck == "good trees")):
         ends(gate, start(gate, "C", "scout"), "timeout")
     ends(gate, start(gate, "C", "scout"))
     ends(gate, start(gate, "AB"), "timeout")
@@ -195,7 +226,7 @@ def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
         ends(gate, control(gate, "AB"))
         return rules.verdict(gate.world.state, candidate(gate, "AB"), machines=1)
 
-    assert next(count for count in range(1, 20) if hangs_again()) >= 4
+    assert next(count for count in range(1, 20) if hangs_again()) >= 6
 
 
 @pytest.mark.parametrize("first", ["first", None])
@@ -203,40 +234,33 @@ def test_so_do_flakes_that_strike_another_test_each_time(gate, first):
     ends(gate, start(gate, "AB"), "failed", first)
     ends(gate, control(gate, "AB"))
     ends(gate, control(gate, "AB"), "failed", "second")
-    assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) >= 5
-
-
-def test_they_do_though_no_control_has_flaked_yet(gate):
-    ends(gate, start(gate, "AB"), "failed", "first")
-    assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) == 3
+    assert next(count for count in range(1, 20) if convict(gate, "AB", f"test {count}")) == 11
 
 
 def test_a_flake_of_another_test_does_not(gate):
     ends(gate, start(gate, "AB"), "failed", "own")
     ends(gate, control(gate, "AB"), "failed", "coin")
-    assert convict(gate, "AB", "own")
+    assert failures_to_convict(gate, "AB", "own") == 8
 
 
 def test_so_does_one_that_has_often_failed_good_trees(gate):
-    for _ in range(3):
-        ends(gate, start(gate, "C", "scout"), "failed")
-    ends(gate, start(gate, "C", "scout"))
-    ends(gate, start(gate, "AB"), "failed")
-    assert not convict(gate, "AB")
-    assert any(convict(gate, "AB") for _ in range(proof.MOST_FAILURES))
+    for outcome in ("failed", "failed", "failed", "passed") * 3:
+        gate.wait(1)
+        ends(gate, start(gate, "C", "scout"), outcome, "coin")
+    ends(gate, start(gate, "AB"), "failed", "coin")
+    assert 8 < failures_to_convict(gate, "AB", "coin") <= proof.UNSTEADY
 
 
-def test_the_last_control_is_timed_to_end_just_after_the_deciding_build(gate):
-    first = start(gate, "AB")
-    gate.wait(100)
-    fail(gate, first)
+def test_the_rounds_of_a_plain_proof_begin_apart(gate):
+    fail(gate, start(gate, "AB"))
     fail(gate, suspect(gate, "AB"))
     gate.wait(100)
     gate.passes("-B")
     suspect(gate, "AB")
-    assert gate.running == ["AB"]
-    gate.wait(11)
+    gate.wait(7)
     assert gate.running == ["-B", "AB"]
+    gate.wait(16)
+    assert gate.running == ["-B", "-B", "AB", "AB"]
 
 
 @pytest.mark.parametrize("outcome", ["passed", "failed"])
@@ -249,17 +273,6 @@ def test_only_rounds_without_a_pass_keep_a_suspect_from_more_controls_until_it_i
         ends(gate, other, outcome)
     is_allowed = gate.planner.controls.next_round_at(candidate(gate, "AB")) is not None
     assert is_allowed == (outcome == "passed")
-
-
-@pytest.mark.parametrize("named", ["own", "other"])
-def test_a_scout_of_another_test_is_no_first_failure_though_the_change_then_fails_alike_twice(gate, named):
-    for _ in range(2):
-        ends(gate, start(gate, "B", "scout"), "failed", named)
-    ends(gate, control(gate, "AB"))
-    for build in [start(gate, "AB") for _ in range(2)]:
-        ends(gate, build, "failed", "own")
-    ends(gate, control(gate, "AB"))
-    assert bool(verdict(gate, "AB")) == (named == "own")
 
 
 def test_a_pass_of_other_tests_on_main_ends_no_doubt(gate):

@@ -20,10 +20,11 @@ def test_a_verdict_names_its_control_which_ended_before_the_deciding_build_began
     gate.approve("A")
     gate.fails("A")
     gate.fails_again("A")
-    (control, last), change = gate.builds("-A"), gate.change("A")
+    (control, *later), change = gate.builds("-A"), gate.change("A")
     (rejected,) = gate.records(r.Rejected)
     assert (change.state, change.control, change.note) == ("failed", control.id, "")
-    assert (rejected.first_failure, rejected.last_control) == (gate.builds("A")[0].id, last.id)
+    assert rejected.first_failure == gate.builds("A")[0].id
+    assert rejected.last_control in {each.id for each in later}
     assert control.ended_index < gate.world.state.builds[change.build].started_index
     assert f"Build {control.id} passed without it." in change.evidence[1]
     assert "same tests" not in " ".join(change.evidence)
@@ -44,15 +45,16 @@ def test_quick_controls_do_not_run_without_end_beside_a_slow_deciding_build(gate
     for _ in range(10):
         gate.passes(*(name for name in gate.running if name == "-A"))
         gate.wait(1)
-    assert len(gate.builds("-A")) == 3
-    gate.fails("A")
+    assert len(gate.builds("-A")) == 6
+    gate.fails(*gate.running)
     gate.passes("-A")
     gate.expect(failed="A")
 
 
 def test_in_a_pool_of_one_build_the_control_runs_first(begin):
     gate = begin(workers=2)
-    gate.approve(*"AB")
+    gate.approve("A", effect="breaks")
+    gate.approve("B")
     gate.fails("A")
     gate.passes(*(name for name in gate.running if name == "B"))
     assert gate.running == ["-A"]
@@ -174,10 +176,10 @@ def test_a_control_outlives_its_leader_and_the_archive(gate):
     gate.passes("-B")
     gate.world.archive_ended(100)
     gate.fail_over()
-    gate.fails("AB", "AB")
-    gate.passes("A", "-B")
+    gate.is_convicted("AB")
+    gate.passes("A")
     gate.expect(merged="A", failed="B")
-    assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 2
+    assert len([planned for planned in gate.records(r.Planned) if planned.subject]) == 6
 
 
 def test_a_break_that_has_landed_unseen_is_no_pause_for_those_that_do_not_select_it(begin):

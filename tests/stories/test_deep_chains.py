@@ -2,11 +2,11 @@
 
 import pytest
 
+from tests.stories.test_proposals import flaked, passed, withdraw_the_rest
 from tests.stories.timed import RUN, TimedStory
-from tollgate.core import ledger
+from tollgate.core import ledger, planner
 from tollgate.core import records as r
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts import ladder_trial
 
 
 @pytest.fixture
@@ -53,13 +53,13 @@ def test_a_new_leader_cancels_the_rest(voided):
 
 
 def test_a_trial_with_no_news_is_worked_out_again_only_after_a_while(monkeypatch):
-    gate, looks, evidence = TimedStory("classic"), [], ladder_trial.evidence
+    gate, looks, trial = TimedStory("classic"), [], planner.Trial
     gate.approve("A")
     gate.finish()
     gate.approve("B", effect="breaks")
     gate.until(lambda: gate.records(r.LadderOpened))
     gate.settle()
-    monkeypatch.setattr(ladder_trial, "evidence", lambda *given: looks.append(1) or evidence(*given))
+    monkeypatch.setattr(planner, "Trial", lambda *given: looks.append(1) or trial(*given))
     gate.world.step()
     assert not looks
     gate.world.time += 0.05 * RUN
@@ -75,12 +75,10 @@ def test_a_policy_that_hears_of_excused_builds_is_not_made_anew(begin):
             heard.extend(builds)
 
     gate, heard = begin(Hearing), []
-    gate.approve("A")
-    policy, tree = gate.world.gate.policy, gate.planner.extend(gate.world.state.root, gate.change("A"))
-    builds = [gate.planner.start(tree, "chain", 0, "a try") for _ in range(7)]
-    gate.settle()
-    gate.fails(*"A" * 6)
-    gate.passes("A")
-    assert sorted(each.id for each in heard) == [each.id for each in builds[:6]]
+    gate.approve(*(names := "ABCDEF"))
+    policy = gate.world.gate.policy
+    builds = [flaked(gate, names[:count]) for count in range(1, 7)]
+    passed(gate, "A")
+    assert sorted(each.id for each in heard) == [each.id for each in builds]
     assert gate.world.gate.policy is policy
-    gate.withdraw("A")
+    withdraw_the_rest(gate)

@@ -205,7 +205,7 @@ def test_asking_again_is_refused__a_failed_commit_may_be_approved_anew(gate):
     gate.approve("A")
     gate.passes("A")
     assert (first.state, gate.change("A").state) == ("failed", "merged")
-    assert [build.state for build in gate.builds("A")] == ["failed", "failed", "failed", "passed"]
+    assert [build.state for build in gate.builds("A")] == ["failed"] * 8 + ["passed"]
 
 
 @pytest.mark.parametrize("policy", ["wide", "scouted"])
@@ -224,7 +224,7 @@ def test_asking_again_is_refused__a_change_that_always_fails_has_few_tries(begin
     gate.approve("B", effect="breaks")
     gate.play()
     gate.expect(failed="B")
-    assert gate.runs <= 4
+    assert gate.runs == 8
 
 
 @pytest.mark.parametrize("clash", [{"conflicts_with": "A"}, {"effect": "breaks", "only_with": "A"}])
@@ -376,7 +376,7 @@ def test_no_explanation__each_restart_has_its_cause_and_each_verdict_its_build(g
     gate.passes("A", "AC")
     state = gate.world.state
     cancelled, deciding = state.builds_of(gate.change("C"))
-    first, _, again = state.builds_of(gate.change("B"))
+    first, _, again, *_ = state.builds_of(gate.change("B"))
     assert cancelled.note == f"change {gate.ids['B']} failed in build {first.id}"
     assert gate.change("B").build == again.id
     assert (deciding.id, deciding.why) == (gate.change("C").build, f"replaces build {cancelled.id}")

@@ -1,21 +1,16 @@
 """What a ladder and its verdict need. No policy acts here, and each story withholds one thing."""
 
-from unittest.mock import patch
-
 import pytest
-from msgspec.structs import replace
 
-from tests.stories.timed import FAILS_AT, HUNG_AT, LARGE, RUN, SMALL, TICK, TimedStory
+from tests.stories.timed import FAILS_AT, LARGE, RUN, SMALL, TICK, TimedStory
 from tollgate.core import records as r
 from tollgate.core.diffs import bases
 from tollgate.core.model import HUNG, Base, Symptom
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts import ladder_trial, watch
-from tollgate.core.verdicts.ladder_planner import Lead
+from tollgate.core.verdicts.ladder import Evidence
 
 # Stated here again, so that a change of the rule is noticed.
-FAILURES, MORE_PER_FAILED_CONTROL, MARGIN = 12, 4, 20
-EARLY, LATE = MARGIN + TICK, FAILS_AT + TICK
+FAILURES, MORE_PER_FAILED_CONTROL = 12, 4
 
 
 @pytest.fixture
@@ -43,7 +38,7 @@ def gate(begin):
 
 
 def seen(gate, names="B"):
-    return ladder_trial.evidence(gate.world.state, gate.tree(names))
+    return Evidence(gate.world.state, gate.tree(names))
 
 
 def fails_as_b(gate, build):
@@ -82,7 +77,7 @@ def test_a_verdict_cites_a_failure_a_control_and_a_later_failure(gate):
     first, control, second = (
         builds[id] for id in (verdict.first_failure, verdict.control, verdict.second_failure)
     )
-    assert first.told_of("B") < control.started_index < control.ended_index < second.started_index
+    assert first.ended_index < control.started_index < control.ended_index < second.started_index
     assert (builds[verdict.build].kind, builds[verdict.build].state) == ("chain", "failed")
 
 
@@ -91,37 +86,14 @@ def test_it_takes_twelve_failures_and_four_more_for_each_control_that_fails_alik
     ladder = gate.accuses("B")
     for control in seen(gate).controls[:failed_controls]:
         fails_as_b(gate, control)
-    # Each of the rest is made to fail by hand.
-    gate.until(lambda: seen(gate).with_it[0].told_of("B"))
-    gate.is_lucky = lambda build: build.purpose == "ladder"
-    gate.each_tick = lambda: [gate.planner.cancel(each, "lost") for each in seen(gate).with_it if each.live]
-    gate.until(lambda: seen(gate).passed_controls)
-    gate.each_tick = lambda: None
+    # Each rung is made to fail by hand.
+    gate.is_lucky = gate.is_slow = lambda build: build.purpose == "ladder"
+    gate.goes_on(RUN + FAILS_AT + 2 * TICK)
     needed = FAILURES + MORE_PER_FAILED_CONTROL * failed_controls
     while len(seen(gate).failures) < needed:
         assert ladder.is_open
-        gate.until(lambda: any(each.state == "running" for each in seen(gate).with_it))
-        fails_as_b(gate, next(each for each in seen(gate).with_it if each.state == "running"))
+        fails_as_b(gate, next(each for each in seen(gate).rungs if each.state == "running"))
     assert ladder.cited
-
-
-def meet_an_outage(gate, builds):
-    for run in [each for each in gate.workers.runs if each.build in {build.id for build in builds}]:
-        for shard in run.unfinished:
-            gate.shard_ends(run, shard, "failed")
-
-
-def test_builds_that_an_outage_took_are_replaced_at_the_next_rung(gate):
-    gate.accuses("B")
-    meet_an_outage(gate, first := seen(gate).with_it)
-    gate.goes_on(FAILS_AT + MARGIN)
-    assert len(seen(gate).failures) >= len(first)
-
-
-def test_outages_that_fail_sentries_too_do_not_make_it_mistaken(gate):
-    ladder = gate.accuses("B")
-    gate.each_tick = lambda: gate.age < FAILS_AT + RUN and meet_an_outage(gate, gate.ladder_builds)
-    assert ending(gate, ladder) == "proved"
 
 
 @pytest.mark.parametrize("declared", [False, True])
@@ -146,52 +118,52 @@ def test_passes_and_failed_controls_that_match_its_failures_end_it(gate):
 def test_an_outage_that_spares_only_the_controls_proves_nothing(gate):
     ladder = gate.accuses("B")
     gate.is_lucky = lambda build: any(
-        each.ended_index < build.started_index for each in seen(gate).passed_controls
+        each.ended_index < build.started_index for each in gate.builds("-B") if each.state == "passed"
     )
-    assert ending(gate, ladder) == "passed"
+    gate.until(lambda: ladder.cited or gate.world.state.passed(gate.tree("B")))
+    assert not gate.about("B", r.Proved)
 
 
 def test_sentries_show_an_outage_that_began_after_the_controls_got_through(begin):
     gate = begin("none")
     gate.is_down = lambda build: not build.subject or gate.age > 70
-    ladder = gate.accuses("B", "service")
+    ladder = gate.accuses("B")
     assert ending(gate, ladder) == "sentries_failed"
 
 
-def test_failures_of_another_test_do_not_count(gate):
+def test_a_failure_counts_whichever_test_it_names(gate):
+    gate.name_of = lambda build, test: f"test {build.id}"
+    assert ending(gate, gate.accuses("B")) == "proved"
+
+
+def test_single_shards_that_time_out_where_whole_builds_fail_do_not_count(gate):
+    """One that is alone with a shared queue of tests does so for any tree."""
     ladder = gate.accuses("B")
-    gate.name_of = lambda build, test: "another" if build.purpose == "ladder" else test
-    assert ending(gate, ladder) == "mistaken"
+    for build in seen(gate).rungs:
+        gate.shard_ends(gate.workers.history[build.id][0], 1, "timeout")
+    assert ladder.setback == "mistaken"
 
 
-@pytest.mark.parametrize(("silent_sentries", "apart"), [(0, 5), (1, MARGIN)])
-def test_silence_proves_a_hang_only_once_two_builds_that_began_apart_are_stopped(
-    begin, silent_sentries, apart
-):
+def test_a_hang_takes_twelve_timeouts(begin):
     gate = begin("hangs")
-    ladder = gate.accuses("B", HUNG)
-    gate.until(lambda: seen(gate).sentries)
-    for sentry in seen(gate).sentries[:silent_sentries]:
-        job = next(each for each in gate.workers.jobs if each.run.build == sentry.id)
-        gate.workers.show(job, (Symptom(job.shard, 1, None),))
-    assert ending(gate, ladder) == "proved"
-    assert gate.world.now - ladder.opened_at >= HUNG_AT + apart
+    assert ending(gate, gate.accuses("B")) == "proved"
+    assert sum(each.reason == "timeout" for each in seen(gate).rungs) >= FAILURES
     reject(gate)
 
 
 def test_a_job_that_names_a_test_as_it_times_out_leaves_a_record_that_can_be_read(gate):
-    scout = gate.starts("B", "scout")
+    gate.starts("B")
     gate.shard_ends(gate.run("ZB"), 1, "timeout", "B")
-    gate.planner.suspect(gate.tree("B"), 0, leads=[Lead(scout, "B")])
+    gate.planner.suspect(gate.tree("B"), 0, is_likely=True)
     gate.settle()
     gate.fail_over()
-    assert gate.ladder("B").causes == {"B"}
+    assert gate.ladder("B").causes == {HUNG}
 
 
 def test_a_failure_of_a_tree_without_the_change_opens_nothing(gate):
     gate.approve("C")
-    fails_as_b(gate, scout := gate.starts("C", "scout"))
-    gate.planner.suspect(gate.tree("B"), 0, leads=[Lead(scout, "B")])
+    fails_as_b(gate, gate.starts("C"))
+    gate.planner.suspect(gate.tree("B"), 0, is_likely=True)
     assert gate.ladder("B") is None
 
 
@@ -200,22 +172,22 @@ def test_a_ladder_that_has_no_builds_yet_counts_against_the_budget(gate):
     scout = gate.starts("B", "scout")
     gate.until(lambda: scout.told_of("B"))
     ladders, suspect = gate.planner.ladders, gate.tree("B")
-    ladders.open(suspect, [Lead(scout, "B")], 0, Base(scout.base_depth, scout.base))
+    ladders.open(suspect, [scout], 0, Base(scout.base_depth, scout.base))
     assert not gate.ladder("B").builds
     assert ladders._holdings() == [(suspect.depth, FAILURES)]
 
 
 def test_a_build_that_has_not_failed_opens_nothing(gate):
-    gate.planner.suspect(gate.tree("B"), 0, leads=[Lead(gate.starts("B", "scout"), "B")])
+    gate.planner.suspect(gate.tree("B"), 0, is_likely=True)
     assert gate.ladder("B") is None
 
 
 def test_a_control_that_began_before_the_first_failure_does_not_count(gate):
-    scout = gate.starts("B", "scout")
+    gate.starts("B")
     gate.planner.controls.test_main(gate.change("B"), "too early")
     gate.goes_on(FAILS_AT)
-    (early,) = gate.builds("-B")
-    gate.planner.suspect(gate.tree("B"), 0, leads=[Lead(scout, "B")])
+    early = gate.builds("-B")[0]
+    gate.planner.suspect(gate.tree("B"), 0, is_likely=True)
     assert early not in seen(gate).controls
 
 
@@ -228,7 +200,7 @@ def test_a_control_on_a_newer_base_does_not_count(begin):
     gate.until_open("C")
     state, suspect = gate.world.state, gate.tree("C")
     gate.planner.controls.start_round(suspect, 0, bases.of_main(state), 1)
-    assert state.builds[state.next_build - 1] not in ladder_trial.evidence(state, suspect).controls
+    assert state.builds[state.next_build - 1] not in Evidence(state, suspect).controls
 
 
 @pytest.mark.parametrize("lost", ["control", "whole build"])
@@ -266,146 +238,24 @@ def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin, lost):
 def test_controls_that_hang_on_a_change_ahead_do_not_pile_up(begin):
     gate = begin("hangs")
     gate.approve("C")
-    gate.accuses("BC", HUNG)
+    gate.accuses("BC")
     gate.until(lambda: gate.ladder("C").tries)
     opened = gate.ladder("C").opened_index
-    assert not [each for each in gate.builds("-C") if each.state == "running" and each.started_index < opened]
+    hung = (each for each in gate.builds("-C") if each.state == "running" and each.silent_index)
+    assert not [each for each in hung if each.silent_index < opened]
 
 
 def test_a_clock_that_goes_back_while_nothing_runs_does_not_put_the_next_rung_off(gate):
     ladder = gate.accuses("B")
-    gate.until(lambda: seen(gate).passed_controls)
+    gate.until(lambda: seen(gate).order.passed_controls)
     for build in gate.ladder_builds:
         gate.planner.cancel(build, "lost")
-    gate.settle()
     assert not gate.ladder_builds
     gate.world.clock_offset -= 86_400
     gate.until(lambda: ladder.cited, runs=1)
 
 
-# Witnesses.
-
-
-def witnesses(gate, *starts):
-    """Passes of a busy queue begin at these times. The first failure begins at 0."""
-    gate.approve(*(names := "CDEF"[: len(starts)]))
-    begins = dict(zip(starts, names, strict=True))
-    gate.each_tick = lambda: gate.age in begins and gate.starts(begins[gate.age])
-    with patch.object(watch, "IDLE_BELOW", 0):
-        ladder = gate.accuses("B")
-        assert ending(gate, ladder) == "proved"
-    return ladder.cited.witnesses
-
-
-def test_witnesses_let_the_second_failure_begin_before_a_control_has_passed(begin):
-    gate = begin(runs_all_tests=True)
-    assert len(witnesses(gate, EARLY, LATE)) == 2
-    verdict, builds = reject(gate), gate.world.state.builds
-    assert builds[verdict.second_failure].started_index < builds[verdict.control].ended_index
-
-
-def test_by_default_the_queue_has_no_witnesses(gate):
-    assert witnesses(gate, EARLY, LATE) == ()
-    assert gate.about("B", r.Witnessed) == []
-
-
-@pytest.mark.parametrize(
-    "starts", [(EARLY,), (LATE,), (MARGIN - TICK, LATE), (EARLY, FAILS_AT - TICK)], ids=str
-)
-def test_it_takes_one_that_is_early_and_one_that_is_late(begin, starts):
-    assert witnesses(begin(runs_all_tests=True), *starts) == ()
-
-
-def test_a_pass_of_one_shard_is_no_witness(begin):
-    gate = begin(runs_all_tests=True)
-    gate.starts = lambda names, kind="scout": gate.planner.start(gate.tree(names), kind, 0, "half", only=[1])
-    assert witnesses(gate, EARLY, LATE) == ()
-
-
-def test_a_policys_build_of_bare_main_is_no_witness(begin):
-    gate = begin(runs_all_tests=True)
-
-    def start_main_instead(names, kind="chain"):
-        if names == "B":
-            return TimedStory.starts(gate, names, kind)
-        return gate.planner.start(gate.world.state.root, "main", 0, "a policy's own")
-
-    gate.starts = start_main_instead
-    assert witnesses(gate, EARLY, LATE) == ()
-
-
-def test_a_pass_whose_shards_began_apart_is_no_witness(begin):
-    gate = begin(runs_all_tests=True, rerun_lost_shards=True)
-
-    def start_and_lose_a_shard(names, kind="chain"):
-        build = TimedStory.starts(gate, names, kind)
-        if names != "B":
-            gate.settle()
-            gate.workers.restart(gate.workers.nodes[build.seat(0).worker])
-            gate.settle()
-        return build
-
-    gate.starts = start_and_lose_a_shard
-    assert witnesses(gate, EARLY, LATE) == ()
-    assert len(gate.records(r.ShardMoved)) == 2
-
-
-def test_the_second_failure_begins_well_after_a_control_that_began_late(begin):
-    gate = begin(runs_all_tests=True)
-    gate.approve("C", "D")
-    gate.each_tick = lambda: gate.age in (EARLY, LATE) and gate.starts("C" if gate.age == EARLY else "D")
-    ladder = gate.accuses("B")
-    gate.until(lambda: gate.age >= EARLY + RUN - TICK)
-    for control in seen(gate).controls:
-        gate.world.gate.build_lost(gate.world.now, control.id, "its worker left", None)
-    verdict, builds = reject(gate), gate.world.state.builds
-    assert ladder.cited.witnesses
-    assert builds[verdict.second_failure].started_at >= builds[verdict.control].started_at + MARGIN
-
-
-def witnessed(begin):
-    """A story whose ladder is complete, with the control and the second failure that it cites."""
-    gate = begin(runs_all_tests=True)
-    gate.approve("C", "D")
-    gate.each_tick = lambda: gate.age in (EARLY, LATE) and gate.starts("C" if gate.age == EARLY else "D")
-    ladder = gate.accuses("B")
-    gate.until(lambda: ladder.cited)
-    return gate, gate.world.state.builds[ladder.cited.control], gate.world.state.builds[ladder.cited.second]
-
-
-def test_a_witness_that_got_by_before_the_first_failure_shows_nothing(begin):
-    """That failure may have straggled, and met an outage that began later."""
-    gate, control, second = witnessed(begin)
-    ladder = gate.ladder("B")
-    assert seen(gate)._witnesses(control, second)
-    straggling = tuple(replace(each, seconds=RUN) for each in ladder.setup.firsts)
-    with patch.object(ladder, "setup", replace(ladder.setup, firsts=straggling)):
-        assert not seen(gate)._witnesses(control, second)
-
-
-def test_a_second_failure_that_began_too_soon_has_no_witnesses(begin):
-    """The planner starts none so soon, but the rule must be enough by itself."""
-    gate, control, second = witnessed(begin)
-    for apart in (MARGIN - TICK, MARGIN):
-        witnesses = seen(gate)._witnesses(control, replace(second, started_at=control.started_at + apart))
-        assert bool(witnesses) == (apart == MARGIN)
-
-
 # The verdict.
-
-
-def test_a_failure_that_the_job_tolerates_in_a_whole_build_fails_nobody(gate):
-    gate.is_lucky = lambda build: build.kind == "chain"
-    gate.accuses("B")
-    assert not is_ever_proven(gate, within=3 * RUN)
-    assert gate.world.state.passed(gate.tree("B"))
-
-
-def test_whole_builds_that_fail_another_test_decide_nothing(gate):
-    gate.name_of = lambda build, test: "another" if build.kind == "chain" else test
-    ladder = gate.accuses("B")
-    gate.until(lambda: ladder.setback or is_proven(gate))
-    assert ladder.setback == "mistaken"
 
 
 def hold_back_whole_builds(gate):
@@ -417,53 +267,30 @@ def hold_back_whole_builds(gate):
 
 def test_whole_builds_that_failed_before_the_ladder_decide_nothing(gate):
     gate.starts("B"), gate.starts("B")
-    ladder = gate.until_open("B")
+    gate.until_open("B")
     hold_back_whole_builds(gate)
-    assert ending(gate, ladder) == "proved"
-    assert not is_ever_proven(gate, within=RUN)
+    assert not is_ever_proven(gate, within=3 * RUN)
+    assert len(seen(gate).failures) >= FAILURES
 
 
-def test_one_whole_build_is_not_enough_if_the_others_only_name_the_test(gate):
+def test_rungs_that_only_name_the_test_do_not_count(gate):
     def name_it():
-        cancel_whole_builds()
         for job in gate.workers.jobs:
             if gate.is_slow(gate.world.state.builds[job.run.build]):
                 gate.workers.show(job, (Symptom(job.shard, 1, "B"),))
 
-    ladder = gate.accuses("B")
-    gate.tick()
-    fails_as_b(gate, gate.world.state.chain_builds(gate.tree("B"))[0])
-    hold_back_whole_builds(gate)
-    cancel_whole_builds, gate.each_tick = gate.each_tick, name_it
-    gate.is_lucky, gate.is_slow = lambda build: True, lambda build: build.purpose == "ladder"
-    assert ending(gate, ladder) == "proved"
-    assert not is_ever_proven(gate, within=RUN)
-
-
-@pytest.mark.parametrize(("test", "counts"), [(None, False), ("B", False), ("a flake", True)])
-def test_whole_builds_beside_failed_controls_decide_only_if_no_outage_explains_both(gate, test, counts):
-    ladder = gate.accuses("B")
-    gate.tick()
-    for run in [each for each in gate.workers.runs if gate.world.state.builds[each.build].subject]:
-        gate.shard_ends(run, 0, "failed", test)
-    for build in gate.world.state.chain_builds(gate.tree("B"))[:2]:
-        fails_as_b(gate, build)
-    hold_back_whole_builds(gate)
-    assert ending(gate, ladder) == "proved"
-    assert is_ever_proven(gate, within=RUN) == counts
-    assert not counts or reject(gate)
+    gate.accuses("B")
+    gate.each_tick = name_it
+    gate.is_lucky = gate.is_slow = lambda build: build.purpose == "ladder"
+    assert not is_ever_proven(gate, within=3 * RUN)
 
 
 def test_a_control_must_pass_after_the_deciding_build_has_failed(gate):
     ladder = gate.accuses("B")
-    hold_back_whole_builds(gate)
+    gate.until(lambda: seen(gate).order.passed_controls)
+    gate.is_slow = lambda build: bool(build.subject)
     assert ending(gate, ladder) == "proved"
-    for build in gate.world.state.live():
-        gate.planner.cancel(build, "lost")
-    gate.each_tick, gate.is_lucky = (lambda: None), (lambda build: False)
-    gate.is_down = lambda build: bool(build.subject)
     assert not is_ever_proven(gate, within=2 * RUN)
-    assert len(gate.planner.failures(gate.tree("B"))) > 1 or gate.world.state.health == "red"
 
 
 @pytest.mark.parametrize("upset", ["promote", "pushes_to_main"])

@@ -6,7 +6,6 @@ from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, SMALL, TimedStory
 from tollgate.core import records as r
 from tollgate.core.verdicts.controls import Width, width
 from tollgate.core.verdicts.ladder_planner import SHARE_IN_ALL
-from tollgate.core.verdicts.watch import AS_A_WITNESS
 
 DAY = 86_400
 
@@ -84,9 +83,7 @@ def test_a_change_that_passes_one_run_in_five_fails_as_it_would_in_turn(gate):
 
 
 def passes_only_in_later_rungs(gate):
-    gate.is_lucky = lambda build: (
-        (build.purpose == "ladder" and build.attempt >= 9) or gate.change("B").state == "merged"
-    )
+    gate.is_lucky = lambda build: build.attempt >= 9 or gate.change("B").state == "merged"
     gate.approve("B", effect="breaks")
 
 
@@ -112,7 +109,7 @@ def fails_with_a_partner_that_has_yet_to_land(gate):
 
 def test_a_change_lands_once_the_partner_that_it_fails_with_is_withdrawn(gate):
     fails_with_a_partner_that_has_yet_to_land(gate)
-    builds = [each for each in gate.ladder_builds if each.why != AS_A_WITNESS]
+    builds = gate.ladder_builds
     gate.withdraw("A")
     gate.resume()
     assert builds
@@ -217,33 +214,17 @@ def test_a_verdict_follows_a_red_spell_that_began_once_the_ladder_was_complete(b
     gate.is_down = lambda build: True
     lose_all_builds(gate)
     gate.until(lambda: gate.world.state.health == "red")
-    assert effect == "hangs" or gate.ladder("B").setback == "dropped"
+    assert gate.ladder("B").setback == "dropped"
     gate.is_down = gate.is_slow = lambda build: False
     gate.resume()
     fails_by_a_ladder(gate, runs=6)
 
 
-@pytest.mark.parametrize("effect", ["breaks", "hangs"])
-def test_a_red_spell_in_which_main_fails_otherwise_does_not_restart_a_proof(gate, effect):
-    gate.pause()
-    gate.is_slow = lambda build: build.change == gate.ids["A"]
-    queue_a_break(gate, effect=effect)
-    gate.until(lambda: gate.about("B", r.Proved))
-    ladder = gate.ladder("B")
-    gate.is_down = lambda build: True
-    lose_all_builds(gate)
-    gate.until(lambda: gate.world.state.health == "red")
-    gate.is_down = gate.is_slow = lambda build: False
-    gate.resume()
-    fails_by_a_ladder(gate, runs=6)
-    assert gate.verdict("B").second_failure == ladder.cited.second
-
-
-def test_a_pool_of_forty_builds_stops_a_hang_within_one_limit_of_its_ladder(begin):
+def test_a_pool_of_forty_builds_stops_a_hang_within_a_run_and_one_limit_of_its_ladder(begin):
     queue_a_break(gate := begin(workers=40 * SHARDS), effect="hangs")
     ladder = gate.until_open("B")
     fails_by_a_ladder(gate)
-    assert gate.change("B").ended_at - ladder.opened_at < HUNG_AT + RUN / 4
+    assert gate.change("B").ended_at - ladder.opened_at < RUN + HUNG_AT + RUN / 4
 
 
 @pytest.mark.parametrize("named", [True, False])

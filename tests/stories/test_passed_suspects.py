@@ -3,7 +3,6 @@
 from tests.stories.timed import TimedStory
 from tollgate.core import records as r
 from tollgate.core.policy import Idle
-from tollgate.core.verdicts.ladder_planner import Lead
 
 
 def test_such_a_suspect_gets_another_build_and_no_ladder():
@@ -20,14 +19,14 @@ def test_such_a_suspect_gets_another_build_and_no_ladder():
     # Each of these failures adds the change ahead to the diff that "B" needs.
     flakes("AB")
     passed = gate.starts("B")
-    failed = flakes("XB")
+    flakes("XB")
     gate.until(lambda: not passed.live)
     gate.withdraw("A")
     gate.withdraw("X")
     state, suspect = gate.world.state, gate.tree("B")
     assert passed.state == "passed" and not state.passed(suspect)
     for _ in range(3):
-        gate.planner.suspect(suspect, 0, leads=[Lead(failed, "service")])
+        gate.planner.suspect(suspect, 0, is_likely=True)
         gate.settle()
     assert not gate.about("B", r.LadderOpened)
     assert any(build.live for build in state.chain_builds(suspect))

@@ -121,7 +121,8 @@ def test_timeouts_on_one_slow_machine_blame_nobody(begin):
         run = gate.run("A")
         gate.shard_ends(run, [seat.machine for seat in run.seats].index("m0"), "timeout")
         gate.passes(*(name for name in gate.running if name == "-A"))
-    gate.passes("A")
+    assert not gate.planner.failures(gate.world.state.front)
+    gate.play()
     gate.expect(merged="A")
 
 

@@ -272,10 +272,10 @@ def test_a_commit_that_timed_out_gets_longer_when_it_is_approved_again_and_so_do
     gate.approve("B")
     for _ in range(2):
         ends(gate, "AB", "timeout", 1200)
-    ends(gate, "-B", "passed", 50)
-    gate.wait(1200)
-    ends(gate, "AB", "timeout", 1200)
-    ends(gate, "-B", "passed", 50)
+    for _ in range(6):
+        ends(gate, "-B", "passed", 50)
+        gate.wait(1200)
+        ends(gate, "AB", "timeout", 1200)
     assert gate.change("B").reason == "timeout"
     gate.approve(*"CBD")
     patience = {gate.name(job.run.build): job.order.patience for job in gate.workers.jobs}

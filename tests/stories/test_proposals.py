@@ -45,19 +45,18 @@ def passed(gate, names, kind="chain"):
     return build
 
 
+def flaked(gate, names):
+    build = start(gate, names)
+    gate.shard_ends(gate.workers.history[build.id][0], 0, "failed")
+    return build
+
+
 def failed(gate, names):
     """A failure that comes with all that a verdict needs."""
-    build = start(gate, names)
-    for _ in range(2):
-        for run in [run for run in gate.workers.runs if gate.name(run.build) == names]:
-            gate.shard_ends(run, 0, "failed")
-        gate.planner.suspect(candidate(gate, names), 0)
-        gate.settle()
-    gate.passes(f"-{names[-1]}")
+    build = flaked(gate, names)
     gate.planner.suspect(candidate(gate, names), 0)
     gate.settle()
-    gate.fails(names)
-    gate.passes(f"-{names[-1]}")
+    gate.is_convicted(names)
     return build
 
 
@@ -76,7 +75,7 @@ def reject(gate, build):
 
 
 def test_a_pass_carries_a_change_whose_own_build_flaked(gate):
-    failed(gate, "A")
+    flaked(gate, "A")
     carrier, behind = passed(gate, "AB"), passed(gate, "ABC")
     assert land(gate, carrier, behind)
     assert gate.commits == ["AB", "C"]
@@ -156,7 +155,7 @@ def test_a_void_build_stays_void_when_the_old_order_returns(gate):
 
 
 def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
-    failure, first = failed(gate, "A"), passed(gate, "A")
+    failure, first = flaked(gate, "A"), passed(gate, "A")
     gate.holding_pushes = True
     assert land(gate, first)
     assert not land(gate, first)
@@ -189,11 +188,11 @@ def test_only_the_head_is_failed_and_only_on_what_has_landed(gate):
 
 
 def test_only_a_failed_chain_build_fails_a_change(gate):
-    failed(gate, "A")
+    flaked(gate, "A")
     cancelled = start(gate, "A")
     gate.planner.cancel(cancelled, "proposed")
     scout = start(gate, "A", "scout")
-    gate.fails("A")
+    gate.fails("A", "A")
     for build in (scout, passed(gate, "A"), cancelled, start(gate, "A")):
         with pytest.raises(RuleViolation, match="blames nobody"):
             reject(gate, build)

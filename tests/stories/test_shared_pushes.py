@@ -163,7 +163,7 @@ def test_a_verdict_waits_for_an_outage_that_the_landing_will_show():
     gate.approve("C", effect="breaks")
     carrier = gate.starts("AB")
     gate.until(lambda: not carrier.live)
-    gate.accuses("ABC", "")
+    gate.accuses("ABC")
     gate.until(lambda: gate.planner.is_proven(gate.tree("ABC")))
     gate.is_down = lambda build: True
     struck = [gate.starts(names) for names in ("A", *["ABC"] * THRESHOLDS.outage_failures)]

@@ -80,6 +80,9 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "remembered_flaky_tests": 500,
         "remembered_timeouts": 100,
         "remembered_failures": 200,
+        "whole_results": False,
+        "outvoted_from": 0,
+        "forgiven_failures": 4,
     }
 
 

@@ -10,12 +10,11 @@ from tollgate.core.model import Build, BuildKind, Candidate, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.rules import LADDERS_FROM
 from tollgate.core.verdicts.ladder_model import Ladder
-from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.lab.sim.workers import Job
 
 # All in seconds since a job began. Shard 0 needs a service, and shard 1 holds what a change breaks.
 RUN, SERVICE_AT, FAILS_AT, SILENT_AT, HUNG_AT = 100, 30, 40, 50, 170
-TICK, SHORT_RUN = 2, 6
+TICK = 2
 SHARDS = 2
 LARGE, SMALL = 100 * SHARDS, LADDERS_FROM * SHARDS - 1
 
@@ -35,7 +34,7 @@ class TimedStory(Story):
         self.is_slow: Callable[[Build], bool] = lambda build: False
         self.each_tick: Callable[[], object] = lambda: None
         self._served = set[Job]()
-        self._accused: tuple[Candidate, Lead] | None = None
+        self._accused: Candidate | None = None
         self.began = 0.0
         self.approve("Z")
         if policy is Idle:
@@ -64,9 +63,6 @@ class TimedStory(Story):
 
     def _go_on(self, job: Job, build: Build, age: float) -> None:
         world = self.world
-        if build.is_short:
-            self._go_on_short(job, build, age)
-            return
         if job.shard == 0 and age >= SERVICE_AT and job not in self._served:
             self._served.add(job)
             if self.is_down(build) and world.has_tests(job.run):
@@ -85,16 +81,6 @@ class TimedStory(Story):
             world.end(job, "timeout", silence=age)
         elif age >= SILENT_AT and not job.held.symptoms:
             self.workers.show(job, (Symptom(job.shard, age, None),))
-
-    def _go_on_short(self, job: Job, build: Build, age: float) -> None:
-        """Any test needs the service when it runs alone."""
-        (test,), culprit = build.focus.tests, self.world.culprit(job.run)
-        if age < SHORT_RUN or self.is_slow(build):
-            return
-        if self.is_down(build) or (culprit and culprit.name == test and not self.is_lucky(build)):
-            self.world.end(job, "failed", self.name_of(build, test))
-        else:
-            self.world.end(job, "passed", silence=1)
 
     def until(self, condition: Callable[[], object], *, runs: float = 20) -> None:
         deadline = self.age + runs * RUN
@@ -127,17 +113,15 @@ class TimedStory(Story):
         self.planner.land([build])
         self.settle()
 
-    def accuses(self, names: str, cause: str | None = None) -> Ladder:
-        """Suspects that tree from now on, once a scout of it has failed."""
-        scout, cause = self.starts(names, "scout"), names[-1] if cause is None else cause
-        self.until(lambda: scout.told_of(cause))
-        self._accused = self.tree(names), Lead(scout, cause)
+    def accuses(self, names: str) -> Ladder:
+        """Suspects that tree from now on, and returns once its first failure has opened a ladder."""
+        self._accused = self.tree(names)
         self._keep_suspecting()
         return self.until_open(names[-1])
 
     def _keep_suspecting(self) -> None:
-        if self._accused and not self._accused[0].void and self._accused[0] is not self.world.state.root:
-            self.planner.suspect(self._accused[0], 0, leads=self._accused[1:])
+        if self._accused and not self._accused.void and self._accused is not self.world.state.root:
+            self.planner.suspect(self._accused, 0, is_likely=True)
             self.settle()
 
     # What can be seen.

@@ -134,9 +134,10 @@ class History:
         self.queue: OrderedDict[int, None] = OrderedDict()
         self.candidates: dict[int, Candidate] = {}
         self.builds: dict[int, Build] = {}
-        # By the candidate ahead of each, and its change.
-        # The sentries of bare main, which count for every whole ladder.
+        # Only in format 5: the sentries of bare main, which counted for every whole ladder.
         self.shared_sentries: list[Build] = []
+        # By the candidate ahead of each suspect, and its change.
+        self.controls: dict[tuple[int | None, int | None], list[Build]] = {}
         self._laddered: dict[tuple[int | None, int | None], Candidate] = {}
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
@@ -151,6 +152,8 @@ class History:
         # No earlier release wrote a record after this index. Before the first election that is unknown.
         self.format_5_since: float = 0
         self._format = 0
+        # Whether the present leader is known to judge by whole results alone, as all have since 0.6.0.
+        self.whole_results = False
         self.configured: Event | None = None
         # The ids of admins' pauses. None stands for the single one that formats before 5 held.
         self.paused: set[int | None] = set()
@@ -158,7 +161,7 @@ class History:
         self.paused_over: int | None = None
         self.paused_by_restore = False
         self.short_of_workers = False
-        # By machine: the index of the latest start of a shard that passed there.
+        # By machine: the latest start of a whole build, or before 0.6.0 a shard, that passed there.
         self.passed_on: dict[str, int] = {}
         # Each time that main was found moved: the record's index, and the commits before and after.
         self.outside_moves: list[tuple[int, str | None, str]] = []
@@ -211,6 +214,7 @@ class History:
         if min(self._format, format) < 5:
             self.format_5_since = event["index"] if format >= 5 else math.inf
         self.epoch, self._format = event["epoch"], format
+        self.whole_results = event.get("thresholds", {}).get("whole_results", False)
 
     def _on_configured(self, event: Event) -> None:
         tree = self.candidates[self.root].tree if self.root in self.candidates else None
@@ -294,6 +298,8 @@ class History:
         build = Build(event, candidate, self.root, self.era, len(self.era.landed))
         self.builds[event["build"]] = build
         purpose = event.get("purpose")
+        if purpose == "control" and event.get("subject"):
+            self.controls.setdefault((event["candidate"], event["subject"]), []).append(build)
         if purpose == "ladder" and candidate and candidate.ladder:
             candidate.ladder.with_it.append(build)
         suspect = self._laddered.get((event["candidate"], event.get("subject")))
@@ -305,6 +311,9 @@ class History:
     def _on_ladder_opened(self, event: Event) -> None:
         if suspect := self.candidates.get(event["candidate"]):
             suspect.ladder, self._laddered[suspect.parent, suspect.change] = Ladder(event), suspect
+            if event["setup"].get("by_results"):
+                controls = self.controls.get((suspect.parent, suspect.change), ())
+                suspect.ladder.without += (each for each in controls if each.state == "waiting")
 
     def _on_proved(self, event: Event) -> None:
         if (suspect := self.candidates.get(event["candidate"])) and suspect.ladder:
@@ -337,14 +346,19 @@ class History:
                 and build.planned["kind"] == "chain"
             ):
                 build.candidate.failures.append(build)
-            if build.started and event["result"]["outcome"] == "passed":
+            if build.started and event["result"]["outcome"] == "passed" and not self.whole_results:
                 for seat in (*build.started["seats"], *(move["seat"] for move in build.moves)):
                     if seat["worker"] == event["result"]["worker"]:
-                        latest = max(self.passed_on.get(seat["machine"], 0), build.started["index"])
-                        self.passed_on[seat["machine"]] = latest
+                        self._note_pass(seat["machine"], build.started)
+
+    def _note_pass(self, machine: str, started: Event) -> None:
+        self.passed_on[machine] = max(self.passed_on.get(machine, 0), started["index"])
 
     def _on_build_ended(self, event: Event) -> None:
         if build := self.builds.get(event["build"]):
+            if build.started and event["state"] == "passed" and not build.planned.get("only"):
+                for seat in (*build.started["seats"], *(move["seat"] for move in build.moves)):
+                    self._note_pass(seat["machine"], build.started)
             build.endings.append(event)
             if event.get("aborted_on") and build.candidate and build.planned["kind"] == "chain":
                 build.candidate.aborts.append(event)

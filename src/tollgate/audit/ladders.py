@@ -1,4 +1,4 @@
-"""Checks a verdict that rests on a ladder. It states each of the gate's numbers again."""
+"""Checks a verdict of 0.5.0 that rests on a ladder, by the rules and numbers of that release."""
 
 import math
 from collections import Counter

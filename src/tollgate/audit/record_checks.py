@@ -8,6 +8,7 @@ from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, History, ended_by, later_parts
 from tollgate.audit.ladders import check_ladder
+from tollgate.audit.proofs import check_proof
 from tollgate.base.errors import TollgateError
 
 PROBE, SENTRY = ("scout", "partner"), ("main", "sentry")
@@ -305,7 +306,10 @@ class _Checker:
         self._exact("prefix", build, [*landing, id], what)
         if build.candidate.broken == "parent":
             self._lost_parent(id, failing, what)
-        if event.get("second_failure"):
+        if event.get("whole_results") or (history.whole_results and not (aborted or build.candidate.broken)):
+            check_proof(history, self._findings, event, build)
+        # The rest are the proofs of earlier releases.
+        elif event.get("second_failure"):
             check_ladder(history, self._findings, event, build)
         # Format 2 had no controls.
         elif "control" in event and not (aborted or build.candidate.broken):

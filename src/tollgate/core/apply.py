@@ -20,6 +20,7 @@ from tollgate.core.model import (
     ChangeState,
     Confirmed,
     LostShard,
+    Seat,
     ShardResult,
     Span,
 )
@@ -111,7 +112,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.LadderOpened():
             _open_ladder(state, record)
         case r.Witnessed():
-            state.ladders[record.candidate].witnesses.append(record.witness)
+            pass
         case r.Proved():
             state.ladders[record.candidate].cited = record.cited
         case r.LadderClosed():
@@ -509,7 +510,7 @@ def _plan(state: State, record: r.Planned) -> None:
 def _open_ladder(state: State, record: r.LadderOpened) -> None:
     ladder = Ladder(setup=record.setup, opened_at=record.at, opened_index=state.index)
     if before := state.ladders.get(record.candidate):
-        ladder.tries, ladder.spent = before.whole_tries, before.spent_tests
+        ladder.tries = before.whole_tries
         ladder.setbacks = before.setbacks + (before.setback != "dropped" and not before.setup.short)
     state.ladders[record.candidate] = ladder
 
@@ -538,8 +539,13 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
         if result.silence is not None and build.kind != "main" and not build.is_short:
             passes = state.passes.setdefault(result.shard, Passes())
             passes.add(result.seconds, result.silence, state.thresholds)
-        if state.proven_at and (machine := build.seat(result.shard).machine) in state.proven_at:
-            state.proven_at[machine] = max(state.proven_at[machine], build.started_index)
+        if not state.thresholds.whole_results:
+            _prove_machines(state, build, [build.seat(result.shard)])
+
+
+def _prove_machines(state: State, passed: Build, seats: Iterable[Seat]) -> None:
+    for machine in state.proven_at.keys() & {seat.machine for seat in seats}:
+        state.proven_at[machine] = max(state.proven_at[machine], passed.started_index)
 
 
 def _note_sign(state: State, build: Build, cause: str) -> None:
@@ -571,7 +577,10 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     state.trend.add_build(build, record.at, state.thresholds)
     apply_bases.note_base(state, build)
     is_whole_pass = build.state == "passed" and not (build.only or build.focus)
-    if is_whole_pass and (build.kind == "chain" or not build.is_of_ladder):
+    if is_whole_pass:
+        _prove_machines(state, build, build.seats)
+    is_lucky = is_whole_pass and build.kind != "main" and state.is_outvoted(state.candidates[build.candidate])
+    if is_whole_pass and not is_lucky and (build.kind == "chain" or not build.is_of_ladder):
         apply_doubt.note_good_run(state, None)
         apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
     if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:

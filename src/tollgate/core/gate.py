@@ -405,7 +405,7 @@ class Gate:
         failure = build.failure
         if rules.has_passed(build):
             self._ledger.end(r.BuildEnded(self._ledger.now, build.id, "passed"))
-        elif failure and (not build.unfinished or (build.fail_fast and not self.planner.goes_on(build))):
+        elif failure and (not build.unfinished or build.fail_fast):
             self._ledger.fail(build, "timeout" if failure.outcome == "timeout" else "tests")
 
     def move_shard(self, now: float, build_id: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
@@ -615,7 +615,6 @@ class Gate:
             if change.state != "queued"
             and change.id not in state.needed_by
             and not self.seeks_partner(change.id)
-            and not controls.has_stand_ins(state, change)
             and not any(build.live for build in state.builds_of(change))
         ][:limit]
         builds = [build.id for change in changes for build in state.builds_of(change)]

@@ -14,9 +14,10 @@ from tollgate.core.effects import Assemble, Dispatch, Effect, Release
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Reason
 from tollgate.core.rules import RuleViolation
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
+from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.looks import Looks
+from tollgate.core.verdicts.order import Order
 
 # A build that is lost this often is retried ever more slowly.
 PROMPT_RETRIES = 3
@@ -157,10 +158,9 @@ class Ledger:
         for id in sorted(state.live_builds if scouts_too or look_at_all else upset & state.live_builds):
             build = state.builds[id]
             candidate = state.candidates[build.candidate]
-            is_hint = build.kind == "scout" or build.is_shared_sentry
             if candidate.id == state.root_id and build.kind != "main":
                 self._doomed.setdefault(id, "it has landed")
-            elif candidate.void and (not is_hint or scouts_too or self._is_stranded(build)):
+            elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
                 self._doomed.setdefault(id, candidate.void)
         upset.clear()
         self.cancel_doomed()
@@ -207,10 +207,7 @@ class Ledger:
     def _dispatch_now(self, build: Build) -> None:
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
-        # Short runs must fail on several machines themselves.
-        anywhere = _failed_anywhere(
-            each for each in self.state.builds_of(candidate) if each.is_short >= build.is_short
-        )
+        anywhere = _failed_anywhere(self.state.builds_of(candidate))
         machines = (
             other.lost_machine
             or other.aborted_on
@@ -223,9 +220,7 @@ class Ledger:
         failures = [each.failure for each in self.state.builds_of(candidate) if each.failure]
         prefer = tuple[str, ...]()
         if build.kind == "main":
-            prefer = tuple(
-                machine for machine in losses.machines_to_prove(self.state) if machine not in avoid
-            )
+            prefer = tuple(machine for machine in self._doubted_machines(build) if machine not in avoid)
         self.effects.append(
             Dispatch(
                 build.id,
@@ -242,6 +237,18 @@ class Ledger:
                 focus=build.focus,
             )
         )
+
+    def _doubted_machines(self, control: Build) -> list[str]:
+        """Those that may be to blame in place of a change."""
+        state = self.state
+        suspect = state.candidates.get(state.suspect_of(control)) if control.subject else None
+        if (
+            suspect
+            and control.purpose == "control"
+            and (machine := proof.untried_machine(Order(state, suspect)))
+        ):
+            return [machine]
+        return losses.machines_to_prove(state)
 
     def _timeout_factor(self, build: Build) -> int:
         """Main gets longer than a change, so that its pass can show that the suite has grown slower."""

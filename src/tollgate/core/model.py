@@ -561,6 +561,7 @@ class Rejection(Struct, frozen=True, gc=False):
     first_failure: int | None = None
     last_control: int | None = None
     second_failure: int | None = None
+    whole_results: bool = False
 
     @property
     def changes(self) -> tuple[int, ...]:

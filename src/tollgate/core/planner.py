@@ -11,19 +11,18 @@ from tollgate.core.diffs import bases, debts
 from tollgate.core.effects import Assemble
 from tollgate.core.landings import Landings, explain
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Purpose
+from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Purpose, shows
 from tollgate.core.pauses import Pauses
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
-from tollgate.core.verdicts.ladder_planner import LadderPlanner, Lead
-from tollgate.core.verdicts.leads import is_misled
-from tollgate.core.verdicts.short_trial import trial_of
+from tollgate.core.verdicts.ladder_planner import LadderPlanner
+from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
 RECORDS_PER_PASS = 1000
-# The last control of a suspect that holds up more changes than this may start before its deciding build.
+# The plain proof of a suspect that holds up more changes than this does not wait for its first control.
 HURRY_FROM = 16
 
 
@@ -39,7 +38,7 @@ class Planner:
         self._ledger, self._pauses = ledger, pauses
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses, config.shards)
-        self.ladders = LadderPlanner(ledger, pauses, config.shards, self.focusing_shards)
+        self.ladders = LadderPlanner(ledger, pauses, config.shards)
         self._pass_began = 0
         self._landings = Landings(config, ledger, pauses)
         # By candidate: when to call `suspect` again, and with which priority and copies.
@@ -94,9 +93,7 @@ class Planner:
 
     def needs_ladder(self, candidate: Candidate) -> bool:
         """Whether its verdict rests on a ladder, which makes any further failures needless."""
-        return self.ladders.serves_short(candidate) or rules.needs_ladder(
-            self._state, candidate, self.capacity
-        )
+        return rules.needs_ladder(self._state, candidate, self.capacity)
 
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
@@ -166,22 +163,22 @@ class Planner:
 
     @fatal_errors
     def suspect(
-        self, candidate: Candidate, priority: int, copies: int | None = None, leads: Sequence[Lead] = ()
+        self, candidate: Candidate, priority: int, copies: int | None = None, *, is_likely: bool = False
     ) -> float | None:
         """Starts what a verdict on this candidate's change needs and lacks: its own builds, and controls.
 
         Call it for as long as the change is expected to fail, and before any `start` on the candidate.
         With `copies`, it keeps that many controls running whenever one is needed.
-        Without `leads`, a ladder opens only at the second failure of this very tree.
+        A ladder opens at the second failure of this very tree, or if a defect `is_likely` at the first.
         Returns when to call it again, if it has put something off.
         """
         state, looks, index = self._state, self._ledger.looks, self._state.index
         rules.check_start(state, candidate, "chain", (), self.shards)
-        # Once it has a ladder, neither the leads nor the pool's size matter.
+        # Once it has a ladder, neither its likelihood nor the pool's size matters.
         has_ladder = self.ladders.serves(candidate)
         if has_ladder and (until := looks.lasts_until(candidate, copies, self.now)):
             return until
-        due = self._try(candidate, priority, copies, leads)
+        due = self._try(candidate, priority, copies, is_likely=is_likely)
         if has_ladder and state.index == index and not self._waiting(candidate):
             looks.note(candidate, copies, self.now, due)
         return due
@@ -191,7 +188,7 @@ class Planner:
         return [build for build in builds if build.state == "waiting"]
 
     def _try(
-        self, candidate: Candidate, priority: int, copies: int | None, leads: Sequence[Lead]
+        self, candidate: Candidate, priority: int, copies: int | None, *, is_likely: bool
     ) -> float | None:
         state = self._state
         self._put_off.pop(candidate.id, None)
@@ -202,57 +199,56 @@ class Planner:
             if build.priority > priority:
                 self.prioritize(build, priority)
         base = bases.of_trial(state, candidate, self.max_carry)
-        self._aim(candidate, failed, base, priority, leads)
-        if self.needs_ladder(candidate):
-            needs = self._climb(candidate, failed, base, priority, leads)
-        else:
-            in_a_hurry = self.controls.holds_up(candidate) > HURRY_FROM
-            trial = Trial(state, candidate, failed, base, self.now)
-            needs = trial.needs(in_a_hurry=in_a_hurry, capacity=self.capacity)
+        needs = self._needs(candidate, failed, base, priority, is_likely=is_likely)
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
-        if needs.controls_first and self.ladders.serves(candidate):
-            # Its deciding builds must begin after the controls, which may have been put off.
-            needs = trial_of(state, candidate, failed).needs(base, self.now)._replace(controls_first=True)
         for _ in range(needs.builds):
             self._start_deciding(candidate, priority, base)
         if debts.may_have_flaked(state, candidate):
             self.start(candidate, "chain", priority, "a second try")
-        return due if needs.controls_first else self._start_controls(candidate, needs, priority, copies)
+        if not needs.controls_first:
+            due = self._start_controls(candidate, needs, priority, copies)
+        if due := min(filter(None, [due, needs.next_round_at]), default=None):
+            self._put_off[candidate.id] = (due, priority, copies)
+        return due
 
-    def _aim(
-        self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, leads: Sequence[Lead]
-    ) -> None:
-        """Ends a ladder that is beside the point, and opens a short one if that may serve."""
-        state, ladders = self._state, self.ladders
-        if ladders.serves(suspect):
-            trial = trial_of(state, suspect, failed)
-            if trial.is_mistaken:
-                ladders.close(suspect.id, "mistaken")
-            elif trial.is_outdated or is_misled(state, suspect, leads):
-                ladders.close(suspect.id, "dropped")
-        if not ladders.serves(suspect):
-            ladders.open_short(suspect, leads, priority, base, thorough=self.affords_ladders)
-
-    def _climb(
-        self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, leads: Sequence[Lead]
+    def _needs(
+        self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, *, is_likely: bool
     ) -> Needs:
-        """Opens a whole ladder if it has none that serves, and says what else its verdict needs."""
+        """Opens a ladder if one is due, and says what else its verdict needs."""
         state, ladders = self._state, self.ladders
-        tries = [each for each in state.chain_builds(suspect) if not each.excused]
-        failures = sum(each.failure is not None for each in tries)
-        # A second try at a hang would cost a whole limit.
-        is_due = leads or failures >= PROMPT_TRIES or any(each.reason == "timeout" for each in tries)
-        is_due = is_due or any(map(ladders.watch.is_worth_opening_at, tries))
-        if is_due and not ladders.serves(suspect) and ladders.may_open(suspect):
-            ladders.open(suspect, leads, priority, base)
-        if ladders.serves(suspect):
-            return trial_of(state, suspect, failed).needs(base, self.now)
-        is_worth_a_try = failures < PROMPT_TRIES or any(each.state == "passed" for each in tries)
-        builds = int(is_worth_a_try and not any(each.live for each in tries))
+        if ladders.serves(suspect) and self._is_outdated(suspect):
+            ladders.close(suspect.id, "dropped")
+        if not self.needs_ladder(suspect):
+            in_a_hurry = self.controls.holds_up(suspect) > HURRY_FROM
+            trial = Trial(Order(state, suspect), failed, base, self.now)
+            return trial.needs(in_a_hurry=in_a_hurry, has_ladder=False)
+        if not ladders.serves(suspect):
+            order = Order(state, suspect)
+            # A second try at a hang would cost a whole limit.
+            is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
+            if len(order.failures) < (1 if is_likely else PROMPT_TRIES) or not ladders.may_open(suspect):
+                return self._before_ladder(order, base)
+            ladders.open(suspect, order.failures, priority, base)
+        ladder = state.ladders[suspect.id]
+        trial = Trial(
+            Order(state, suspect, ladder.opened_index), failed, min(base, ladder.setup.base), self.now
+        )
+        return trial.needs(in_a_hurry=True, has_ladder=True)
+
+    def _is_outdated(self, suspect: Candidate) -> bool:
+        """Whether its ladder may need a new control, which would show another diff than its builds do."""
+        state, setup = self._state, self._state.ladders[suspect.id].setup
+        also = debts.to_blame(state, suspect, setup.base.depth) if setup.also else ()
+        return not (self.needs_ladder(suspect) and (shows(also, setup.also) or self.is_proven(suspect)))
+
+    def _before_ladder(self, order: Order, base: Base) -> Needs:
+        is_worth_a_try = len(order.failures) < PROMPT_TRIES or any(b.state == "passed" for b in order.tries)
+        builds = int(is_worth_a_try and not any(each.live for each in order.tries))
         # A control tells early whether main is red.
-        own = controls.of(state, suspect) if failures and suspect.parent == state.root_id else None
-        wanted = own is not None and not any(each.state == "passed" for each in own)
-        return Needs(builds, sum(each.live for each in own or ()), int(wanted), self.now, base)
+        is_wanted = (
+            order.failures and order.suspect.parent == self._state.root_id and not order.passed_controls
+        )
+        return Needs(builds, sum(each.live for each in order.controls), int(bool(is_wanted)), self.now, base)
 
     def _start_deciding(self, candidate: Candidate, priority: int, base: Base) -> None:
         why = "It is expected to fail, and this build decides it"
@@ -268,7 +264,6 @@ class Planner:
         if (due := self.controls.next_round_at(candidate)) is None:
             return None
         if (due := max(due, needs.controls_at)) > self.now:
-            self._put_off[candidate.id] = (due, priority, copies)
             return due
         count = wanted - needs.serving if copies or wanted > 1 else None
         self.controls.start_round(candidate, priority, needs.base, count)
@@ -288,12 +283,6 @@ class Planner:
                 ):
                     self.suspect(candidate, priority, copies)
         return min((due for due, _, _ in self._put_off.values()), default=None)
-
-    def goes_on(self, build: Build) -> bool:
-        """Whether a chain build that has failed should run on, to fail as its ladder's builds do."""
-        suspect = self._state.candidates[build.candidate]
-        is_awaited = build.kind == "chain" and self.ladders.serves(suspect)
-        return is_awaited and trial_of(self._state, suspect, ()).may_yet_fail_alike(build)
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:

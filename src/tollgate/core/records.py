@@ -177,8 +177,10 @@ class Rejected(Fact, frozen=True):
     first_failure: int | None = None
     # Another pass without the change, which ended after `build`.
     last_control: int | None = None
-    # If a ladder proved it, `control` came before this failure of that ladder, and not before `build`.
+    # Set if a ladder proved it: the failure that followed `control`. Only in format 5 is that not `build`.
     second_failure: int | None = None
+    # It rests on tests, and on whole builds' results alone. Before format 6 names and silences counted too.
+    whole_results: bool = False
 
 
 class LadderOpened(Fact, frozen=True):
@@ -189,7 +191,7 @@ class LadderOpened(Fact, frozen=True):
 
 
 class Witnessed(Fact, frozen=True):
-    """The candidate's ladder may cite this pass."""
+    """Only in format 5: the candidate's ladder could cite this pass."""
 
     candidate: int
     witness: Witness

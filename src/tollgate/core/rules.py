@@ -22,13 +22,20 @@ from tollgate.core.model import (
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages, proof
 from tollgate.core.verdicts import lost_builds as losses
+from tollgate.core.verdicts.ladder_model import Ladder
+from tollgate.core.verdicts.order import Order
 from tollgate.core.verdicts.proof import Proof
-from tollgate.core.verdicts.short_trial import trial_of
 
-# A pool that can run so many builds at once fails a change only by a ladder.
+# A pool that can run so many builds at once tries a suspect by a ladder.
 LADDERS_FROM = 40
 # Or so many, if failures name nothing. Blame is then unsure, and wrong suspects would fill a smaller pool.
 NAMELESS_LADDERS_FROM = 100
+# After so many have come to nothing, a tree gets the plain proof, which must end.
+MOST_SETBACKS = 2
+# Or after so many in all, with those that a policy gave up or a red main ended.
+MOST_LADDERS = 4
+# Retries avoid the machine of the last timeout. So after this many, the pool has no other to offer.
+TIMEOUTS_ON_ONE_MACHINE = 6
 
 
 class RuleViolation(Exception):
@@ -134,6 +141,7 @@ def _step(
     changes = state.queue[ended : ended + len(path)]
     require([each.change for each in path] == changes, "a landing may not pass a queued change")
     require(len(changes) <= max_carry or mends_as_a_stack(state, changes), "too many changes for one commit")
+    require(not any(map(state.is_outvoted, path)), "it has failed more often than it has passed")
     require(all(state.can_land(build, each) for each in path), "a build that ran more tests has failed")
     assert candidate.tree is not None
     return Step(build.id, candidate.tree, tuple(changes))
@@ -146,11 +154,11 @@ def _uncounted_flakes(state: State, landing: Candidate) -> list[Build]:
 
 
 def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> bool:
-    """Such a verdict waits for the landing. Only runs in turn are weighed by the known rate of flakes."""
+    """Such a verdict waits for the landing. Only the plain proof is weighed by the known rate of flakes."""
     if not (found.proof and flakes):
         return False
     struck = (each for flake in flakes for each in outages.struck_with(state, flake))
-    return found.proof.second is None or any(each.change == found.build.change for each in struck)
+    return not found.proof.by_ladder or any(each.change == found.build.change for each in struck)
 
 
 def mends_as_a_stack(state: State, changes: Sequence[int]) -> bool:
@@ -170,7 +178,8 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
     seats = list(filter(None, map(_hung_seat, failed)))
-    hung_on, has_no_other = [seat.machine for seat in seats], sum(seat.is_sole for seat in seats) > 1
+    hung_on = [seat.machine for seat in seats]
+    has_no_other = sum(seat.is_sole for seat in seats) > 1 or len(seats) >= TIMEOUTS_ON_ONE_MACHINE
     if has_no_other or (len(hung_on) > 1 and len(set(hung_on)) >= min(2, machines)):
         return failed
     return [build for build in failed if build.reason != "timeout"]
@@ -208,8 +217,9 @@ class Verdict(NamedTuple):
     def rejection(self) -> Rejection:
         build, change = self.build, self.build.change or 0
         if self.proof:
-            first, control, _, last, second = self.proof
-            return Rejection(change, build.id, control, "", first, last, second)
+            first, control, _, last, by_ladder = self.proof
+            second = build.id if by_ladder else None
+            return Rejection(change, build.id, control.id, "", first.id, last.id, second, whole_results=True)
         return Rejection(change, build.id, note=build.note if build.reason == "conflict" else "")
 
 
@@ -220,14 +230,19 @@ def _affords_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
     return bool(state.flaky_tests) or any(each.named_at or each.silent_index for each in own)
 
 
-def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
-    """A tree that has had a whole one needs one in any pool: runs in turn would overlook what it showed.
+def _was_the_last(ended: Ladder) -> bool:
+    """A tree that both passes and fails would do so in the next ladder too."""
+    setbacks = ended.setbacks + (ended.setback != "dropped")
+    return ended.setback == "passed" or setbacks >= MOST_SETBACKS or ended.whole_tries >= MOST_LADDERS
 
-    One that fails only with the files of other changes in its diff is tried in turn.
-    """
-    ladder = state.ladders.get(suspect.id)
-    is_due = _affords_ladder(state, suspect, capacity) or bool(ladder and ladder.whole_tries)
-    return is_due and not debts.passes_by_itself(state, suspect)
+
+def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
+    """If not, it gets the plain proof. So does one that fails only with other changes' files in its diff."""
+    if debts.passes_by_itself(state, suspect):
+        return False
+    if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
+        return True
+    return _affords_ladder(state, suspect, capacity) and not (ladder and _was_the_last(ladder))
 
 
 def verdict_by(state: State, failed: Build, machines: int, capacity: int) -> Verdict | None:
@@ -246,14 +261,17 @@ def verdict(
     failed = failures(state, head, machines)
     if failed and head.broken:
         return Verdict(failed[0])
-    if state.health == "red":
+    if state.health == "red" or state.passed(head):
         return None
     if aborted := [build for build in failed if build.reason == "unbuildable"]:
         is_confirmed = all(losses.is_confirmed(state, build, machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
     ladder = state.ladders.get(head.id)
-    found = trial_of(state, head, failed).proof() if ladder and ladder.cited else None
-    if not (found or needs_ladder(state, head, capacity)):
-        found = proof.find(state, head, failed)
+    if not needs_ladder(state, head, capacity):
+        found = proof.find(Order(state, head), failed, by_ladder=False)
+    elif ladder and ladder.cited:
+        found = proof.find(Order(state, head, ladder.opened_index), failed, by_ladder=True)
+    else:
+        return None
     return Verdict(found.deciding, found) if found else None

@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterator, Sequence
 from functools import cached_property
+from itertools import islice
 from typing import Any
 
 from msgspec import Struct, field
@@ -32,6 +33,7 @@ from tollgate.core.verdicts.doubt import Doubt
 from tollgate.core.verdicts.hangs import Passes
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.loss_rate import LossRate
+from tollgate.core.verdicts.tally import passes_owed
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
@@ -283,11 +285,6 @@ class State(Struct, kw_only=True, dict=True):
                 added = []
         return held.plus(IdSet.of(added)).shared_with(self.indexes.queued)
 
-    def holds(self, build: Build, candidate: Candidate) -> bool:
-        """Whether the build's tree holds the candidate's own change."""
-        held = self.lineage(self.candidates[build.candidate], build.base_depth)
-        return build.change == candidate.change or any(each.change == candidate.change for each in held)
-
     def suspect_of(self, build: Build) -> int:
         """The candidate that it builds, or for a control its suspect's. 0 if that is gone."""
         return (
@@ -335,8 +332,25 @@ class State(Struct, kw_only=True, dict=True):
         """The `oldest_base` of each of its children."""
         return filter(None, (self.candidates[child].oldest_base for child in candidate.children.values()))
 
+    def is_outvoted(self, candidate: Candidate) -> bool:
+        """Whether it has failed again and again, and more often than it and the trees on top have passed."""
+        limits = self.thresholds
+        if not 0 < limits.outvoted_from <= len(candidate.builds) or candidate.landed:
+            return False
+        ahead = self.builds_of(self.candidates.get(candidate.parent or 0, self.root))
+        owed = passes_owed(self.builds_of(candidate), ahead, limits.outvoted_from, limits.forgiven_failures)
+        on_top = (
+            build for each in islice(self.subtree(candidate), 1, None) for build in self.chain_builds(each)
+        )
+        return len([*islice((each for each in on_top if each.state == "passed"), owed)]) < owed
+
     def can_land(self, build: Build, candidate: Candidate) -> bool:
-        """Whether a build of the candidate, or on top of it, selects every test that has failed for it."""
+        """Whether a build of the candidate, or on top of it, selects every test that has failed for it.
+
+        A pass must not be outvoted either.
+        """
+        if build.state == "passed" and self.is_outvoted(candidate):
+            return False
         if not (self.failed_bases or candidate.owes):
             return True
         failed = self.failed_bases.get(candidate.change or 0)

@@ -34,6 +34,13 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     remembered_timeouts: int = 100
     remembered_failures: int = 200
 
+    # Only the results of whole builds prove a change broken, or a machine sound.
+    whole_results: bool = False
+    # A tree that has failed so often lands only once it has passed as often. With 0, one pass is enough.
+    outvoted_from: int = 0
+    # Of those, for each like failure of the tree ahead.
+    forgiven_failures: int = 4
+
 
 # Those of each new term.
-THRESHOLDS = Thresholds()
+THRESHOLDS = Thresholds(whole_results=True, outvoted_from=2)

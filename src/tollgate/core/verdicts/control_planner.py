@@ -48,7 +48,7 @@ class ControlPlanner:
             return min(max(each.ended_at or 0 for each in failed), now) + rest if is_affordable else None
         if not (failures := state.doubt.failing.get(state.queue[0])):
             return now
-        awaited = (each for each in controls.of_main(state) if not controls.is_long_shot(state, each))
+        awaited = (each for each in own if not controls.is_long_shot(state, each))
         if state.health == "red" or (failures > 1 and any(each.live for each in awaited)):
             return None
         wait = min(RETRY_SECONDS, state.trend.run_seconds or RETRY_SECONDS)

@@ -3,7 +3,7 @@
 A *control* runs a suspect's tests without the suspect: it builds the tree just ahead of it, on a base that
 differs in the suspect's paths.
 
-`proof` says which of them a verdict needs, `trial` when they start, and `rules` demands them.
+`order` says which of them a verdict needs, `trial` when they start, and `rules` demands them.
 """
 
 from enum import IntEnum
@@ -49,36 +49,6 @@ def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build
         and build.purpose == "control"
         and (build.state == "waiting" or build.started_index > since)
     ]
-
-
-def with_stand_ins(state: State, suspect: Candidate, since: int) -> list[Build]:
-    """If every build runs every test, the chain builds of the tree just ahead are controls too.
-
-    Not while an earlier one may pass, since the landing would cut them short.
-    """
-    own, ahead = of(state, suspect, since), state.candidates[suspect.parent or 0]
-    builds = state.chain_builds(ahead) if state.runs_all_tests else []
-    if any(0 < each.started_index < since and (each.may_pass or each.state == "passed") for each in builds):
-        return own
-    # On a team's own CI, only a control is sure to use no cached results.
-    later = (
-        each for each in builds if (each.state == "waiting" or each.started_index > since) and not each.ci
-    )
-    fit = (each for each in later if each.purpose == "queue" and not each.lost_shards)
-    return sorted([*own, *fit], key=lambda each: each.id)
-
-
-def has_stand_ins(state: State, change: Change) -> bool:
-    """Whether a verdict may yet rest on a build of this ended change."""
-    return change.id == state.root.change and not state.ladders.keys().isdisjoint(
-        state.root.children.values()
-    )
-
-
-def on_any_prefix(state: State, suspect: Candidate) -> list[Build]:
-    tried = filter(None, map(state.candidates.get, state.changes[suspect.change or 0].candidates))
-    by_prefix = {each.parent: each for each in tried if each.parent in state.candidates}
-    return [build for each in by_prefix.values() for build in of(state, each) if build.job == state.job]
 
 
 def of_main(state: State) -> list[Build]:
@@ -141,15 +111,11 @@ def is_needed(state: State, control: Build) -> bool:
         return False
     if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
         return True
-    # After a scout's failure, a pass on this prefix also serves any other that the change ends up on.
-    scouts = (each for each in state.builds_of(change) if each.kind == "scout" and each.binds)
-    return any(each.live or each.binds for each in (*state.chain_builds(suspect), *scouts))
+    return any(each.live or each.binds for each in state.chain_builds(suspect))
 
 
 def may_decide(state: State, control: Build) -> bool:
     """Whether a verdict may yet rest on this ended build of main, so that it must stay in the state."""
-    if control.is_shared_sentry:
-        return any(ladder.is_open and control.id in ladder.builds for ladder in state.ladders.values())
     change = state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
         return False

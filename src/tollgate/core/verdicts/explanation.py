@@ -50,12 +50,7 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             # What made it a suspect only repeats the verdict, unless it is about a partner.
             said = said if because_of else ()
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
-            control = state.builds.get(change.control or 0)
-            if control and control.focus:
-                facts.append(
-                    f"{control.focus.tests[0]} passed without it in build {control.id}, a short run."
-                )
-            elif change.control and state.runs_all_tests:
+            if change.control and state.runs_all_tests:
                 facts.append(f"Build {change.control} passed without it.")
             elif change.control:
                 facts.append(

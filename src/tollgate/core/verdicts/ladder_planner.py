@@ -1,24 +1,20 @@
 """Opens ladders, starts their builds and ends them. A new leader finds all that it needs in the state."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
 from tollgate.core import records as r
 from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import HUNG, Base, Build, BuildKind, Candidate
+from tollgate.core.model import Base, Build, BuildKind, Candidate
 from tollgate.core.pauses import Pauses
-from tollgate.core.verdicts import controls, ladder_trial, rungs
+from tollgate.core.verdicts import controls, rungs
 from tollgate.core.verdicts.control_planner import as_control
 from tollgate.core.verdicts.controls import Width
 from tollgate.core.verdicts.ladder import FAILURES, Evidence
-from tollgate.core.verdicts.ladder_model import Cited, Ladder, Setback, Setup
-from tollgate.core.verdicts.leads import Lead as Lead
-from tollgate.core.verdicts.leads import failing_shard, first_failures, holding, may_flake, own_leads
-from tollgate.core.verdicts.short_planner import ShortPlanner
-from tollgate.core.verdicts.watch import AS_A_WITNESS, Watch
+from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup
 
 # A ladder waits while those ahead of it hold this share of the pool, or all do this one. Not the head's.
 SHARE_AHEAD, SHARE_IN_ALL = 0.2, 0.35
@@ -27,16 +23,14 @@ BUSY_FROM = 0.75
 # In runs: each ladder of a tree puts the next off by so much more, up to a limit.
 REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 # One that has come to nothing after so many builds never will.
-MOST_BUILDS = 200
+MOST_BUILDS = 100
 
 _OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
 
 
 class LadderPlanner:
-    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int, focusing: Collection[int]) -> None:
+    def __init__(self, ledger: Ledger, pauses: Pauses, shards: int) -> None:
         self._ledger, self._state, self._pauses, self._shards = ledger, ledger.state, pauses, shards
-        self._short = ShortPlanner(ledger, pauses, shards, focusing)
-        self.watch = Watch(ledger, pauses, shards, has_short_runs=bool(focusing))
         # By candidate: each ladder that may have live builds, and when to look at it again.
         self._open = {id: ladder for id, ladder in ledger.state.ladders.items() if not ladder.setback}
         self._wake_at = dict.fromkeys(self._open, -math.inf)
@@ -49,21 +43,16 @@ class LadderPlanner:
 
     def cancel_strays(self) -> None:
         """The last leader may have stored a ladder's end, and not that of its builds."""
+        for id in [id for id, ladder in self._open.items() if not ladder.setup.by_results]:
+            self.close(id, "dropped")
         owned = {id for ladder in self._open.values() for id in ladder.builds}
         for build in self._state.live():
-            if (
-                build.is_of_ladder
-                and build.id not in owned
-                and not (_may_land(build) or build.why == AS_A_WITNESS)
-            ):
+            if build.is_of_ladder and build.id not in owned and not _may_land(build):
                 self._ledger.cancel(build, "its ladder has ended")
 
     def serves(self, suspect: Candidate) -> bool:
         """Whether it has a ladder that is complete, or may yet be."""
         return (ladder := self._state.ladders.get(suspect.id)) is not None and not ladder.setback
-
-    def serves_short(self, suspect: Candidate) -> bool:
-        return self.serves(suspect) and self._state.ladders[suspect.id].setup.short is not None
 
     def may_open(self, suspect: Candidate) -> bool:
         state, before = self._state, self._state.ladders.get(suspect.id)
@@ -93,32 +82,11 @@ class LadderPlanner:
                 self._held[1].append((state.candidates[id].depth, held * ladder.is_open))
         return self._held[1]
 
-    def open(self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base) -> None:
-        """It does nothing if no lead is a failure of a build that holds the suspect."""
-        state, before = self._state, self._state.ladders.get(suspect.id)
-        # After a setback, what this very tree has shown counts for more than a policy's guess.
-        firsts = (
-            first_failures(holding(state, suspect, leads)) if not before or _refutes_nothing(before) else ()
-        )
-        shard = leads[0].shard if firsts and self._shards > 1 else None
-        if not (firsts := firsts or first_failures(own_leads(state, suspect))):
-            return
-        only = (shard,) if shard is not None and 0 <= shard < self._shards else ()
-        also = debts.to_blame(state, suspect, base.depth)
-        setup = Setup(base=base, also=also, only=only, firsts=firsts, priority=priority)
-        # It would end at once, and the head's would then open again without end.
-        if not ladder_trial.has_passed(state, suspect, Ladder(setup=setup, opened_at=0, opened_index=0)):
-            self._begin(suspect, setup)
-
-    def open_short(
-        self, suspect: Candidate, leads: Sequence[Lead], priority: int, base: Base, *, thorough: bool
-    ) -> None:
-        """It does nothing unless a test has newly failed that its job can run alone."""
-        if setup := self._short.setup(suspect, leads, priority, base, thorough=thorough):
-            self._begin(suspect, setup)
-
-    def _begin(self, suspect: Candidate, setup: Setup) -> None:
-        state = self._state
+    def open(self, suspect: Candidate, failures: Sequence[Build], priority: int, base: Base) -> None:
+        """`failures` are of whole builds of this very tree."""
+        state, also = self._state, debts.to_blame(self._state, suspect, base.depth)
+        firsts = (_likeliest(failures, state.flaky_tests),)
+        setup = Setup(base=base, also=also, firsts=firsts, priority=priority, by_results=True)
         self._stop(suspect.id)
         # If a change ahead hangs, those of each try would run for hours. Main's own must end, to show it red.
         for control in controls.of(state, suspect) if suspect.parent != state.root_id else ():
@@ -126,7 +94,6 @@ class LadderPlanner:
                 self._ledger.cancel(control, "it has gone silent, and a new ladder needs new controls")
         self._ledger.write(r.LadderOpened(self._ledger.now, suspect.id, setup))
         self._open[suspect.id], self._wake_at[suspect.id] = state.ladders[suspect.id], -math.inf
-        self.watch.opened(suspect.id)
 
     def close(self, candidate: int, setback: Setback) -> None:
         self._ledger.write(r.LadderClosed(self._ledger.now, candidate, setback))
@@ -135,25 +102,16 @@ class LadderPlanner:
     def observe(self, records: Sequence[r.Record]) -> None:
         """Gets every record, before the next `step`."""
         for record in records:
-            if isinstance(record, r.Configured):
-                self.watch.forget()
-            elif isinstance(record, _OF_A_BUILD) and (build := self._state.builds.get(record.build)):
+            if isinstance(record, _OF_A_BUILD) and (build := self._state.builds.get(record.build)):
                 for id in self._open.keys() & self._concerned(record, build):
                     self._wake_at[id] = -math.inf
 
     def _concerned(self, record: r.Record, build: Build) -> list[int]:
-        """The candidates to whose ladders this may be news."""
-        state, found = self._state, list[int]()
-        if build.is_shared_sentry:
-            found += (id for id, ladder in self._open.items() if ladder.told_by(build))
-        elif build.is_of_ladder or build.subject or self.serves_short(state.candidates[build.candidate]):
-            found.append(state.suspect_of(build))
-        if isinstance(record, r.Started):
-            self.watch.follow(build)
-        elif isinstance(record, r.BuildEnded):
-            found += self.watch.ended(build, self._open)
-            found += state.candidates[build.candidate].children.values() if build.kind == "chain" else ()
-        return found
+        """The candidates to whose ladders this may be news. A pass on top of one may clear it."""
+        state = self._state
+        if isinstance(record, r.BuildEnded) and (build.kind, build.state) == ("chain", "passed"):
+            return [build.candidate, state.candidates[build.candidate].parent or 0]
+        return [state.suspect_of(build)]
 
     def _stands(self, candidate: int) -> bool:
         return self._state.ladders.get(candidate) is self._open[candidate]
@@ -169,122 +127,79 @@ class LadderPlanner:
             is_stale = not ladder.setback and (
                 state.health == "red" or ladder.opened_index < state.blame_from
             )
-            if is_stale and not ladder_trial.outlasts_red_main(state, state.candidates[id]):
+            if is_stale:
                 self.close(id, "dropped")
         all_are_due = went_back or has_turned or self._dropped != state.indexes.ladders_dropped
         self._dropped = state.indexes.ladders_dropped
-        watch_at = self.watch.step()
-        if not all_are_due and (first := min(watch_at, math.inf, *self._wake_at.values())) > now:
+        if not all_are_due and (first := min(self._wake_at.values(), default=math.inf)) > now:
             return first if first < math.inf else None
         for id in [id for id, at in self._wake_at.items() if all_are_due or at <= now]:
             if not self._stands(id):
                 self._stop(id)
             elif went_back or has_turned or self._wake_at[id] <= now:
                 self._advance(state.candidates[id])
-        return min((at for at in (watch_at, *self._wake_at.values()) if now < at < math.inf), default=None)
+        return min((at for at in self._wake_at.values() if now < at < math.inf), default=None)
 
     def _advance(self, suspect: Candidate) -> None:
-        if not (ladder := self._open[suspect.id]).setup.short:
-            self._advance_whole(suspect)
-            return
-        outcome = self._short.advance(suspect) if len(ladder.builds) < MOST_BUILDS else "unfit"
-        if isinstance(outcome, str):
-            self.close(suspect.id, outcome)
-        else:
-            self._wake_at[suspect.id] = outcome
-
-    def _advance_whole(self, suspect: Candidate) -> None:
-        state, ledger, evidence = self._state, self._ledger, ladder_trial.evidence(self._state, suspect)
-        has_passed = ladder_trial.has_passed(state, suspect, evidence.ladder)
-        outcome = evidence.ladder.cited or ("passed" if has_passed else evidence.outcome())
+        state, ledger, evidence = self._state, self._ledger, Evidence(self._state, suspect)
+        outcome = evidence.ladder.cited or ("passed" if state.passed(suspect) else evidence.outcome())
         if isinstance(outcome, Cited):
             if not evidence.ladder.cited:
                 ledger.write(r.Proved(ledger.now, suspect.id, outcome))
             self._wake_at[suspect.id] = math.inf
-            self._cancel(evidence.ladder, "the proof is complete", sparing=rungs.awaited(evidence))
+            self._cancel(evidence.ladder, "the proof is complete")
         elif outcome or len(evidence.ladder.builds) >= MOST_BUILDS:
             self.close(suspect.id, outcome or "mistaken")
         elif not evidence.hopeful_controls and _was_given_up(evidence):
             # That is how a policy gives a suspect up.
             self.close(suspect.id, "dropped")
-        else:
-            for build in rungs.done(evidence):
-                ledger.cancel(build, "it has failed the test")
-            if self._pauses.may_build:
-                self._climb(suspect, evidence)
+        elif self._pauses.may_build:
+            self._climb(suspect, evidence)
 
     def _climb(self, suspect: Candidate, evidence: Evidence) -> None:
         state, ledger, setup = self._state, self._ledger, evidence.ladder.setup
-        kind, only = self._form(suspect, evidence)
-        for build in rungs.too_wide(evidence, ledger.now) if only else ():
-            ledger.cancel(build, "one shard of it is enough")
-        due = rungs.starts(
-            evidence,
-            ledger.now,
-            has_witnesses=state.runs_all_tests,
-            may_flake=may_flake(state, evidence.ladder),
-        )
+        # After a setback they are chain builds, so that each new try is also a chance to land.
+        kind: BuildKind = "chain" if evidence.ladder.setbacks else "scout"
+        only = evidence.failing_shard if kind == "scout" and self._shards > 1 else ()
+        due = rungs.starts(evidence, ledger.now)
         self._wake_at[suspect.id] = due.wake_at
-        if due.sentries and self._shares_sentries(evidence):
-            self.watch.start(setup.priority)
-        elif due.sentries:
+        for _ in range(due.sentries):
             why = f"runs the tests of change {suspect.change} without it"
             ahead = state.candidates[suspect.parent or 0]
             planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, setup.base)
             width = min(map(controls.width, evidence.hopeful_controls), default=Width.NOTHING)
             sentry = as_control(planned, suspect.change, setup.also, width)
-            ledger.begin(replace(sentry, purpose="sentry", only=() if evidence.passes else setup.only))
-        for _ in range(due.with_it):
+            ledger.begin(replace(sentry, purpose="sentry", only=() if evidence.passes else only))
+        for _ in range(due.rungs):
             why = "It shows whether this change is broken"
             planned = ledger.planned(suspect, kind, self._shards, setup.priority, why, setup.base)
-            ledger.begin(replace(planned, purpose="ladder", also=setup.also, only=only, fail_fast=False))
+            ledger.begin(replace(planned, purpose="ladder", also=setup.also, only=only))
 
-    def _shares_sentries(self, evidence: Evidence) -> bool:
-        """If that is cheaper, and nothing has cast doubt on its prefix or its test."""
-        ladder, is_on_ci = evidence.ladder, any(each.ci for each in evidence.with_it)
-        is_plain = not (evidence.doubt or ladder.setbacks or HUNG in ladder.causes)
-        if is_on_ci or not (self._state.runs_all_tests and evidence.run and is_plain):
-            return False
-        setups = (each.setup for each in self._open.values() if each.is_climbing)
-        return sum(len(each.only) or self._shards for each in setups) >= self._shards
-
-    def _form(self, suspect: Candidate, evidence: Evidence) -> tuple[BuildKind, tuple[int, ...]]:
-        """After a setback they are chain builds, so that each new try is also a chance to land."""
-        if (ladder := evidence.ladder).setbacks:
-            return "chain", ()
-        if self._shards == 1:
-            return "scout", ()
-        return "scout", ladder.setup.only or failing_shard(self._state, suspect, evidence)
-
-    def _live(self, ladder: Ladder, *, shared: bool = False) -> list[Build]:
-        live = (self._state.builds[id] for id in ladder.builds if id in self._state.live_builds)
-        return [each for each in live if each.is_shared_sentry == shared]
+    def _live(self, ladder: Ladder) -> list[Build]:
+        return [self._state.builds[id] for id in ladder.builds if id in self._state.live_builds]
 
     def _stop(self, candidate: int) -> None:
         if ladder := self._open.pop(candidate, None):
             del self._wake_at[candidate]
             self._cancel(ladder, "its ladder has ended")
 
-    def _cancel(self, ladder: Ladder, why: str, sparing: Collection[int] = ()) -> None:
+    def _cancel(self, ladder: Ladder, why: str) -> None:
         state = self._state
         for build in self._live(ladder):
-            goes_on = _may_land(build) and not ladder_trial.has_passed(
-                state, state.candidates[build.candidate], ladder
-            )
-            if not goes_on and build.id not in sparing:
+            if not _may_land(build) or state.passed(state.candidates[build.candidate]):
                 self._ledger.cancel(build, why)
-        self.watch.release(self._live(ladder, shared=True))
+
+
+def _likeliest(failures: Sequence[Build], flaky: Container[str]) -> FirstFailure:
+    """The one that is least likely to be a flake."""
+    causes = [each.failure.cause if each.failure else "" for each in failures]
+    cause = max(causes, key=lambda each: (causes.count(each), each not in flaky))
+    build = failures[causes.index(cause)]
+    return FirstFailure(build.id, cause, build.started_at or 0, build.seconds)
 
 
 def _was_given_up(evidence: Evidence) -> bool:
     return any(each.state == "cancelled" for each in evidence.controls[-1:])
-
-
-def _refutes_nothing(ended: Ladder) -> bool:
-    """Whether a policy's leads are as good as before any ladder."""
-    return not ended.setbacks and (
-        ended.setback != "passed" if ended.setup.short else ended.setback == "dropped"
-    )
 
 
 def _may_land(build: Build) -> bool:

@@ -11,7 +11,7 @@ from tollgate.core.state import State
 LASTS = 0.03
 
 _OF_A_BUILD = (r.Planned, r.Prioritized, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
-_OF_A_LADDER = (r.LadderOpened, r.Witnessed, r.Proved, r.LadderClosed)
+_OF_A_LADDER = (r.LadderOpened, r.Proved, r.LadderClosed)
 
 
 class Look(NamedTuple):

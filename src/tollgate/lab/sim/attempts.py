@@ -136,21 +136,17 @@ class Attempt:
     planned: int = 0
     started: int = 0
     ended: int = 0
-    # The same for the first word of each failed test. None stands for a failure of any.
-    failed: dict[str | None, int] = field(default_factory=dict)
-    # The same for its first unusual silence, or its timeout.
-    silent: int = 0
-    # And for its first failure that was neither.
-    failed_outright: int = 0
-    started_at: float = 0.0
+    planned_at: float = 0.0
+    ended_at: float = 0.0
+    # The tests that it has named as failed, and whether it has shown any sign of trouble.
+    named: set[str] = field(default_factory=set)
+    is_troubled: bool = False
     # How long its slowest shard has run.
     seconds: float = 0.0
     purpose: str = "queue"
     is_whole: bool = True
-    # The tests that it asks for by name, and those of them that its job saw pass.
+    # The tests that it asks for by name.
     focus: tuple[str, ...] = ()
-    confirmed: tuple[str, ...] = ()
-    machines: tuple[str, ...] = ()
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
@@ -160,3 +156,7 @@ class Attempt:
     outcomes: set[tuple[int, str]] = field(default_factory=set)
     # It stays void, though its path could land: a promotion was undone, or its merge was disowned.
     displaced: bool = False
+
+    @property
+    def has_failed(self) -> bool:
+        return self.reason in ("tests", "timeout")

@@ -15,6 +15,9 @@ from tollgate.lab.sim.ladder_referee import LadderReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
 
+# What the plain proof takes at least.
+FAILURES, TIMEOUTS, PASSES, AFTER_A_LADDER = 8, 6, 6, 12
+
 
 @dataclass
 class Terms:
@@ -53,7 +56,6 @@ class Referee:
         self.endings: dict[int, str] = {}
         self.builds: dict[int, Attempt] = {}
         self.seen = Counter[str]()
-        self._ladders = LadderReferee(self.builds)
         self._approvals: dict[int, Json] = {}
         self._keys: set[str] = set()
         # By commit: the changes that are that commit, and those that have ever covered it.
@@ -63,6 +65,7 @@ class Referee:
         self._paths: dict[int, Path] = {}
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
+        self._ladders = LadderReferee(self._builds_of)
         # By candidate: those that put a failed change on an earlier main.
         self._probes: dict[int, Json] = {}
         self._main = ""
@@ -283,9 +286,9 @@ class Referee:
             record["purpose"],
             not record.get("only"),
         )
-        build.planned = self._records
+        build.planned, build.planned_at = self._records, record["at"]
         if focus := record.get("focus"):
-            promise(4, build.kind == "scout" or build.purpose == "sentry", f"build {id} may not name tests")
+            promise(4, build.kind == "scout", f"build {id} may not name tests")
             build.focus, build.is_whole = tuple(focus["tests"]), False
         self._builds_of[path].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
@@ -298,9 +301,6 @@ class Referee:
         build = self.builds[record["build"]]
         promise(4, build.state == "live" and not build.workers, f"build {build.id} started twice or late")
         build.workers, build.started = [seat["worker"] for seat in record["seats"]], self._records
-        build.started_at = record["at"]
-        if build.focus:
-            build.machines = tuple(seat["machine"] for seat in record["seats"])
         promise(
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
@@ -311,11 +311,10 @@ class Referee:
         promise(1, shard in self._movable_shards, f"{what}, though its job may split its tests anew")
         promise(3, (build.kind, build.purpose) == ("chain", "queue"), f"{what} within a proof")
         is_open = build.state == "live" and build.workers and (shard, "passed") not in build.outcomes
-        promise(4, is_open and not (build.failed or build.silent), f"{what} after news of its outcome")
+        promise(4, is_open and not build.is_troubled, f"{what} after news of its outcome")
         promise(4, shard not in build.lost_workers, f"{what} twice")
         promise(4, worker != build.workers[place], f"{what} to the worker that lost it")
         build.lost_workers[shard], build.workers[place] = build.workers[place], worker
-        build.started_at = record["at"]
 
     def _runs(self, build: Attempt) -> list[Run]:
         runs = self._workers.history.get(build.id, [])
@@ -352,11 +351,8 @@ class Referee:
     def _on_symptom_seen(self, record: Json) -> None:
         build = self.builds[record["build"]]
         promise(4, build.state == "live" and build.workers, f"a late symptom changed build {build.id}")
-        if test := record["symptom"]["test"]:
-            build.failed.setdefault(test, self._records)
-            build.failed_outright = build.failed_outright or self._records
-        else:
-            build.silent = build.silent or self._records
+        build.is_troubled = True
+        build.named.update(filter(None, [record["symptom"]["test"]]))
 
     def _on_shard_ended(self, record: Json) -> None:
         build, result = self.builds[record["build"]], record["result"]
@@ -368,13 +364,9 @@ class Referee:
         if confirmed := tuple(result.get("confirmed", ())):
             ran = {test for run in self._workers.history[build.id] for test in run.confirmed}
             promise(4, ran.issuperset(confirmed), f"build {build.id} confirms a test that did not pass")
-            build.confirmed += confirmed
-        if result["outcome"] == "timeout":
-            build.silent = build.silent or self._records
-        elif result["outcome"] == "failed":
-            build.failed_outright = build.failed_outright or self._records
         if result["outcome"] != "passed":
-            build.failed = {None: self._records, result.get("test"): self._records} | build.failed
+            build.is_troubled = True
+            build.named.update(filter(None, [result.get("test")]))
         if build.kind == "chain" and result["outcome"] != "passed" and not self._runs_all_tests:
             self._failures[build.path.last].append(build)
 
@@ -387,6 +379,7 @@ class Referee:
             and record["state"] == "failed"
         )
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
+        build.ended_at = record["at"]
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
@@ -493,14 +486,10 @@ class Referee:
         self._intent = None
 
     def _on_ladder_opened(self, record: Json) -> None:
-        self._ladders.opened(
-            self._paths[record["candidate"]], record["setup"], self._records, self.terms.machines
-        )
+        self._ladders.opened(self._paths[record["candidate"]], record, self._records)
 
     def _on_proved(self, record: Json) -> None:
-        path, cited = self._paths[record["candidate"]], record["cited"]
-        self._ladders.proved(path, cited, runs_all_tests=self._runs_all_tests)
-        self._check_pass_without(path.last, self.builds[cited["control"]], self.builds[cited["second"]])
+        self._ladders.proved(self._paths[record["candidate"]])
 
     def _on_ladder_closed(self, record: Json) -> None:
         self._ladders.closed(self._paths[record["candidate"]])
@@ -526,57 +515,42 @@ class Referee:
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
         self._check_reason(id, build, ahead)
-        if build.reason in ("tests", "timeout") and record["second_failure"]:
-            last = self.builds[record["last_control"]]
-            self._ladders.check_verdict(record, build, last, self._builds_like(build))
-            self._check_pass_without(id, last, build)
-            promise(3, last.path is ahead.path, f"build {last.id} is not main without change {id}")
-        elif build.reason in ("tests", "timeout"):
-            self._ladders.check_in_turn(build)
-            self._check_control(id, build, record)
+        if build.has_failed:
+            self._check_proof(id, build, record)
 
-    def _check_control(self, change: int, build: Attempt, record: Json) -> None:
-        first, control, last = (
-            self.builds.get(record[each]) for each in ("first_failure", "control", "last_control")
-        )
-        promise(
-            3, first and control and last, f"an outage may have failed change {change}: it has no control"
-        )
-        assert first and control and last
-        promise(3, control.is_whole and last.is_whole and not first.focus, "runs in turn must be whole")
-        ahead = set(first.path) - {change}
-        is_own = first.kind != "main" and first.path.last == change and ahead <= set(build.path)
-        promise(3, is_own and ahead <= set(control.path), f"another change may have failed build {first.id}")
-        alike = [
-            at
-            for test, at in first.failed.items()
-            if test in build.failed and (test or first.path is build.path)
-        ]
-        alike += [first.silent] * self._hangs_twice_more(first, control, build)
-        in_turn = alike and min(alike) < control.started and control.ended < build.started
+    def _check_proof(self, change: int, build: Attempt, record: Json) -> None:
+        cited = [self.builds.get(record[each]) for each in ("first_failure", "control", "last_control")]
+        promise(3, all(cited), f"an outage may have failed change {change}: it has no control")
+        first, control, last = filter(None, cited)
+        is_own = first.path is build.path and first.kind == "chain" and first.has_failed
+        promise(3, is_own, f"build {first.id} is no whole failure of the tree of build {build.id}")
+        in_turn = first.ended < control.started and control.ended < build.started
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
-        promise(3, last.ended > build.ended, f"an outage may be going on since build {last.id}")
-        promise(3, last.path is build.path.before, f"build {last.id} is not main without change {change}")
+        has_outlasted = last.started > build.ended or last.planned_at + last.seconds >= build.ended_at
+        is_last = last.ended > build.ended and has_outlasted
+        promise(3, is_last, f"an outage may be going on since build {last.id}")
         self._check_pass_without(change, control, first)
         self._check_pass_without(change, last, build)
-
-    def _hangs_twice_more(self, first: Attempt, control: Attempt, build: Attempt) -> bool:
-        """Then a first timeout counts from its silence."""
-        if not (first.reason == build.reason == "timeout" and first.path is build.path):
-            return False
-        later = [each for each in self.builds.values() if each.started > control.ended]
-        own = [each for each in later if each.path is build.path and each.silent]
-        passes = [each.ended for each in later if each.subject == build.path.last and each.state == "passed"]
-        is_ample = min(sum(each.reason == "timeout" for each in own), len(passes)) > 1
-        return is_ample and any(each.started > min(passes) for each in own)
+        if record["second_failure"]:
+            self._ladders.check_verdict(control, build)
+            return
+        failures = [
+            each.reason for each in self._builds_of[build.path] if each.kind == "chain" and each.has_failed
+        ]
+        ahead = (each for each in self._builds_of[control.path] if each.subject == change and each.is_whole)
+        to_fail, to_pass = (TIMEOUTS if "timeout" in failures else FAILURES), PASSES
+        if build.candidate in self._ladders.tries:
+            to_fail = to_pass = AFTER_A_LADDER
+        is_enough = len(failures) >= to_fail and sum(each.state == "passed" for each in ahead) >= to_pass
+        promise(3, is_enough, f"chance may have failed change {change}")
 
     def _check_pass_without(self, change: int, passed: Attempt, failed: Attempt) -> None:
         is_own = all(span.get("reached") or (span.get("of_main") and span["old"]) for span in failed.also)
         is_widest = any(not span["new"] for span in failed.also)
         promise(3, is_own or is_widest, f"the files of other changes may have failed build {failed.id}")
         same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
-        same_tests |= self._runs_all_tests and passed.kind == "chain"
-        promise(3, same_tests and change not in passed.path, f"build {passed.id} is no control for {change}")
+        is_control = passed.kind == "main" and passed.is_whole and passed.path is failed.path.before
+        promise(3, same_tests and is_control, f"build {passed.id} is no control for {change}")
         promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
 
     def _check_reason(self, change: int, build: Attempt, ahead: _Prefix) -> None:
@@ -604,4 +578,4 @@ class Referee:
                 if outcome == "timeout"
             ]
             repeated = len(hangs) > 1 and len(set(hangs)) >= min(2, self.terms.machines)
-            promise(3, repeated, f"change {change} timed out only on {hangs}")
+            promise(3, repeated or len(hangs) >= TIMEOUTS, f"change {change} timed out only on {hangs}")

@@ -4,13 +4,11 @@ It stands for blame at its worst: it is sure from the first failure on, until a 
 """
 
 from tollgate.base.config import Config
-from tollgate.core.model import HUNG, Build, Candidate
+from tollgate.core.model import Build
 from tollgate.core.planner import Planner
 from tollgate.core.policy import Idle, Memory
 from tollgate.core.state_view import StateView
-from tollgate.core.verdicts.ladder_planner import Lead
 from tollgate.policy.scouted.chain import SUSPECT_COPIES
-from tollgate.policy.scouted.verdicts import FEWEST_FAILURES
 
 
 class Accuser(Idle):
@@ -29,20 +27,9 @@ class Accuser(Idle):
         tries, failed, wanted = state.chain_builds(exact), planner.failures(exact), 1
         is_sure = not first.excused and all(each.state != "passed" for each in state.builds_of(change))
         if is_sure or failed or any(each.symptoms and not each.excused for each in tries):
-            leads = [Lead(first, first.failure.cause if first.failure else HUNG, 0)] if is_sure else []
-            planner.suspect(exact, 0, self._copies, leads)
-            wanted = self._builds_wanted(planner, exact, failed)
-            if failed and not wanted and planner.reject(failed[0]):
+            planner.suspect(exact, 0, self._copies, is_likely=is_sure)
+            wanted = 0 if any(each.reason for each in tries) else min(self._copies, SUSPECT_COPIES)
+            if failed and planner.reject(failed[0]):
                 return
         for _ in range(wanted - sum(each.live for each in state.chain_builds(exact))):
             planner.start(exact, "chain", 0, "it is suspected")
-
-    def _builds_wanted(self, planner: Planner, exact: Candidate, failed: list[Build]) -> int:
-        if planner.needs_ladder(exact) or any(each.reason == "timeout" for each in failed):
-            return 0
-        if self._first.symptoms:
-            return 2
-        wanted = max(0, FEWEST_FAILURES - len(failed))
-        if wanted and not planner.is_proven(exact):
-            wanted = max(wanted - 1, not failed)
-        return wanted and max(wanted, min(self._copies, SUSPECT_COPIES))

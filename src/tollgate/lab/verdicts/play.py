@@ -20,7 +20,6 @@ from tollgate.core.gate import Gate
 from tollgate.core.model import Approval, Build, Candidate, Outcome, Seat, ShardResult, Symptom
 from tollgate.core.policy import Idle, MakePolicy
 from tollgate.core.state import State
-from tollgate.core.verdicts.ladder import MARGIN
 from tollgate.lab.verdicts.accuser import Accuser
 from tollgate.lab.verdicts.runs import (
     GIVEN_UP_AT,
@@ -47,7 +46,7 @@ _decoder = msgspec.msgpack.Decoder(State)
 
 @cache
 def _config(setting: Setting) -> Config:
-    job = Job(command="test", shards=SHARDS, runs_all_tests=setting.declared, runs_named_tests=setting.short)
+    job = Job(command="test", shards=SHARDS, runs_all_tests=setting.declared)
     return Config(repo=Repo(url="model"), jobs=(job,))
 
 
@@ -82,7 +81,6 @@ class Play:
         self._ending: Ending | None = None
         # For the sick machine: the start and tree of the last build that began alone, and its lot.
         self._unpaired: tuple[tuple[float, int], float | None] | None = None
-        self._earliest_passes: dict[tuple[int, int], float] = {}
         self._make_policy: MakePolicy = Idle
         self._elect()
 
@@ -179,16 +177,13 @@ class Play:
         if self._world.has_change_ahead:
             shown = START + self._runs.first.shown + SILENT_AFTER * bool(self._world.hang)
             self._at(shown + self._runs.wait_for_prefix, self._settle_change_ahead)
-        if self._setting.declared:
-            self._await_other()
 
     def _settle_change_ahead(self) -> None:
         gate = self._gate
         if self._world.story == "partner":
             gate.requests.withdraw(self.now, self.state.changes[1])
         else:
-            # It passed long ago, so its build is no witness.
-            passed = gate.planner.start(self._tree(1), "chain", 0, "its turn", purpose="fix_search")
+            passed = gate.planner.start(self._tree(1), "chain", 0, "its turn")
             self._seat(passed)
             for shard in passed.shard_numbers:
                 self._end(passed, shard, "passed", seconds=USUAL)
@@ -215,8 +210,7 @@ class Play:
         self._seat(build)
         world, now, is_first = self._world, self.now, build is self._first
         tree: Tree = "with" if self._holds(build, self._suspect) else "without"
-        draw = self._runs.short_course if build.is_short else self._runs.course
-        course = self._runs.first if is_first else draw(tree)
+        course = self._runs.first if is_first else self._runs.course(tree)
         if 1 in build.shard_numbers:
             self._at(now + course.rest_ends, partial(self._end, build, 1, "passed"))
         if world.quiet and tree == "with":
@@ -239,8 +233,6 @@ class Play:
             return
         if self._is_broken(build) or (build is self._first and self._runs.is_by_chance):
             until = math.inf
-        elif self._world.cause != "sick" and build.is_short:
-            until = self._runs.short_bad_until(self.now, tree)
         elif self._world.cause != "sick" and not (self._world.blind and tree == "without" and build.only):
             until = self._runs.bad_until(self.now, tree)
         fate = self._runs.fate(build.started_at or 0, course, tree, until, patience)
@@ -263,45 +255,16 @@ class Play:
     ) -> None:
         if not build.live:
             return
-        confirms = build.is_short and self._runs.confirms("without" if build.subject else "with")
         result = ShardResult(
             shard=shard,
             worker=f"w{shard}",
             tree=self.state.candidates[build.candidate].tree or "",
             outcome=outcome,
             seconds=seconds or self.now - (build.started_at or 0),
-            test=TEST if outcome == "failed" and (self._world.named or self._setting.short) else None,
-            confirmed=(TEST,) if outcome == "passed" and confirms else (),
+            test=TEST if outcome == "failed" and self._world.named else None,
             silence=None if outcome == "failed" else silence,
         )
         self._gate.shard_ended(self.now, build.id, result)
         self._has_news |= outcome != "passed" or not build.live
-        if build.state == "passed" and build.kind == "chain" and build.change == self._suspect:
+        if build.change == self._suspect and self.state.passed(self.state.candidates[build.candidate]):
             self._ending = "cleared"
-
-    # The queue's other builds. Only one that passes can be a witness.
-
-    def _await_other(self) -> None:
-        self._at(self.now + self._runs.gap_to_other(busy=self._setting.busy), self._start_other)
-
-    def _start_other(self) -> None:
-        self._await_other()
-        course = self._runs.course("other")
-        seconds = max(course.ends, course.rest_ends)
-        if self._runs.bad_until(self.now + course.exposed, "other") is None and self._may_matter(seconds):
-            build = self._gate.planner.start(self._tree(self.state.queue[-1]), "scout", 0, "another's")
-            self._seat(build)
-            for shard in build.shard_numbers:
-                self._at(self.now + seconds, partial(self._end, build, shard, "passed"))
-
-    def _may_matter(self, seconds: float) -> bool:
-        """To save time, the gate is spared a pass that another as fit to be a witness ends before."""
-        state, latest = self.state, self.now - MARGIN * seconds
-        own = state.builds_of(state.changes[self._suspect])
-        firsts = (self._first, *(each for each in own if each.kind == "chain"))
-        opened = max((each.opened_index for each in state.ladders.values()), default=0)
-        kind = sum((each.started_at or 0) <= latest for each in firsts), opened
-        if self._earliest_passes.get(kind, math.inf) < self.now + seconds:
-            return False
-        self._earliest_passes[kind] = self.now + seconds
-        return True

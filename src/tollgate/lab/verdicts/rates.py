@@ -7,21 +7,15 @@ from typing import Literal
 
 from scipy.special import gammaincinv  # type: ignore[import-untyped]
 
-from tollgate.lab.verdicts.ladders_alone import LaddersAlone, can_play
 from tollgate.lab.verdicts.play import Play
 from tollgate.lab.verdicts.runs import Ending, Runs
-from tollgate.lab.verdicts.short_alone import short_ladder_alone
 from tollgate.lab.verdicts.worlds import Setting, World
 
 MILLION = 1e6
-# In a million.
-TOLERATED = 20
 
 # plain: every suspect goes through the gate as it comes.
 # gate: chance is tilted against the suspect, and one is skipped if its outages end too soon for any proof.
-# quick: the same, but ladders are played without the gate where that is possible.
-# short: only the short ladder is played, and no proof that would follow it. So it tells what that one adds.
-Method = Literal["plain", "gate", "quick", "short"]
+Method = Literal["plain", "gate"]
 
 
 @dataclass(frozen=True)
@@ -56,28 +50,12 @@ class Tally:
         return MILLION * weight * float(gammaincinv(self.weights / weight, 0.05)) / self.suspects
 
 
-def against_the_bar(world: World, setting: Setting, tally: Tally, in_turn: Tally) -> str:
-    """No rule may be less safe than runs in turn. Against flapping and chance, ladders must be far safer."""
-    must_fall = setting.has_ladders and world.cause in ("flapping", "flake", "sick")
-
-    def bar(rate: float) -> float:
-        return max(rate / 10, TOLERATED) if must_fall else rate + TOLERATED
-
-    if tally.upper_bound <= bar(in_turn.lower_bound):
-        return "holds"
-    return "misses" if tally.lower_bound > bar(in_turn.upper_bound) else "unproved"
-
-
 def play(world: World, setting: Setting, seed: int, method: Method) -> tuple[Ending, float]:
     """One suspect's ending, and its weight."""
     random = Random(seed)
     runs = Runs(world, random, tilted=method != "plain")
-    if method == "short":
-        return short_ladder_alone(world, setting, runs), runs.weight
-    if method != "plain" and not setting.short and not runs.outlasts_a_pass:
+    if method != "plain" and not runs.outlasts_a_pass:
         return "cleared", 1
-    if method == "quick" and not setting.short and can_play(world, setting):
-        return LaddersAlone(world, setting, runs).run(), 1
     return Play(world, setting, runs, random).run(), runs.weight
 
 

@@ -14,7 +14,6 @@ MINUTE, START = 60.0, 10_000.0
 GIVEN_UP_AT = START + 12 * 60 * MINUTE
 # A shard takes this long, give or take a tenth. A pass is the slowest of four, so its median is longer.
 RUN = 35 * MINUTE
-SHORT_RUN = 3 * MINUTE
 SHORTEST, USUAL = 0.9 * RUN, 1.07 * RUN
 # A silence is a symptom after the first of these. A job is stopped once it is past both of the others.
 SILENT_AFTER, STOPPED_SILENT, STOPPED_AFTER = 5 * MINUTE, 10 * MINUTE, 60 * MINUTE
@@ -88,28 +87,6 @@ class Runs:
         ends = max(length + longer, exposed)
         return Course(exposed, exposed if world.exposure == "test" else ends, ends, rest + longer)
 
-    def short_course(self, tree: Tree) -> Course:
-        """A tree's delay is no shorter for it."""
-        world, length = self._world, SHORT_RUN * self._random.uniform(0.9, 1.1)
-        if world.alone == "ignored":
-            return self.course(tree)
-        length *= self._random.uniform(1.5, 3) if world.uneven and self._random.random() < 0.01 else 1
-        exposed = self._delay(tree) + length * {"test": 1, "start": 0, "set-up": 0.2}[world.exposure]
-        longest = max(self._delay("with"), self._delay("without"))
-        ends = length + (longest if world.catches_up else self._delay(tree))
-        return Course(exposed, ends, ends, ends)
-
-    def short_bad_until(self, at: float, tree: Tree) -> float | None:
-        if self._world.alone == "needs others" and tree == "with":
-            return math.inf
-        if self._world.alone in ("passes", "fails"):
-            return math.inf if self._world.alone == "fails" else None
-        return None if self._world.blind and tree == "without" else self.bad_until(at, tree)
-
-    def confirms(self, tree: Tree) -> bool:
-        """Whether a short run that passes says that it ran the test."""
-        return self._world.alone != "ignored" and not (self._world.blind and tree == "without")
-
     def _delay(self, tree: Tree) -> float:
         world = self._world
         if tree == "other" and world.other_delay is not None:
@@ -144,15 +121,6 @@ class Runs:
             return Fate("timeout", stopped, silent_at, stopped - quiet_from)
         waited = wakes - began - course.exposed
         return Fate("passed", began + course.ends + waited, silent_at, max(silence, waited))
-
-    def gap_to_other(self, *, busy: bool) -> float:
-        """From one of the queue's other builds to the next."""
-        return self._random.expovariate((2 if busy else 0.1) / MINUTE)
-
-    def is_calm(self, since: float, until: float) -> bool:
-        """Whether nothing that is exposed in that time can be struck."""
-        is_timed = not self.is_by_chance and self._world.cause != "flapping"
-        return is_timed and all(end < since or until < begin for begin, end in self._outages)
 
     def _strikes(self, tree: Tree) -> bool:
         true = self._world.flake or 1 / 3

@@ -46,9 +46,6 @@ class World:
     failovers: bool = False
     # No build has passed yet, so the gate does not know how long one takes.
     young: bool = False
-    # A job that is asked for the one test may run all the same. Alone, that test may never meet the trouble,
-    # or fail on any tree. Or the suspect makes it need the tests before it.
-    alone: Literal["", "ignored", "passes", "fails", "needs others"] = ""
 
     @property
     def has_change_ahead(self) -> bool:
@@ -61,20 +58,12 @@ class Setting:
     capacity: int
     # Whether the job has `runs_all_tests`.
     declared: bool = False
-    # A busy queue starts two other builds a minute, and runs three copies of a control. A quiet one starts
-    # one in ten minutes, and runs one copy.
+    # A busy queue runs three copies of a control, and a quiet one runs one.
     busy: bool = True
-    # Whether the job names its failed test, and can be asked for that one.
-    short: bool = False
-
-    @property
-    def has_ladders(self) -> bool:
-        return self.capacity >= LADDERS_FROM
 
 
 _SMALL = LADDERS_FROM - 1
-RULES = {"in-turn": Setting(_SMALL), "default": Setting(300), "declared": Setting(300, declared=True)}
-SHORT_RULES = {"short-small": Setting(_SMALL, short=True), "short-large": Setting(300, short=True)}
+RULES = {"small": Setting(_SMALL), "default": Setting(300), "declared": Setting(300, declared=True)}
 
 _SET_UP: dict[str, Any] = {"exposure": "set-up"}
 _LEVEL: dict[str, Any] = {"exposure": "set-up", "catches_up": True}
@@ -185,18 +174,5 @@ TRAPS = {
     f"{twist}: {name}": replace(FAILURES[name], **how) for twist, how in _TWISTS.items() for name in _TWISTED
 }
 
-_ALONE: dict[str, dict[str, Any]] = {
-    "the request is ignored": {"alone": "ignored"},
-    "passes alone": {"alone": "passes"},
-    "fails alone": {"alone": "fails"},
-    "needs others": {"alone": "needs others"},
-}
-# What short runs invite.
-SHORT_TRAPS = {
-    f"{told}: {name}": replace(FAILURES[name], named=True, **how)
-    for told, how in _ALONE.items()
-    for name in ("one outage", "flapping", "flaky 5%", "flaky 25%", "flaky 50%")
-}
-
-GROUPS = {"failures": FAILURES, "hangs": HANGS, "traps": TRAPS, "short": SHORT_TRAPS}
-WORLDS = FAILURES | HANGS | TRAPS | SHORT_TRAPS
+GROUPS = {"failures": FAILURES, "hangs": HANGS, "traps": TRAPS}
+WORLDS = FAILURES | HANGS | TRAPS

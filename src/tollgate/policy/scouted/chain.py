@@ -4,8 +4,7 @@ import math
 from collections.abc import Iterator
 from itertools import takewhile
 
-from tollgate.core.model import HUNG, Build, Candidate, shows
-from tollgate.policy.scouted import verdicts
+from tollgate.core.model import Build, Candidate, shows
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.window import SPARE_PLACES
@@ -156,7 +155,7 @@ class Chain:
         return int(not 0 <= until - since < HEAD_START / 2 * self._job.run), CARRIES
 
     def _try_suspect(self, entry: Entry, candidate: Candidate) -> None:
-        planner, state, round, now = self._planner, self._state, self._round, self._planner.now
+        planner, state, now = self._planner, self._state, self._planner.now
         wanted, why = 1, "It is expected not to merge"
         if not entry.unmergeable:
             ahead = state.builds_of(state.candidates[candidate.parent or 0])
@@ -172,22 +171,12 @@ class Chain:
             )
             if ladder and is_late and now - ladder.opened_at > HEAD_START * self._job.run and copies > 1:
                 copies = CONTROL_COPIES + 1
-            is_aimed = (
-                ladder and not ladder.setback and now - ladder.opened_at > FAILS_LATE * self._job.run / 2
-            )
-            leads = [] if is_aimed else verdicts.leads(round, entry)
-            planner.suspect(candidate, self._priority(entry), copies + late, leads)
-            wanted = verdicts.failures_wanted(round, entry, candidate)
-            if wanted and not planner.is_proven(candidate):
-                wanted = max(wanted - 1, not planner.failures(candidate))
-            wanted = wanted and max(wanted, min(self._copies(entry), SUSPECT_COPIES))
+            planner.suspect(candidate, self._priority(entry), copies + late, is_likely=True)
+            # Its proof begins at its first failure, so that must not straggle. The core starts the rest.
+            has_failed = any(each.reason and not each.excused for each in state.chain_builds(candidate))
+            wanted = 0 if has_failed else min(self._copies(entry), SUSPECT_COPIES)
             why = "It is expected to fail, and this build decides it"
         live = [build for build in state.chain_builds(candidate) if build.live]
-        if live and candidate.id in state.ladders and not planner.failures(candidate):
-            # One of them must run to its failure.
-            wanted = max(wanted, min(self._copies(entry), CONTROL_COPIES))
-            # A hang takes two, and each runs for an hour.
-            wanted += 2 * (HUNG in state.ladders[candidate.id].causes)
         late = sum(self._job.is_overdue(each, now) for each in live)
         self._start(entry, wanted - len(live) + min(late, wanted), why)
 

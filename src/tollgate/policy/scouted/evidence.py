@@ -188,14 +188,6 @@ class Evidence:
         held = np.bitwise_count(self._holds.view(np.uint64)[rows, span] & wanted[span]).sum(axis=1)
         return np.asarray(held == columns.searchsorted(self.tops[rows], "right"))
 
-    def without(self, column: int, sign: str) -> tuple[int, int]:
-        """Of the builds that lack this change: how many showed the sign, and how many could have."""
-        failed = np.array([each.row for each in self.by_sign.get(sign, ())], np.intp)
-        ended = np.flatnonzero((self.tops != FREE) & ~self.hollow & (self.reach.min(axis=1) == math.inf))
-        lacks = ~self.held_by(np.array([column]), np.arange(len(self.tops)))[0]
-        counts = [int(lacks[rows].sum()) for rows in (failed, np.union1d(failed, ended))]
-        return counts[0], counts[1]
-
     def build(self, id: int) -> Build | None:
         """It may have ended and been archived since it was last read."""
         return self._builds[self.rows[id]] if id in self.rows else self._state.builds.get(id)
@@ -227,10 +219,6 @@ class Evidence:
         self.hollow[row] = is_hollow
         self.reach[row], self.began[row] = reach, math.inf if build.began_at is None else build.began_at
         return self._replace_failures(row, failures) if failures or row in self.failures else []
-
-    def unread(self, build: Build) -> None:
-        if build.id in self.rows:
-            self._drop(self.rows[build.id])
 
     def _add(self, build: Build, candidate: Candidate, placed: bool) -> bool:
         if (bits := self.tree(candidate)) <= 0:

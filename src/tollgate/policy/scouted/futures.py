@@ -8,7 +8,6 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tollgate.core.model import Candidate
-from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.expectations import Outlook
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
@@ -83,9 +82,7 @@ def _step(round: Round, future: Future, entry: Entry, *, may_fork: bool) -> Iter
         elif fails:
             _build(round, tip, COPIES)
             if not _was_cut(round, tip, candidate):
-                planner.suspect(
-                    candidate, planner.state.position(entry.change), 1, verdicts.leads(round, entry)
-                )
+                planner.suspect(candidate, planner.state.position(entry.change), 1, is_likely=True)
             yield Future(tip, outlook)
         else:
             uncarried = future.uncarried % max(1, planner.max_carry // COPIES) + 1

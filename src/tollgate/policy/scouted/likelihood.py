@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tollgate.core.model import HUNG
-from tollgate.policy.scouted.evidence import INSTANT, Evidence, Failure, Floats, Indexes
+from tollgate.policy.scouted.evidence import INSTANT, Evidence, Failure, Flags, Floats, Indexes
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED, Job
 
 # That a slow machine puts a defect off, and that a whole shard misses it.
@@ -96,4 +96,15 @@ class Likelihood:
             return np.asarray(quiet.min(axis=0))
         # Other shards pass before a silence shows, and nameless failures can't be told apart.
         anywhere = quiet.max(axis=0) if anchor.sign in (HUNG, UNNAMED) else quiet.sum(axis=0) / len(quiet)
-        return np.asarray(job.moving * anywhere + (1 - job.moving) * quiet[anchor.shard])
+        unseen = job.moving * anywhere + (1 - job.moving) * quiet[anchor.shard]
+        # A defect may fail several tests, and whichever comes first then stops the shard before the others.
+        may_be_hidden = job.shuffled > 0.5 and anchor.sign not in (HUNG, UNNAMED)
+        return np.where(self._was_stopped[rows], 1, unseen) if may_be_hidden else np.asarray(unseen)
+
+    @cached_property
+    def _was_stopped(self) -> Flags:
+        """By row: whether a failure stopped one of its shards."""
+        stopped = np.zeros(len(self.evidence.tops), np.bool_)
+        for row, failures in self.evidence.failures.items():
+            stopped[row] = any(each.stopped for each in failures)
+        return stopped

@@ -42,7 +42,7 @@ GAP = 0.08
 
 
 def _is_read(build: Build) -> bool:
-    """`trials` says when a ladder's scouts are."""
+    """A ladder's many quick failures would outweigh the passes that have yet to end."""
     return build.purpose != "partner" and (build.kind == "chain" or not build.is_of_ladder)
 
 
@@ -166,7 +166,7 @@ class Scouted:
 
     def _to_blame(self, candidate: Candidate) -> Build | None:
         entry = self.line.entries[candidate.change or 0]
-        if not self._round or verdicts.failures_wanted(self._round, entry, candidate):
+        if not self._round:
             return None
         return verdicts.clearest(self.blame, entry, self._round.planner.failures(candidate))
 
@@ -224,7 +224,7 @@ class Scouted:
             unread |= dict.fromkeys(failures[0].build.id for failures in evidence.failures.values())
         yield from evidence.make_room(len(unread))
         for build in filter(None, map(evidence.build, unread)):
-            if build.job != state.job or not (_is_read(build) or build.id in evidence.rows):
+            if build.job != state.job or not _is_read(build):
                 continue
             if build.id in self._inherited:
                 self._inherit(build)

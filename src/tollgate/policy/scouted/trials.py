@@ -14,8 +14,6 @@ from tollgate.policy.scouted.round import Round
 
 # In runs: what a ladder showed holds so long after its end, while the next one gets going.
 LASTS = 0.4
-# In runs: blame reads a ladder that has shown nothing for so long.
-SLOW = 0.15
 # Each failure of the tree ahead calls for so many more with the suspect.
 MORE_PER_FAILURE_AHEAD = 5
 AGREES_FROM = 0.9
@@ -59,11 +57,3 @@ class Trials:
             entry.confirmed_by, self._confirmed_at[entry] = ladder.setup.firsts, now
         elif without or is_cleared:
             entry.confirmed_by = ()
-        # Its many quick failures would outweigh the passes that have yet to end, so blame gets only silence.
-        for build in filter(lambda each: each.purpose == "ladder" and each.kind == "scout", own):
-            if with_it or ladder.setback:
-                round.evidence.unread(build)
-            elif (
-                build.state == "running" and not build.focus and now - ladder.opened_at > SLOW * round.job.run
-            ):
-                round.blame.news += round.evidence.read(build, round.job, placed=True)

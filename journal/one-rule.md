@@ -1,0 +1,30 @@
+# One rule for every verdict
+
+## The problem
+
+Release 0.5.0 had four proofs of a verdict: runs in turn, ladders, ladders with witnesses, and short ladders. The quick ones took a printed name, a silence or another tree's pass for a result.
+Independent, model-run testers made one outage fail a good change under each of them (bugs [141 to 145](bugs/141-hints-convict.md)). They also made one broken change hold the queue for 60 runs and more, since a proof waited for one named test ([151 to 157](bugs/151-proofs-without-end.md)).
+
+## The decision
+
+`core/verdicts/order.py` holds one rule: a whole build of the exact tree fails, a whole control passes, the tree fails again, and a control passes after that. Each begins after the one before has ended, except the last.
+What shows that the failures are beyond chance comes on top: a ladder in a large pool, and otherwise the *plain proof*. Both count only results, whatever test they name.
+Short ladders, witnesses, shared sentries and stand-ins are deleted. Their records still replay, and the audit judges them by the rules of their release.
+
+| Question | Choice | Why |
+| --- | --- | --- |
+| May a scout, or a build on another prefix, be the first failure? | No | It may have failed for another change, or for want of one. One outage that begins later then explains all the rest. This is the dearest part: a proof begins only once the prefix is settled and the tree has failed on it. |
+| When has the last control passed "after" the failure? | If it began after it, or its job ran for longer than the time from its planning to the failure | The order of records is not enough, since a pass can be reported late. Always starting it after the failure would cost one more run. After a failover the two times may come from different clocks, so a new control runs. |
+| How strong is the plain proof? | 8 failures or 6 timeouts, and 6 passes | A test that begins to fail half of all runs has no history, so only counts help. A failure is cheaper than a pass, so there are more of those. |
+| When do its builds start? | In rounds about 0.15 of a run apart, with uneven gaps, once a control has passed | Builds that start together meet the same bad spell of a flapping service. Waiting for one control keeps wrong suspects from filling a small pool. |
+| Ladders in every pool instead? | No | An outside review measured waits two to three times as long in a pool of four builds, and one day that did not finish. |
+| What follows a void ladder? | One more ladder, and then the plain proof with 12 of each | The plain proof has a bound. A tree that both passes and fails goes to it at once. |
+| Which failure is cited? | One that names the tree's usual test, if one of four does | Without that, a flake that stopped the deciding build early was shown to the author. |
+
+## What went wrong on the way
+
+- The head's next controls waited for every live build of main, those of other suspects included. In a long outage main was then never found red. They now wait only for the head's own.
+- With no replacement of silent builds, a change that either hangs or fails took 126 and 171 minutes on two small days. It takes 78 and 88 now that a few are replaced, against under 45 in 0.5.0.
+- Rounds that took a share of what was lacking ended in a trickle of single builds. A change that fails half of its runs held the queue for nine runs. Rounds now have one size.
+
+## Measured

@@ -1,0 +1,103 @@
+"""Checks a verdict on tests. It states each of the gate's numbers again."""
+
+from itertools import pairwise
+
+from tollgate.audit.evidence import Event
+from tollgate.audit.findings import TRIMMED, Findings
+from tollgate.audit.history import HUNG, Build, Candidate, History, Ladder
+
+FAILURES, TIMEOUTS, PASSES = 8, 6, 6
+RUNGS, MORE_PER_FAILED_SENTRY = 12, 4
+
+
+def check_proof(history: History, findings: Findings, verdict: Event, deciding: Build) -> None:
+    what = f"change {verdict['change']} was failed by build {verdict['build']}"
+    cited = [history.builds.get(verdict[name]) for name in ("first_failure", "control", "last_control")]
+    (first, control, last), suspect = cited, deciding.candidate
+    if not (first and control and last and suspect):
+        if history.trimmed and verdict["control"]:
+            findings.skip(TRIMMED)
+        else:
+            findings.require("control", False, f"{what}, with no earlier failure or no control")
+        return
+
+    def require(holds: object, otherwise: str) -> None:
+        findings.require("control", holds, f"{what}, but {otherwise}")
+
+    require(first in suspect.failures and _has_failed(first), "no whole build of that tree had failed before")
+    for passed, failed in (control, first), (last, deciding):
+        same_tests = _is_passed_control(passed, suspect) and passed.landed_by_base <= failed.landed_by_base
+        require(
+            same_tests, f"build {passed.planned['build']} is no whole control that passed on its exact prefix"
+        )
+    in_turn = 0 < _ended(first) < _started(control) < _ended(control) < _started(deciding)
+    require(
+        in_turn and _ended(deciding) < _ended(last), "not after a failure and a pass, and before another pass"
+    )
+    require(_has_outlasted(last, deciding), "its last control's job may have ended before that failure")
+    if verdict["second_failure"]:
+        ladder = suspect.ladder
+        stands = ladder and ladder.proved_index and ladder.opened["index"] < _started(control)
+        if findings.require("ladder", stands, f"{what}, but its tree had no complete ladder") and ladder:
+            _check_ladder(findings, ladder, what)
+    else:
+        require(_is_beyond_chance(history, suspect), "with too few failures, or too few passes without it")
+
+
+def _started(build: Build) -> int:
+    return int(build.started["index"]) if build.started else 0
+
+
+def _ended(build: Build) -> int:
+    return int(build.endings[0]["index"]) if build.endings else 0
+
+
+def _has_failed(build: Build) -> bool:
+    return build.state == "failed" and build.endings[0]["reason"] in ("tests", "timeout")
+
+
+def _is_whole_pass(build: Build) -> bool:
+    return build.state == "passed" and not (build.planned.get("only") or "focus" in build.planned)
+
+
+def _is_passed_control(build: Build, suspect: Candidate) -> bool:
+    whose = [build.planned.get(name) for name in ("kind", "candidate", "subject")]
+    return whose == ["main", suspect.parent, suspect.change] and _is_whole_pass(build)
+
+
+def _has_outlasted(control: Build, failed: Build) -> bool:
+    seconds = max((each["result"]["seconds"] for each in control.results), default=0)
+    ran_past = all(control.planned["at"] + seconds >= each["at"] for each in failed.endings[:1])
+    return ran_past or _started(control) > _ended(failed)
+
+
+def _is_beyond_chance(history: History, suspect: Candidate) -> bool:
+    failures = {each for each in suspect.failures if _has_failed(each)}
+    hangs = any(each.endings[0]["reason"] == "timeout" for each in failures)
+    controls = history.controls.get((suspect.parent, suspect.change), ())
+    passes = sum(_is_passed_control(each, suspect) for each in controls)
+    return len(failures) >= (TIMEOUTS if hangs else FAILURES) and passes >= PASSES
+
+
+def _check_ladder(findings: Findings, ladder: Ladder, what: str) -> None:
+    def require(holds: object, otherwise: str) -> None:
+        findings.require("ladder", holds, f"{what}, but {otherwise}")
+
+    def is_in_time(build: Build) -> bool:
+        return 0 < _ended(build) < ladder.proved_index
+
+    def is_struck(sentry: Build) -> bool:
+        named = sentry.told.keys() - {"", HUNG}
+        is_alike = not named or any(all(test in each.told for each in failures) for test in named)
+        return is_in_time(sentry) and _has_failed(sentry) and is_alike
+
+    rungs = list(filter(is_in_time, ladder.with_it))
+    failures = [each for each in rungs if _has_failed(each) and "focus" not in each.planned]
+    sentries = (each for each in ladder.without if each.planned["purpose"] == "sentry")
+    struck = [is_struck(each) for each in sentries if not (each.state == "lost" and is_in_time(each))]
+    needed = RUNGS + MORE_PER_FAILED_SENTRY * sum(struck)
+    require(not any(map(all, pairwise(struck))), "two sentries in a row failed without it")
+    require(len(failures) >= needed, f"it did not fail {needed} times in its ladder")
+    if passes := sum(each.state == "passed" for each in rungs):
+        steady = sum(is_in_time(each) and _is_whole_pass(each) for each in ladder.without)
+        require(needed + passes <= min(steady, 2 * RUNGS - 1), "it passed in its ladder")

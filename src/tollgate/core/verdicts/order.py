@@ -1,0 +1,81 @@
+"""The one rule that every verdict on tests must meet, in every pool and under every setting.
+
+    first failure    ──x                              the suspect's exact tree
+    control              ├──────── passes             its exact prefix
+    deciding build                 ├──x
+    last control                   ├──────── passes
+
+One outage can't strike both failures and spare the control between them. The last control shows that no
+second one is still going on. Only the results of whole builds count, each from the moment that it ended.
+A printed name or a silence is no result. See journal/one-rule.md.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from tollgate.core.diffs import bases, debts
+from tollgate.core.model import Build, Candidate
+from tollgate.core.state import State
+from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.tally import failed_alike
+
+TRIES_FOR_ITS_TEST = 4
+
+
+class Repeat(NamedTuple):
+    first: Build
+    control: Build
+    deciding: Build
+
+
+class Order:
+    """A suspect's builds that the rule can count. With `since`, only controls begun after that record."""
+
+    def __init__(self, state: State, suspect: Candidate, since: int = 0) -> None:
+        self.state, self.suspect = state, suspect
+        own = state.chain_builds(suspect)
+        self.tries = [each for each in own if debts.may_blame(state, suspect, each.also)]
+        self.failures = [each for each in self.tries if is_failure(state, each)]
+        self.controls = controls.of(state, suspect, max(since, state.blame_from))
+        self.passed_controls = [each for each in self.controls if each.state == "passed"]
+
+    def failure_before(self, control: Build) -> Build | None:
+        earlier = (each for each in self.failures if begins_after(control, each))
+        return next((each for each in earlier if bases.selects_all_of(self.state, control, each)), None)
+
+    def repeats(self, failed: Iterable[Build]) -> Iterator[Repeat]:
+        """For those of these builds that failed after a failure and a control's pass."""
+        counted = {each.id for each in self.failures}
+        between = [(first, each) for each in self.passed_controls if (first := self.failure_before(each))]
+        if between:
+            first, control = min(between, key=lambda pair: pair[1].ended_index)
+            later = [each for each in failed if each.id in counted and begins_after(each, control)]
+            yield from (Repeat(first, control, each) for each in self._fit_to_cite(later))
+
+    def _fit_to_cite(self, failed: list[Build]) -> list[Build]:
+        """One that a flake stopped before its usual test would mislead, so a few more are tried."""
+        own = [each for each in self.state.builds_of(self.suspect) if each.kind != "main" and each.failure]
+        return failed_alike(failed, own) or failed * (len(failed) >= TRIES_FOR_ITS_TEST)
+
+    def last_control(self, deciding: Build) -> Build | None:
+        later = (each for each in self.passed_controls if self._ended_after(each, deciding))
+        return next((each for each in later if bases.selects_all_of(self.state, each, deciding)), None)
+
+    def _ended_after(self, control: Build, failed: Build) -> bool:
+        """A pass may be reported late. But its job began after it was planned, and says how long it ran."""
+        if begins_after(control, failed):
+            return True
+        is_one_clock = not control.started_index < self.state.trend.elected_index < failed.ended_index
+        has_outlasted = control.planned_at + control.seconds >= (failed.ended_at or 0)
+        return control.ended_index > failed.ended_index and is_one_clock and has_outlasted
+
+
+def is_failure(state: State, build: Build) -> bool:
+    """Whether it failed or timed out, and neither main, an outage nor a slower suite explains that."""
+    return build.reason in ("tests", "timeout") and not (
+        build.excused or controls.was_only_slow(state, build)
+    )
+
+
+def begins_after(build: Build, ended: Build) -> bool:
+    return build.state == "waiting" or build.started_index > ended.ended_index

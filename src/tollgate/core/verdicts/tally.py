@@ -1,0 +1,54 @@
+"""Weighs the results of one tree against those of the tree ahead. It reads builds, and nothing else."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from tollgate.core.model import HUNG, Build
+
+# No more hung builds are replaced, or a tree that mostly hangs would fill the pool with them.
+STUCK_PER_FAILURE = 2
+
+
+def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
+    """Those of `others` that failed, but for any whose names show that it had another cause."""
+    named = Counter(test for each in failures for test in each.named_at)
+    common = {test for test, count in named.items() if 2 * count > len(failures)}
+    failed = (each for each in others if each.reason in ("tests", "timeout") and not each.excused)
+    return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
+
+
+def passes_owed(own: Sequence[Build], ahead: Sequence[Build], least: int, forgiven: int) -> int:
+    """How many more passes a tree needs to land, once it has failed `least` times.
+
+    They must equal its failures, less so many that are `forgiven` for each like failure of the tree ahead.
+    """
+    tries = [each for each in own if each.kind == "chain" or each.purpose == "ladder"]
+    failed = [each for each in tries if _counts_against(each)]
+    passed = [each for each in tries if each.state == "passed" and not each.focus]
+    # A pass comes sooner than a timeout, so it waits for builds that show a sign which no pass has shown.
+    harmless = set[str]().union(*map(_signs, passed))
+    failed += (each for each in tries if each.live and not each.excused and _signs(each) - harmless)
+    if len(failed) < least:
+        return 0
+    # A timeout was no hang if a pass has been as silent.
+    quietest = max((result.silence or 0 for each in passed for result in each.results), default=0)
+    failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
+    return max(0, len(failed) - len(passed) - forgiven * len(failed_alike(ahead, failed)))
+
+
+def _counts_against(build: Build) -> bool:
+    """The files of other changes in its diff may have failed it."""
+    borrows = all(span.new for span in build.also) and any(span.is_borrowed for span in build.also)
+    return build.reason in ("tests", "timeout") and not (build.excused or build.focus or borrows)
+
+
+def _signs(build: Build) -> set[str]:
+    return {symptom.test or HUNG for symptom in build.symptoms}
+
+
+def unstuck(tries: Iterable[Build], own: Sequence[Build]) -> list[Build]:
+    """The live ones. If its `own` builds also fail outright, a few silent ones are left out, to be redone."""
+    live = [each for each in tries if each.live]
+    quick = sum(each.reason == "tests" and not each.silent_index for each in own)
+    stuck = [each.id for each in live if each.silent_index][: STUCK_PER_FAILURE * quick]
+    return [each for each in live if each.id not in stuck]

@@ -1,0 +1,103 @@
+"""The first change gets its verdict in a bounded number of runs, and a lucky pass does not land it."""
+
+import pytest
+
+from tests.stories.test_ladder_rules import fails_as_b
+from tests.stories.timed import HUNG_AT, LARGE, SHARDS, TimedStory
+from tollgate.core.model import Symptom
+
+
+class Noisy(TimedStory):
+    # What every build shows early on, though it may pass: a test's name, or None for a silence.
+    shows = ()
+    hangs_too = False
+
+    def _go_on(self, job, build, age):
+        if self.shows and age >= 6 and not job.held.symptoms:
+            self.workers.show(job, tuple(Symptom(job.shard, age, each) for each in self.shows))
+        if not (self.hangs_too and build.attempt % 2 and job.shard and self.world.culprit(job.run)):
+            super()._go_on(job, build, age)
+        elif age >= HUNG_AT:
+            self.world.end(job, "timeout", silence=age)
+
+
+TROUBLES = {
+    "a tolerated test on main": ("breaks", {"shows": ("quarantined",)}),
+    "quiet controls": ("hangs", {"shows": (None,)}),
+    "many tests in a random order": ("breaks", {"name_of": lambda build, test: f"test {build.id * 7 % 5}"}),
+    "fails or hangs": ("breaks", {"hangs_too": True}),
+}
+
+
+@pytest.mark.parametrize(("workers", "runs"), [(SHARDS, 22), (8 * SHARDS, 8), (LARGE, 6)])
+@pytest.mark.parametrize("trouble", TROUBLES)
+def test_a_broken_change_ends_whatever_its_job_prints(policy, trouble, workers, runs):
+    gate, (effect, traits) = Noisy(policy, workers=workers, runs_named_tests=True), TROUBLES[trouble]
+    vars(gate).update(traits)
+    gate.approve("B", effect=effect)
+    gate.until(lambda: gate.change("B").state == "failed", runs=runs)
+    gate.finish()
+    gate.the_end()
+
+
+def test_two_ladders_that_come_to_nothing_are_followed_by_the_plain_proof(policy):
+    gate = TimedStory(policy)
+    gate.each_tick = lambda: [
+        fails_as_b(gate, each) for each in gate.ladder_builds if each.subject and each.seats
+    ]
+    gate.approve("B", effect="breaks")
+    gate.finish(runs=8)
+    assert gate.setbacks("B") == ["sentries_failed"] * 2 and not gate.verdict("B").second_failure
+    gate.the_end()
+
+
+def test_timeouts_on_one_machine_count_once_retries_have_found_no_other(begin):
+    gate = begin(workers=2, machines=2)
+    gate.approve("A")
+    while gate.change("A").state == "queued":
+        assert len(gate.builds("A")) <= 8
+        if gate.running == ["-A"]:
+            gate.passes("-A")
+        else:
+            run = gate.run("A")
+            gate.shard_ends(run, [seat.machine for seat in run.seats].index("m0"), "timeout")
+    assert gate.change("A").reason == "timeout"
+
+
+@pytest.mark.parametrize("workers", [SHARDS, 8 * SHARDS, LARGE])
+@pytest.mark.parametrize("effect", ["breaks", "hangs"])
+def test_one_pass_does_not_land_a_tree_that_has_failed_again_and_again(policy, workers, effect):
+    gate = TimedStory(policy, workers=workers)
+    gate.approve("B", effect=effect)
+    tries = gate.world.state.chain_builds
+    gate.is_lucky = lambda build: build in tries(gate.world.state.candidates[build.candidate])[2:3]
+    gate.finish(runs=40)
+    gate.expect(failed="B")
+    gate.the_end()
+
+
+@pytest.mark.parametrize("workers", [SHARDS, 8 * SHARDS])
+@pytest.mark.parametrize("effect", ["breaks", "hangs"])
+def test_a_good_change_survives_four_unlucky_runs_and_lands_on_as_many_passes(policy, workers, effect):
+    gate = TimedStory(policy, workers=workers)
+    gate.is_lucky = lambda build: build.attempt > 4
+    gate.approve("B", effect=effect)
+    gate.finish(runs=40)
+    gate.expect(merged="B")
+    states = [each.state for each in gate.builds("ZB")]
+    assert states.count("passed") >= states.count("failed") > 1
+    gate.the_end()
+
+
+def test_a_quick_shard_that_passes_does_not_show_that_a_machine_is_sound(begin):
+    gate = begin(workers=4, machines=2)
+    gate.approve("A")
+    for _ in range(30):
+        gate.wait(30)
+        for run in list(gate.workers.runs):
+            gate.shard_ends(run, 0, "passed")
+            if run in gate.workers.runs:
+                gate.aborts(run)
+    gate.expect(queued="A")
+    gate.play()
+    gate.expect(merged="A")

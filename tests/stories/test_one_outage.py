@@ -1,0 +1,75 @@
+"""One outage, at every offset and of every length, fails no good change, whatever its job prints."""
+
+from dataclasses import dataclass
+from itertools import product
+
+import pytest
+
+from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, TimedStory
+from tollgate.core.model import Symptom
+
+POOLS = {"one build": SHARDS, "eight builds": 8 * SHARDS, "large": LARGE}
+
+
+@dataclass(frozen=True)
+class Kind:
+    # What its builds show early on, though they may pass: a test's name, or None for a silence.
+    shows: tuple[str | None, ...] = ()
+    # When builds reach the service, with the change and without it, and how long those with it run.
+    reached_at: tuple[int, int] = (90, 90)
+    run: int = RUN
+    # A job that finds the service down "fails" at once, "goes on" and fails at its end, or "hangs".
+    then: str = "fails"
+    # The shard of the service's test without the change. With it, that is shard 0.
+    shard_without: int = 0
+    selective: bool = False
+
+
+KINDS = {
+    "stops at its first failure": Kind(reached_at=(30, 30)),
+    "a tolerated test": Kind(shows=("quarantined",), reached_at=(130, 10), run=140),
+    "a quiet rebuild": Kind(shows=(None,), reached_at=(130, 10), run=140, then="hangs"),
+    "a test that now comes first": Kind(reached_at=(10, 90), then="goes on"),
+    "a test that now comes last": Kind(reached_at=(90, 10), then="goes on"),
+    "hangs": Kind(then="hangs"),
+    "moving shards": Kind(shard_without=1),
+    "selective": Kind(selective=True),
+}
+
+
+class Outage(TimedStory):
+    kind = Kind()
+
+    def _go_on(self, job, build, age):
+        kind, world, has_it = self.kind, self.world, build.kind != "main"
+        if has_it and kind.shows and age >= 6 and not job.held.symptoms:
+            self.workers.show(job, tuple(Symptom(job.shard, age, each) for each in kind.shows))
+        has_test = job.shard == (0 if has_it else kind.shard_without) and world.has_tests(job.run)
+        reached_at = kind.reached_at[not has_it]
+        is_struck = has_test and age >= reached_at and self.is_down_at(self.age - age + reached_at)
+        if is_struck and kind.then == "hangs":
+            if age >= HUNG_AT * job.order.patience:
+                world.end(job, "timeout")
+        elif (is_struck and kind.then == "fails") or age >= (kind.run if has_it else RUN):
+            world.end(job, "failed" if is_struck else "passed", "service" if is_struck else None)
+
+    def is_down_at(self, age):
+        return False
+
+
+@pytest.mark.parametrize(
+    ("pool", "setting"),
+    [("one build", None), ("eight builds", "runs_named_tests"), ("large", None), ("large", "runs_all_tests")],
+)
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_good_change_lands(kind, setting, pool):
+    settings = {"selective": KINDS[kind].selective and setting != "runs_all_tests"} | (
+        {setting: True} if setting else {}
+    )
+    for offset, length in product((0, 20, 80, 120, 200), (15, 60, 150, 400, 900)):
+        gate = Outage("scouted", workers=POOLS[pool], **settings)
+        gate.kind, gate.is_down_at = KINDS[kind], range(offset, offset + length).__contains__
+        gate.approve("A")
+        gate.finish(runs=60)
+        assert gate.change("A").state == "merged", (offset, length)
+        gate.the_end()
