@@ -37,3 +37,5 @@ With no cookie, another site has nothing to send. But an outside study ran the g
 ## What went wrong
 
 The first page never showed its sign-in button: with no token at all, "the token shown is the one on offer" compared null with null. The first screenshots showed the header's chips in three rows beside the new name and buttons, so the policy and the leader moved to the foot of the page.
+
+Release 0.5.0 also knew people by `preferred_username`, and by an `email` that was not marked as unverified. Many providers let people choose both, so [one could pass for another](bugs/198-chosen-username.md). Only `sub` and a verified address count now.

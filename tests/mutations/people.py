@@ -18,7 +18,7 @@ LISTED = {
     ],
     ("coordinator/signin/people.py", TOKENS): [
         ("a person needs the right", "person.right not in allowed", "False"),
-        ("an unverified address is no name", 'in (False, "false")', "in ()"),
+        ("an unverified address is no name", 'claims.get("email_verified") in (True, "true")', "True"),
     ],
     ("coordinator/service/commands.py", OWNERS): [
         ("only an owner withdraws", "refusal := await self._owners.objection(by, change)", "refusal := None")

@@ -44,7 +44,10 @@ def consent(page: str, name: str) -> None:
 @contextlib.contextmanager
 def running_provider(folder: Path) -> Iterator[Provider]:
     program = shutil.which("oidc-provider-mock") or pytest.skip("oidc-provider-mock is not on PATH")
-    people = ({"sub": name, "email": f"{name}@example.com", "groups": own} for name, own in GROUPS.items())
+    people = (
+        {"sub": name, "email": f"{name}@example.com", "email_verified": True, "groups": own}
+        for name, own in GROUPS.items()
+    )
     command = [
         program,
         f"--port={(port := reserve_ports())}",

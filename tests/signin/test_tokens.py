@@ -63,7 +63,7 @@ def coordinator(idp, **settings):
 
 def id_token(idp, key=None, algorithm="ES256", **claims):
     usual = {"iss": idp.url, "aud": "gate", "sub": "7", "exp": time.time() + 3600}
-    claims = usual | {"email": "Ann@example.com", "groups": ["devs"]} | claims
+    claims = usual | {"email": "Ann@example.com", "email_verified": True, "groups": ["devs"]} | claims
     given = {name: value for name, value in claims.items() if value is not None}
     return jwt.encode(
         given, None if algorithm == "none" else jwt.Key.load(key or idp.key, algorithm), algorithm
@@ -108,9 +108,27 @@ async def test_only_the_very_name_of_a_group_gives_a_right(idp, groups):
         await people.identify(id_token(idp, groups=groups), *READ)
 
 
-async def test_nobody_is_known_by_an_unverified_address_or_a_display_name(idp):
-    token = id_token(idp, email_verified=False, name="Bob", preferred_username="Ann")
-    assert await coordinator(idp).identify(token, *READ) == ("Ann", "approver", {"ann", "7"})
+@pytest.mark.parametrize("verified", [False, "false", None])
+async def test_nobody_is_known_by_an_unverified_address_or_a_display_name(idp, verified):
+    token = id_token(idp, email_verified=verified, name="Bob", preferred_username="Ann")
+    assert await coordinator(idp).identify(token, *READ) == ("Ann (7)", "approver", {"ann (7)", "7"})
+
+
+async def test_nor_by_a_username(idp):
+    token = id_token(idp, preferred_username="bob@example.com")
+    assert (await coordinator(idp).identify(token, *READ)).known_as == {"ann@example.com", "7"}
+
+
+async def test_the_userinfo_vouches_only_for_its_own_address(idp):
+    idp.userinfo = {"sub": "7", "email": "bob@example.com", "email_verified": True}
+    assert (await sign_in(idp, coordinator(idp), email_verified=None)).name == "bob@example.com"
+
+
+async def test_a_session_that_may_hold_a_chosen_name_has_ended(idp):
+    people, facts = coordinator(idp), {"names": ["ann"], "groups": ["devs"], "exp": time.time() + 3600}
+    token = jwt.encode(facts, people._key(Tokens(idp.folder).own("cluster")), "HS256")
+    with pytest.raises(Unauthorized, match="sign in again"):
+        await people.identify(token, *READ)
 
 
 async def test_a_new_key_counts_at_once_and_known_keys_outlast_the_provider(idp):
@@ -137,6 +155,14 @@ async def test_a_session_serves_any_coordinator_with_the_rights_that_its_groups_
     (cluster := idp.folder / "cluster").write_text(f"new\n{cluster.read_text()}")
     await coordinator(idp).identify(token, *READ)
     cluster.write_text("new\n")
+    with pytest.raises(Unauthorized):
+        await coordinator(idp).identify(token, *READ)
+
+
+@pytest.mark.xfail(strict=True, reason="a session is checked without the provider")
+async def test_a_session_ends_once_the_provider_removes_the_person(idp):
+    token = (await sign_in(idp, coordinator(idp))).token
+    idp.granted, idp.userinfo = "", {}
     with pytest.raises(Unauthorized):
         await coordinator(idp).identify(token, *READ)
 

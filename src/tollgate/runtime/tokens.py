@@ -26,7 +26,7 @@ class Caller(NamedTuple):
 
     name: str
     right: Right
-    # For a person who signed in: their address, login and id, in lower case. A token has none.
+    # For a person who signed in: the names that only they can have, in lower case. A token has none.
     known_as: frozenset[str] = frozenset()
 
 

@@ -19,8 +19,8 @@ from tollgate.coordinator.signin.provider import Claims, Provider
 from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
 
 SESSION_ALGORITHM = "HS256"
-# The first that a person has goes on record. `name` is left out: people choose it, and may share it.
-NAME_CLAIMS = ("email", "preferred_username", "sub")
+# A session with no `sub` is from a release that believed the names which people choose.
+SESSION_CLAIMS = ["exp", "sub"]
 
 
 class People:
@@ -68,7 +68,7 @@ class People:
     def _read_session(self, token: str) -> Claims:
         for secret in self._tokens.lines("cluster") or [self._tokens.own("cluster")]:
             with contextlib.suppress(jwt.InvalidSignatureError):
-                return jwt.decode(token, self._key(secret), [SESSION_ALGORITHM], {"require": ["exp"]})
+                return jwt.decode(token, self._key(secret), [SESSION_ALGORITHM], {"require": SESSION_CLAIMS})
         raise jwt.InvalidSignatureError("this gate did not sign it")
 
     def _key(self, secret: str) -> jwt.Key:
@@ -80,12 +80,11 @@ class People:
 
     def _facts(self, claims: Claims) -> Claims:
         """What a session holds. Of a person's groups, which may be hundreds, it has those that count here."""
-        if claims.get("email_verified") in (False, "false"):
-            claims = claims | {"email": None}
         told = claims.get(self._settings.groups_claim)
         own = told if isinstance(told, list) else [told]
         return {
-            "names": [name for name in map(claims.get, NAME_CLAIMS) if name and isinstance(name, str)],
+            "sub": claims["sub"],
+            "names": _names(claims),
             "groups": sorted({group for groups in self._groups.values() for group in groups if group in own}),
         }
 
@@ -99,6 +98,19 @@ class People:
             f"{names[0]} is in none of the groups that may use this gate,"
             f" by the provider's claim `{self._settings.groups_claim}`: ask the gate's admin"
         )
+
+
+def _names(claims: Claims) -> list[str]:
+    """Those that nobody else can take. The first goes on record."""
+    address, login, id = (
+        name if isinstance(name, str) else ""
+        for name in map(claims.get, ("email", "preferred_username", "sub"))
+    )
+    if address and claims.get("email_verified") in (True, "true"):
+        return [address, *filter(None, [id])]
+    # People may choose the rest, which only make the record readable.
+    chosen = login or address or id
+    return [f"{chosen} ({id})" if chosen != id else id, id] if id else []
 
 
 def way_back(state: str) -> str:

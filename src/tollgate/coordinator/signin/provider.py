@@ -41,6 +41,7 @@ _CHECKS: Options = {
     "verify_aud": True,
     "verify_iat": False,
 }
+_ADDRESS = {"email", "email_verified"}
 
 Claims = dict[str, Any]
 T = TypeVar("T")
@@ -140,9 +141,12 @@ class Provider:
         # This ties the code to whoever began, even if the provider ignores the challenge.
         if claims.get("nonce") != _challenge(verifier):
             raise Unauthorized("that code belongs to another sign-in: begin again")
-        if told.userinfo_endpoint and not {self._settings.groups_claim, "email"} <= claims.keys():
+        if told.userinfo_endpoint and not {self._settings.groups_claim, *_ADDRESS} <= claims.keys():
             more = await self._ask(told.userinfo_endpoint, Claims, None, f"Bearer {grant.access_token}")
-            return more | claims if more.get("sub") == claims["sub"] else claims
+            if more.get("sub") == claims["sub"]:
+                # Each source vouches only for the address that it gives.
+                source = claims if claims.keys() >= _ADDRESS or "email" not in more else more
+                return more | claims | {name: source.get(name) for name in _ADDRESS}
         return claims
 
     async def verify(self, token: str, slack_seconds: float = 0) -> Claims:
