@@ -90,7 +90,7 @@ def test_a_machine_that_cannot_isolate_jobs_refuses_to_start(gate, project, tmp_
 
 def test_no_credential_that_a_job_prints_is_kept(gate, project):
     tokens = gate.folder / "tokens"
-    gate.job = f"[ -e a ] || exit 0; cat {tokens}/admin; echo FAILED $(cat {tokens}/git-credentials); exit 1"
+    gate.job = f"[ -e a ] || exit 0; cat {tokens}/admin; echo FAILED $(cat {tokens}/git-*); exit 1"
     settings = "[[jobs]]\ntest_pattern = '^FAILED (?P<test>.*)'\n"
     api = gate.up("--workers", 2, "--no-isolation", settings=settings)
     (tokens / "git-credentials").write_text("http://ci:made-up@127.0.0.1:1\n")

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import subprocess
 import time
 from urllib.parse import quote
@@ -39,6 +40,14 @@ def masked(chunks, secrets=SECRETS):
         (b"'redis://:SECRET@host'", b"'redis://***@host'"),
         (b"https://0123456789abcdef@host", b"https://***@host"),
         (b"https://s3/x?n=1&X-Amz-Signature=SECRET&m=2", b"https://s3/x?n=1&X-Amz-Signature=***&m=2"),
+        (rb'"https://s3/x?n=1\u0026Signature=SECRET"', rb'"https://s3/x?n=1\u0026Signature=***"'),
+        (b"https://s3/x?n=1&amp;sig=SECRET", b"https://s3/x?n=1&amp;sig=***"),
+        (b"\x1b[32mNPM_TOKEN=from-a-file\x1b[0m", b"\x1b[32mNPM_TOKEN=***"),
+        (b"\x1b[KA_TOKEN\x1b[m\x1b[K=from-a-file", b"\x1b[KA_TOKEN\x1b[m\x1b[K=***"),
+        (b"\x1b[1mAuthorization\x1b[0m: Bearer x", b"\x1b[1mAuthorization\x1b[0m: ***"),
+        (rb"b'GET /\r\nAuthorization: Bearer x\r\n'", rb"b'GET /\r\nAuthorization: ***"),
+        (rb"'CC=cc\nA_TOKEN=from-a-file'", rb"'CC=cc\nA_TOKEN=***"),
+        (b"{'Authorization': 'Bearer x', 'a': 1}", b"{'Authorization': '***', 'a': 1}"),
         (b'{"url":"http://host:80","by":"ann@corp"} ssh://git@host https://npm:4873/@scope \xff made-', None),
     ],
 )
@@ -101,6 +110,56 @@ def test_and_in_each_librarys_own_way(printed):
     assert shown_by_job(printed.encode(), {"A_TOKEN": """a/b 'c"&*~é"""}) == b"***"
 
 
+@pytest.mark.parametrize("gap", ["\n", "\r\n", r"\n", "\nE       ", "\x1b[0m\n\x1b[1m\x1b[31mE   "])
+@pytest.mark.parametrize("width", [60, 64, 76])
+def test_and_in_base64_that_is_broken_into_lines(width, gap):
+    secret = "made-up-0123456789abcdef"
+    for before in range(30, 60):
+        encoded = base64.b64encode(f"{'x' * before}{secret}".encode()).decode()
+        printed = f"{encoded[:width]}{gap}{encoded[width:]}\n".encode()
+        for chunks in ([printed], [bytes([byte]) for byte in printed]):
+            (mask := Mask()).cover(Job(command="true"), {"A_TOKEN": secret})
+            shown = b"".join([*map(mask.feed, chunks), mask.end()])
+            assert b"***" in shown and len(shown) <= len(printed) - len(secret), printed
+
+
+@pytest.mark.parametrize(
+    ("file", "variables", "command"),
+    [
+        ("any", {"NPM_TOKEN_FILE": "{}/any"}, "true"),
+        ("any", {"GOOGLE_APPLICATION_CREDENTIALS": "{}/any"}, "true"),
+        ("any", {"LISTED": "{}/any"}, "true"),
+        ("any", {"SECRETS_DIR": "{}"}, "true"),
+        ("deploy.key", {"PLAIN": "{}/deploy.key"}, "true"),
+        ("token", {"PLAIN": "{}"}, "true"),
+        ("any", {}, "TOKEN_FILE={}/any make"),
+        ("token", {}, 'login "$(cat {}/token)"'),
+    ],
+)
+def test_a_secret_in_a_file_that_the_job_names_is_masked_anywhere(tmp_path, file, variables, command):
+    (tmp_path / file).write_text('\ufeffa-bare-one\r\n{"user": "builder", "password": "a-set-one"}\n')
+    variables = {name: value.format(tmp_path) for name, value in variables.items()}
+    shown = shown_by_job(b"builder a-bare-one a-set-one", variables, command.format(tmp_path), ("LISTED",))
+    assert shown == b"builder *** ***"
+
+
+@pytest.mark.parametrize("shell", ["bash", "dash"])
+@pytest.mark.parametrize("use", ['true "$(cat $PWD/token)"', 'export A_KEY="$(cat $PWD/file)"'])
+def test_so_is_one_in_a_file_that_only_its_trace_names(tmp_path, shell, use):
+    (tmp_path / "token").symlink_to("file")
+    command = f"{shell} -xc '{use}; echo the end'"
+    assert_hidden_wherever_the_chunks_end(tmp_path, command, "user: ann\nword: hidden\n")
+
+
+def test_other_files_are_not_taken_for_secrets(tmp_path):
+    (folder := tmp_path / "tools").mkdir()
+    for file in (folder / "notes", folder / "token.py", tmp_path / "outside"):
+        file.write_text("plain text")
+    (folder / "token").symlink_to(tmp_path / "outside")
+    os.mkfifo(folder / "key")
+    assert shown_by_job(b"plain text", {"TOOLS": str(folder), "NOTES": f"{folder}/notes"}) == b"plain text"
+
+
 def test_each_line_of_a_key_is_masked():
     variables = {"DEPLOY_KEY": "{\nfirst-line\r\nsecond-line\n}\n"}
     assert shown_by_job(b"{ first-line second-line }", variables) == b"{ *** *** }"
@@ -160,8 +219,12 @@ def test_so_is_one_with_lines_of_any_form(tmp_path, shell):
         ("printf 'all:\\n\\tNPM_TOKEN=$(shell cat file) true' | make -f -", "hidden"),
         ("cat file; echo", PEM),
         ("echo $(cat file)", PEM),
+        ("sed 's/^/E       /' file; echo", PEM),
+        ("sed 's/^/12:00:01 web_1 | /' file; echo", f"A_KEY={PEM}"),
+        ("sed 's/^/E       /' file | head -5", PEM),
+        ("cat file; echo", PEM.replace("\n", "\nProc-Type: 4,ENCRYPTED\n\n", 1)),
     ],
-    ids=["header", "make", "key", "key on one line"],
+    ids=["header", "make", "key", "key on one line", "pytest", "logger", "cut short", "with headers"],
 )
 def test_and_one_that_other_output_marks(tmp_path, command, secret):
     assert_hidden_wherever_the_chunks_end(tmp_path, f"{command}; echo the end", secret)
@@ -177,6 +240,7 @@ def test_and_one_after_more_than_can_be_remembered():
     [
         b"sorted(rows, key=lambda row: row.id)\n",
         b"+ GH_TOKEN= pytest\npytest failed\n",
+        b"ab12" * 16 + b"  a.tar\n" + b"cd34" * 16 + b"\nFAILED\n",
         b"+ USE_TOKEN=1\n+ make test\nFAILED\n",
         b"expected -----BEGIN PRIVATE KEY----- but got nothing\nFAILED\n",
     ],
@@ -202,12 +266,12 @@ def test_an_unfinished_line_shows_at_once():
 
 
 @pytest.mark.parametrize(
-    "word", [b"+", b"+ ", b"://a:", b"://", b"?a", b"m", b"@", b"a:", b"A_KEY='x' ", b"A_KEY=x\n"]
+    "word", [b"+", b"+ ", b"://a:", b"://", b"?a", b"m", b"@", b"\x1b[0m", b"a:", b"A_KEY='x' ", b"A_KEY=x\n"]
 )
 def test_an_endless_word_is_neither_held_back_nor_slow(word):
     mask, began = Mask(SECRETS), time.thread_time()
     # Each of a secret's assignments is masked, which costs far more than passing a byte on.
-    printed = word * (2**16 if word.startswith(b"A_KEY") else 2**18)
+    printed = word * (2**16 if word.startswith((b"A_KEY", b"\x1b")) else 2**18)
     assert len(mask.feed(printed)) > len(printed) // 2
     assert time.thread_time() - began < 2
 

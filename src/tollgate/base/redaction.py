@@ -7,7 +7,7 @@ _LOGIN = re.compile(r"(?<=://)(?:[^\s/:]*:\S*(?<!/)|[^\s/]*)@")
 # As curl quotes a proxy that has no scheme.
 _QUOTED_LOGIN = re.compile(r"(?<=')[^\s'/:@]+:[^\s'/]+@")
 SIGNED_LINK = re.compile(
-    r"(?i)([?&][\w.-]*(?:token|sig|signature|key|password|secret|credential)=)[^\s&'\"]+"
+    r"(?i)((?:[?&]|&amp;|\\u0026)[\w.-]*(?:token|sig|signature|key|password|secret|credential)=)[^\s&'\"]+"
 )
 
 

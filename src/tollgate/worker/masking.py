@@ -9,6 +9,8 @@ from tollgate.base.redaction import SIGNED_LINK
 from tollgate.runtime.logins import SHORTEST_TOKEN
 from tollgate.worker.printed_secrets import MASK, PrintedSecrets
 from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, secrets_among, secrets_set_by
+from tollgate.worker.sandbox.secret_files import TracedFiles, secrets_in_files
+from tollgate.worker.wrapped_secrets import WrappedSecrets
 
 LONGEST_URL_BYTES = 8192
 # Each costs a search of all output, and a job may trace ever new ones.
@@ -26,7 +28,7 @@ _LOGIN = re.compile(
 _SIGNED_LINK = re.compile(SIGNED_LINK.pattern.encode())
 # Such as `postgres`, the password of many a test database.
 _ORDINARY_WORD = re.compile(rb"[A-Za-z_]{,15}|.{,%d}" % (SHORTEST_SECRET - 1))
-_URL_PART = re.compile(rb"[:?&]")
+_URL_PART = re.compile(rb"[:?&\\]")
 
 
 class Mask:
@@ -35,6 +37,8 @@ class Mask:
     def __init__(self, secrets: Iterable[str] = ()) -> None:
         self._secrets: list[bytes] = []
         self._printed = PrintedSecrets(self._learn_traced)
+        self._files = TracedFiles()
+        self._wrapped = WrappedSecrets(self._without_secrets)
         self._held = b""
         self._learn(secret for secret in secrets if len(secret) >= SHORTEST_SECRET)
 
@@ -42,10 +46,11 @@ class Mask:
         """Masks the job's own secrets too."""
         self._printed.listed = job.secrets
         self._learn([*secrets_among(variables, job.secrets), *secrets_set_by(job.command, job.secrets)])
+        self._learn(secrets_in_files(job, variables))
 
     def feed(self, chunk: bytes) -> bytes:
         """Returns as much as is safe to show."""
-        data = self._held + self._printed.feed(chunk)
+        data = self._held + self._wrapped.feed(self._learn_files(self._printed.feed(chunk)))
         cut = self._start_of_last_secret(data)
         data, unfinished = self._without_secrets(data[:cut]), data[cut:]
         if len(data) - _start_of_last_word(data) >= LONGEST_URL_BYTES:
@@ -56,7 +61,8 @@ class Mask:
         return _without_logins(data[:cut])
 
     def end(self) -> bytes:
-        held, self._held = self._held + self._printed.end(), b""
+        last = self._learn_files(self._printed.end())
+        held, self._held = self._held + self._wrapped.feed(last) + self._wrapped.end(), b""
         return _without_logins(self._without_secrets(held))
 
     def name(self, test: str | None) -> str | None:
@@ -74,6 +80,10 @@ class Mask:
     def _learn_traced(self, name: str, value: str) -> None:
         if len(self._secrets) < MOST_SECRETS:
             self._learn(secrets_among({name: value}, self._printed.listed))
+
+    def _learn_files(self, output: bytes) -> bytes:
+        self._learn(self._files.secrets_after(output) if len(self._secrets) < MOST_SECRETS else ())
+        return output
 
     def _start_of_last_secret(self, data: bytes) -> int:
         """Where a secret may start at the end of `data`, or else the end. It is never inside a whole one."""

@@ -1,4 +1,4 @@
-"""Hides the secrets that a job's own output marks as such. The worker has not seen one that is in a file."""
+"""Hides the secrets that a job's own output marks as such. The worker may never have seen them."""
 
 import os
 import re
@@ -9,18 +9,27 @@ from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, is_secret
 
 MASK = b"***"
 MOST_HELD_BYTES, LONGEST_LABEL_BYTES = 2**16, 100
+# Between two lines of a key there may be headers, and whatever a tool puts before each line.
+LONGEST_GAP_BYTES = 400
+_COLOURS = rb"(?:\x1b\[[\d;]*+[mK]){0,8}+"
+# A colour code or a written line break ends with a letter, which is no part of the next word.
+_START_OF_WORD = rb"(?:\[[\d;]++m|\x1b(?:\[[mK]|\(B)|\\[nrt]|\b)"
 _LABEL = re.compile(
-    rb"\b(?:(?P<name>\w++)=|[Aa]uthorization: |(?P<key>BEGIN [A-Z ]{0,20}PRIVATE KEY(?: BLOCK)?-----))"
+    rb"%s(?:(?P<name>\w++)%s=" % (_START_OF_WORD, _COLOURS)
+    + rb"""|(?i:authorization)(?:%s: |["']: ?)""" % _COLOURS
+    + rb"|(?P<key>BEGIN [A-Z ]{0,20}PRIVATE KEY(?: BLOCK)?-----))"
 )
-_START_OF_LABEL = re.compile(rb"(?:BEGIN [A-Z -]*|\w+:?)\Z")
+_START_OF_LABEL = re.compile(rb"""(?:BEGIN [A-Z -]*|[\w\x1b\[(;\\"']+:?)\Z""")
 # A key in base64. All its lines but the last are long, and JSON or a shell may have joined them.
-_GAP, _DIGIT = rb"(?>(?:\s|\\[rn])+)", rb"[A-Za-z0-9+/]"
-_KEY = re.compile(
-    rb"(?>(?:%s%s{60,}+=*+)*)" % (_GAP, _DIGIT)
-    + rb"(?:(?<=%s{60})%s%s++=*+(?=[\r\n'\\]| -|\Z))?" % (_DIGIT, _GAP, _DIGIT)
-)
+# Pytest puts an `E` before each.
+_GAP, _DIGIT = rb"(?>(?:\nE |\s|\\[rn])+)", rb"[A-Za-z0-9+/]"
+_LAST_LINE = rb"(?<=%s{60})%s%s++=*+(?=[\r\n'\\]| -|\Z)" % (_DIGIT, _GAP, _DIGIT)
+_KEY = rb"(?>(?:%s%s{60,}+=*+)*)(?:%s)?" % (_GAP, _DIGIT, _LAST_LINE)
+# All from its BEGIN to its END, or to its last line if it was cut short.
+_ANY_GAP = rb"(?s:(?!-----END).){0,%d}?" % LONGEST_GAP_BYTES
+_PEM = re.compile(rb"(?>(?:%s%s{60,}+=*+)*)(?:%s(?=-----END)|%s)?" % (_ANY_GAP, _DIGIT, _ANY_GAP, _LAST_LINE))
 # Neither `env` nor the trace of /bin/sh shows where a value ends.
-_BARE = re.compile(rb"(?:\S[^\r\n]*+%s)?" % _KEY.pattern)
+_BARE = re.compile(rb"(?:\S[^\r\n]*+(?:(?<=PRIVATE KEY-----)%s|%s))?" % (_PEM.pattern, _KEY))
 _QUOTED = re.compile(rb"""(?:'((?>(?:[^'\n]|'\\'')*))'|"((?>(?:[^"\\\n]|\\.)*))")(?![^\s,;)\]])""")
 _QUOTED_BY_BASH = re.compile(rb"'((?>(?:[^']|'\\'')*))(?:'(?!\S)|\Z)")
 # After a value, this shows that none of it is still to come.
@@ -34,6 +43,12 @@ class _Value(NamedTuple):
     end: int
     # The variable, if `set -x` printed it.
     traced: str | None
+
+
+def _is_whole(value: _Value, data: bytes) -> bool:
+    if data.find(b"PRIVATE KEY", value.label, value.end) < 0:
+        return bool(_ANOTHER_LINE.match(data, value.end))
+    return data.startswith(b"-----END", value.end) or len(data) > value.end + 2 * LONGEST_GAP_BYTES
 
 
 class PrintedSecrets:
@@ -56,7 +71,7 @@ class PrintedSecrets:
             label = _START_OF_LABEL.search(data, max(cut, len(data) - LONGEST_LABEL_BYTES))
             cut = label.start() if label else len(data)
         for value in reversed(values):
-            if value.label >= earliest and (value.end > cut or not _ANOTHER_LINE.match(data, value.end)):
+            if value.label >= earliest and (value.end > cut or not _is_whole(value, data)):
                 cut = min(cut, value.label)
             else:
                 cut = max(cut, value.end)
@@ -81,7 +96,7 @@ class PrintedSecrets:
                 continue
             is_word = traced and data.endswith(b" ", 0, label.start())
             quoted = (is_word and _QUOTED_BY_BASH.match(data, end)) or _QUOTED.match(data, end)
-            value = quoted or (_KEY if label["key"] else _BARE).match(data, end)
+            value = quoted or (_PEM if label["key"] else _BARE).match(data, end)
             assert value, "both patterns match nothing too"
             yield _Value(line if traced else label.start(), *value.span(value.lastindex or 0), traced)
             end = value.end()

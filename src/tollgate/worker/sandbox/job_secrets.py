@@ -31,7 +31,11 @@ _ESCAPED_IN_JSON: tuple[dict[int, str], ...] = (
 
 
 def is_secret(name: str, listed: Collection[str]) -> bool:
-    return name in listed or bool(_SECRET_NAME.search(name) and not _ABOUT_A_SECRET.search(name))
+    return name in listed or (speaks_of_a_secret(name) and not _ABOUT_A_SECRET.search(name))
+
+
+def speaks_of_a_secret(name: str) -> bool:
+    return bool(_SECRET_NAME.search(name))
 
 
 def is_anothers(name: str, value: str, tenant: Tenant) -> bool:
@@ -50,10 +54,14 @@ def secrets_among(variables: Mapping[str, str], listed: Collection[str]) -> Iter
                     yield from _forms(line)
 
 
-def secrets_set_by(command: str, listed: Collection[str]) -> Iterator[str]:
+def assignments_in(command: str) -> list[tuple[str, str]]:
     """The values that a shell command spells out."""
-    for name, *value in _ASSIGNMENT.findall(command):
-        yield from secrets_among({name: "".join(value)}, listed)
+    return [(name, "".join(value)) for name, *value in _ASSIGNMENT.findall(command)]
+
+
+def secrets_set_by(command: str, listed: Collection[str]) -> Iterator[str]:
+    for name, value in assignments_in(command):
+        yield from secrets_among({name: value}, listed)
 
 
 def _forms(secret: str) -> Iterator[str]:
@@ -71,3 +79,4 @@ def _forms(secret: str) -> Iterator[str]:
         whole_groups = raw[skipped : len(raw) - (len(raw) - skipped) % 3]
         if len(whole_groups) >= SHORTEST_SECRET:
             yield base64.b64encode(whole_groups).decode()
+            yield base64.urlsafe_b64encode(whole_groups).decode()

@@ -1,0 +1,81 @@
+"""Reads the secrets in the files that a job's variables, command or trace name, for masking."""
+
+import contextlib
+import itertools
+import os
+import re
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from tollgate.base.config import Job
+from tollgate.worker.sandbox.job_secrets import assignments_in, secrets_among, speaks_of_a_secret
+from tollgate.worker.sandbox.named_files import files_named_in
+
+# Each of its lines costs a search of all output.
+LARGEST_FILE_BYTES = 2**14
+MOST_ENTRIES = 1000
+# Unlike `token.txt`, a `token.py` is no secret.
+_SUFFIXES_OF_SECRETS = ("", ".txt", ".pem", ".json", ".env", ".yaml", ".yml", ".toml", ".ini")
+_FOLDER_OF_SECRETS = re.compile(r"(?:SECRETS?|CREDENTIALS)(?:_(?:DIR|DIRECTORY|PATH))?$", re.IGNORECASE)
+_SETTING = re.compile(r"""\b(\w++)["']?[ \t]*[:=][ \t]*(?:"([^"\n]*)"|'([^'\n]*)'|([^\s{\[].*))""")
+_TRACED = re.compile(
+    rb"^\++ (?:cat (?:-- )?'?(?P<file>/[^'\r\n\0]+)|(?P<secret>(?:\w+ '?)?\w+='?\*\*\*))?", re.M
+)
+
+
+def secrets_in_files(job: Job, variables: Mapping[str, str]) -> Iterator[str]:
+    values = (*variables.items(), *assignments_in(job.command))
+    files = {file for name, value in values for file in _named_by(name, value, job)}
+    for file in files.union(filter(_has_a_secrets_name, files_named_in(job.command))):
+        yield from _secrets_in(file)
+
+
+class TracedFiles:
+    """For one stream. `set -x` shows `cat FILE` before any command that is given the file's text."""
+
+    def __init__(self) -> None:
+        self._last: Path | None = None
+
+    def secrets_after(self, output: bytes) -> Iterator[str]:
+        """In `output`, the values of secret variables are masked already."""
+        for line in _TRACED.finditer(output):
+            if line["secret"] and self._last:
+                yield from _secrets_in(self._last)
+            self._last = Path(os.fsdecode(line["file"])) if line["file"] else None
+            if self._last and _has_a_secrets_name(self._last):
+                yield from _secrets_in(self._last)
+
+
+def _secrets_in(file: Path) -> Iterator[str]:
+    text = _read(file)
+    yield from secrets_among({"SECRET": text}, ())
+    # A program may print one value of a file of settings.
+    for name, *value in _SETTING.findall(text):
+        yield from secrets_among({name: "".join(value)}, ())
+
+
+def _named_by(variable: str, value: str, job: Job) -> Iterator[Path]:
+    if not (path := Path(value)).is_absolute():
+        return
+    if variable in job.secrets or speaks_of_a_secret(variable) or _has_a_secrets_name(path):
+        yield path
+    holds_only_secrets = variable in job.secrets or _FOLDER_OF_SECRETS.search(variable)
+    with contextlib.suppress(OSError), os.scandir(path) as entries:
+        for file in map(Path, itertools.islice(entries, MOST_ENTRIES)):
+            is_wanted = holds_only_secrets or _has_a_secrets_name(file)
+            # A job may have left a link there, to a file that only the worker can read.
+            if is_wanted and Path(os.path.realpath(file)).is_relative_to(os.path.realpath(path)):
+                yield file
+
+
+def _has_a_secrets_name(file: Path) -> bool:
+    return speaks_of_a_secret(file.stem if file.suffix in _SUFFIXES_OF_SECRETS else file.suffix)
+
+
+def _read(file: Path) -> str:
+    """Empty for a program, and for all else that is no small file of text."""
+    with contextlib.suppress(OSError):
+        if file.is_file() and file.stat().st_size <= LARGEST_FILE_BYTES:
+            text = file.read_bytes().decode("utf-8-sig", "surrogateescape")
+            return "" if text.startswith("#!") or "\0" in text else text
+    return ""
