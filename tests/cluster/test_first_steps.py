@@ -25,7 +25,7 @@ def test_an_empty_repo_option_makes_no_gate(gate):
 
 def test_the_password_in_the_origins_url_can_be_changed(gate):
     gate.cli("up")
-    host = gate.cluster.manifest.origin.removeprefix("http://")
+    host = gate.cluster.manifest.origin.partition("@")[2]
     before = gate.pids()["coordinator-1"]
     gate.cli("up", "--repo", f"http://gate:new@{host}")
     assert gate.pids()["coordinator-1"] != before

@@ -64,7 +64,7 @@ async def test_a_job_user_must_reach_the_checkouts_and_not_the_token(mode, compl
         (folder / "worker").chmod(0o644)
         with pytest.raises(TollgateError, match=complaint):
             await run_workers(
-                [reserve_url()], folder, folder, "m", ["m-1"], isolation=Isolation(user="nobody")
+                [reserve_url()], folder, folder / "m", "m", ["m-1"], isolation=Isolation(user="nobody")
             )
 
 

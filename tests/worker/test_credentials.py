@@ -109,6 +109,29 @@ async def test_a_usual_file_of_logins_is_hidden_in_another_place(tmp_path, home,
     assert await output_of(tmp_path, "cat ~/keys/login") == ""
 
 
+CLOUD_LOGINS = [
+    ".aws/credentials",
+    ".config/gcloud/credentials.db",
+    ".azure/accessTokens.json",
+    ".kube/config",
+]
+
+
+async def test_cloud_logins_are_hidden_unless_the_operator_shows_them(tmp_path, home):  # noqa: F811
+    for name in CLOUD_LOGINS:
+        write(home / name, name)
+    command = f"cd; cat {' '.join(CLOUD_LOGINS)} 2>&-; true"
+    assert await output_of(tmp_path, command) == ""
+    shown = Isolation(show=(home / ".aws", home / ".kube/config"))
+    assert await output_of(tmp_path, command, isolation=shown) == ".aws/credentials.kube/config"
+
+
+async def test_so_are_those_that_a_link_or_a_variable_moves(tmp_path, home, monkeypatch):  # noqa: F811
+    write(home / ".aws/config", "").with_name("credentials").symlink_to(write(home / "keys/aws"))
+    monkeypatch.setenv("KUBECONFIG", f"{write(home / 'keys/one')}:{write(home / 'keys/two')}")
+    assert await output_of(tmp_path, "cat ~/keys/*") == ""
+
+
 async def test_a_key_that_is_named_after_the_worker_started_is_hidden(tmp_path, home):  # noqa: F811
     runner, output = shell_runner(tmp_path, "cat ~/keys/login; true"), bytearray()
     write(home / "keys/login")

@@ -53,7 +53,13 @@ async def test_a_job_finds_only_its_own_gates_checkout_and_objects(quarters, tmp
         assert set(found) == {f"of-{gate}"}
 
 
-async def test_the_homes_caches_last_for_each_repository_apart(quarters, tmp_path):
+@pytest.mark.parametrize("link", [None, "disk/cache", "scratch/cache"])
+async def test_the_homes_caches_last_for_each_repository_apart(quarters, tmp_path, link):
+    if link:
+        (tmp_path / "disk").mkdir()
+        (tmp_path / "scratch").symlink_to("disk")
+        (tmp_path / "home/.cache").rename(tmp_path / "disk/cache")
+        (tmp_path / "home/.cache").symlink_to(tmp_path / link)
     write(tmp_path / "home/.m2/repository/jar", "")
     command = (
         "for f in ~/.cache/seen ~/.m2/repository/seen; do echo ${TOLLGATE_GATE:-main} >>$f; cat $f; done"

@@ -249,7 +249,8 @@ def _describe(cluster: LocalCluster, as_json: bool) -> None:
     facts = {
         "api": ",".join(manifest.api),
         "dashboard": f"{manifest.api[0]}/#token={cluster.token('viewer')}",
-        "origin": shown_url(manifest.origin),
+        # The gate made that password, and nobody could clone without it.
+        "origin": manifest.origin if cluster.nodes("git") else shown_url(manifest.origin),
         "logs": str(cluster.folder / "logs"),
     }
     if (ci := cluster.config.ci) and not ci.account:

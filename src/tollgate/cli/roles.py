@@ -14,6 +14,7 @@ from tollgate.base.config import Config, Name, Security, Url, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.validation import explain
 from tollgate.cli.options import FOLDER, config_option
+from tollgate.runtime.folders import close_folder
 from tollgate.runtime.private_paths import declare_private, declare_role
 from tollgate.runtime.process import run_role
 from tollgate.runtime.tokens import Tokens
@@ -30,7 +31,7 @@ def _prepare(config_file: Path, section: str, name: str, folder: Path) -> Config
         raise TollgateError(
             f"{name} is not in cluster.{section}, which lists: {', '.join(members) or 'none'}"
         )
-    folder.mkdir(parents=True, exist_ok=True)
+    close_folder(folder)
     declare_role(folder, config_file, config)
     return config
 
@@ -160,10 +161,16 @@ def worker(
 @click.option("--listen", required=True, help="Such as http://127.0.0.1:7430.")
 @click.option("--config", "config_file", type=click.Path(path_type=Path), help="For its [security].")
 def git(repo: Path, listen: str, config_file: Path | None) -> None:
-    """Serve a bare repository over HTTP, as the origin of a trial."""
-    from tollgate.local.git_server import serve_origin
+    """Serve a bare repository over HTTP, as the origin of a trial.
+
+    If the configuration's repo.url has this port and a password, every client must give that password.
+    """
+    from tollgate.local.git_server import password_at, serve_origin
 
     _require_form(listen, Url, "--listen")
-    security = load_config(config_file).security if config_file else Security()
+    config = load_config(config_file) if config_file else None
+    security, password = (
+        (config.security, password_at(listen, config.repo.url)) if config else (Security(), None)
+    )
     declare_private([repo])
-    run_role("git", serve_origin(repo, listen, security))
+    run_role("git", serve_origin(repo, listen, security, password))

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import secrets
 import shlex
 import signal
 import time
@@ -27,6 +28,7 @@ from tollgate.local.layout import Wiring
 from tollgate.local.manifest import Manifest, Node, Role, Shape
 from tollgate.local.ports import reserve_ports
 from tollgate.local.readiness import BranchTaken
+from tollgate.runtime.folders import close_folder
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.tokens import Right, Tokens, create_tokens
 
@@ -65,7 +67,7 @@ class LocalCluster:
     ) -> Self:
         """Writes a cluster's files, and starts nothing. With `serve`, that bare repository is the origin."""
         folder = folder.resolve()
-        (folder / "logs").mkdir(parents=True, exist_ok=True)
+        close_folder(folder / "logs")
         nodes = layout.plan(folder, shape, wiring, _scheme(config), serve.resolve() if serve else None)
         if serve:
             config = replace(config, repo=replace(config.repo, url=f"{nodes[0].url}/{serve.name}"))
@@ -181,6 +183,7 @@ class LocalCluster:
         Any program may take a port while its node does not listen. That node then moves.
         """
         self._write_manifest(self.config)
+        self._close_folders()
         await processes.terminate(self._unrecorded())
         self._reload()
         for moves_left in reversed(range(MOST_MOVES + 1)):
@@ -193,6 +196,14 @@ class LocalCluster:
                     raise
                 report(f"another program took the port of {error.node.name}")
                 await self._move(error.node)
+
+    def _close_folders(self) -> None:
+        """Earlier releases left them open, also those of nodes that are gone. A machine closes its own."""
+        machines = {Path(node.dir).parent for node in self.nodes("worker") + self.manifest.draining}
+        served = (Path(node.dir) for node in self.nodes("git"))
+        for folder in {self.folder / "logs", *self.folder.glob("nodes/*"), *served} - machines:
+            if folder.is_dir():
+                close_folder(folder)
 
     def _reload(self) -> None:
         """Coordinators of several gates restart only those gates whose settings have changed."""
@@ -299,7 +310,7 @@ class LocalCluster:
             hosts = [hosted for hosted in self._hosts(nodes).values() if not self.process(hosted[0])]
             if not hosts:
                 return
-            (self.folder / "logs").mkdir(exist_ok=True)
+            close_folder(self.folder / "logs")
             launches = [self._launch(config, hosted) for hosted in hosts]
             spawning = asyncio.create_task(asyncio.to_thread(processes.spawn, launches, record))
             try:
@@ -413,6 +424,7 @@ class LocalCluster:
             "cell": (cluster, security, config.retention, ca, identity),
             "store": (cluster.stores, cluster.store_quota_mib, security, ca, identity),
             "worker": ca,
+            "git": config.repo.url,
         }
         settings = (VERSION, layout.command(self.folder, config, hosted), reads.get(hosted[0].role))
         return hashlib.sha256(msgspec.json.encode(settings)).hexdigest()[:16]
@@ -425,6 +437,10 @@ class LocalCluster:
             config.cluster, coordinators=urls("coordinator"), cells=urls("cell"), stores=urls("store")
         )
         config = replace(config, cluster=members)
+        if self.nodes("git") and not (origin := URL(config.repo.url)).password:
+            password = URL(self.manifest.origin).password or secrets.token_hex(24)
+            url = origin.with_user("git").with_password(password)
+            config = replace(config, repo=replace(config.repo, url=str(url)))
         create_tokens(Path(config.security.tokens_dir), with_ci=any(each.ci for each in config.every_gate))
         save_config(self.folder / CONFIG_FILE, config)
         self._write_manifest(config)

@@ -1,23 +1,26 @@
-"""A bare repository over git's smart HTTP, as the origin of trials and benchmarks. It has no accounts.
+"""A bare repository over git's smart HTTP, as the origin of trials and benchmarks.
 
-On loopback it takes a push from any process but an isolated job.
+It has no accounts, but may have one password. On loopback it takes no push from an isolated job.
 """
 
 import asyncio
+import base64
 import contextlib
+import hmac
 import os
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 import structlog
 from aiohttp import web
-from aiohttp.typedefs import Handler
+from aiohttp.typedefs import Handler, Middleware
 from yarl import URL
 
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment, lock_files, summarize
 from tollgate.local.socket_owner import is_outside_sandboxes
+from tollgate.runtime.git_auth import sign_in
 from tollgate.runtime.memory_file import open_memory_file
 from tollgate.runtime.net import is_loopback, serve
 
@@ -32,7 +35,13 @@ _SETTINGS = {"core.fsync": "committed,reference", "core.fsyncMethod": "batch"}
 _UNLISTED = {"receive.hideRefs": "refs/changes"}
 
 
-async def serve_origin(bare_repo: Path, url: str, security: Security) -> None:
+def password_at(url: str, origin: str) -> str | None:
+    """The password of a gate's `origin`, if that has the port of `url`. The host may have other names."""
+    login = sign_in(origin)
+    return login.password if login.password and URL(login.url).port == URL(url).port else None
+
+
+async def serve_origin(bare_repo: Path, url: str, security: Security, password: str | None = None) -> None:
     """Runs until cancelled. The repository answers at `url`, and at any path under it."""
     if not (bare_repo / "objects").is_dir():
         raise TollgateError(f"{bare_repo} is not a bare git repository")
@@ -41,10 +50,28 @@ async def serve_origin(bare_repo: Path, url: str, security: Security) -> None:
     await _clear_dead_locks(bare_repo)
     server = _Server(bare_repo.absolute())
     app = web.Application(middlewares=[_refuse_jobs] if is_loopback(URL(url).host or "") else [])
+    if password:
+        app.middlewares.insert(0, _requiring(password))
     app.router.add_get("/{prefix:(.*/)?}info/refs", server.advertise)
     app.router.add_post("/{prefix:(.*/)?}{service:git-(upload|receive)-pack}", server.exchange)
     async with serve(app, url, security):
         await asyncio.Event().wait()
+
+
+def _requiring(password: str) -> Middleware:
+    @web.middleware
+    async def require(request: web.Request, handler: Handler) -> web.StreamResponse:
+        shown = b""
+        with contextlib.suppress(ValueError):
+            shown = base64.b64decode(request.headers.get("Authorization", "").partition(" ")[2])
+        if not hmac.compare_digest(shown.partition(b":")[2], os.fsencode(password)):
+            raise web.HTTPUnauthorized(
+                headers={"WWW-Authenticate": 'Basic realm="Tollgate"'},
+                text="use the origin's address with its password, as `tollgate up` prints it",
+            )
+        return await handler(request)
+
+    return require
 
 
 @web.middleware

@@ -1,8 +1,26 @@
-"""Deletes a folder that holds a user's paths."""
+"""Closes and deletes the folders that hold a user's source."""
 
 import contextlib
+import os
+import pwd
+import stat
 import subprocess
 from pathlib import Path
+
+from tollgate.base.errors import TollgateError
+
+
+def close_folder(folder: Path, job_user: str | None = None) -> None:
+    """Makes it if it is missing, and keeps other accounts out. `job_user` may pass through, by its group."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    facts = folder.stat()
+    is_ours = os.geteuid() in (0, facts.st_uid) and not facts.st_mode & stat.S_ISVTX
+    if is_ours:
+        if job_user:
+            os.chown(folder, -1, pwd.getpwnam(job_user).pw_gid)
+        folder.chmod(0o710 if job_user else 0o700)
+    elif facts.st_mode & stat.S_IRWXO:
+        raise TollgateError(f"other accounts share {folder}, and could read the source: use a folder in it")
 
 
 def remove_folder(folder: Path) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from tollgate.base.errors import TollgateError
+from tollgate.runtime.folders import close_folder
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
@@ -41,6 +42,9 @@ async def run_workers(
     """Without the `door` of a switchboard, it runs one for its own nodes."""
     if CACHE in names:
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
+    if isolation.user:
+        _require_account(isolation.user)
+    close_folder(dir, isolation.user)
     if isolation.user:
         _check_job_user(isolation.user, Path(tokens_dir) / "worker", dir)
         _open_to_job_user(dir, names)
@@ -87,13 +91,17 @@ def _open_to_job_user(dir: Path, names: Sequence[str]) -> None:
     subprocess.run(["chmod", "-f", "go+rx", "--", *(dir / name for name in names)], check=False)
 
 
-def _check_job_user(user: str, token_file: Path, dir: Path) -> None:
+def _require_account(user: str) -> None:
     try:
-        account = pwd.getpwnam(user)
+        pwd.getpwnam(user)
     except KeyError:
         raise TollgateError(f"there is no account named {user} on this machine to run jobs as") from None
     if os.geteuid() != 0:
         raise TollgateError(f"only root can run jobs as {user}: start the worker as root")
+
+
+def _check_job_user(user: str, token_file: Path, dir: Path) -> None:
+    account = pwd.getpwnam(user)
 
     def may(test: str, path: Path) -> bool:
         groups = os.getgrouplist(user, account.pw_gid)
@@ -102,4 +110,4 @@ def _check_job_user(user: str, token_file: Path, dir: Path) -> None:
     if may("-r", token_file):
         raise TollgateError(f"{user} can read {token_file}, so jobs could too: chmod 600 it, as root's own")
     if not may("-x", dir):
-        raise TollgateError(f"{user} can't enter {dir}, where jobs run: chmod o+x it and its parents")
+        raise TollgateError(f"{user} can't enter {dir}, where jobs run: chmod o+x its parents")

@@ -1,4 +1,4 @@
-"""Finds what would let a job act as the worker's account: its keys, agents, and git's credentials."""
+"""Finds what would let a job act as the worker's account: its keys, agents, and logins for git and clouds."""
 
 import contextlib
 import os
@@ -34,10 +34,27 @@ _IN_HOME = (
         ".local/share/fish/fish_history",
     ),
 )
+# The logins of clouds, clusters and their registries.
+_CLOUDS_IN_HOME = (
+    *(".aws", ".azure", ".config/gcloud", ".gsutil", ".boto", ".s3cfg", ".oci", ".aliyun", ".bluemix"),
+    *(".kube", ".minikube/profiles", ".talos", ".docker/config.json", ".vault-token"),
+    *(".terraform.d/credentials.tfrc.json", ".pulumi/credentials.json"),
+)
+_CLOUDS_IN_CONFIG_HOME = (
+    *("gcloud", "doctl", "hcloud", "openstack", "rclone", "argocd", "helm/registry", "containers/auth.json"),
+)
+_CLUSTERS = (
+    *("/etc/kubernetes", "/etc/rancher/k3s/k3s.yaml", "/etc/rancher/rke2/rke2.yaml"),
+    *("/run/secrets/kubernetes.io", "/run/secrets/eks.amazonaws.com", "/run/secrets/azure"),
+)
 # These say where some of those are instead.
-_PLACING_VARIABLES = ("GH_CONFIG_DIR", "GLAB_CONFIG_DIR", "GNUPGHOME", "HISTFILE")
+_PLACING_VARIABLES = (
+    *("GH_CONFIG_DIR", "GLAB_CONFIG_DIR", "GNUPGHOME", "HISTFILE", "AWS_SHARED_CREDENTIALS_FILE"),
+    *("AWS_CONFIG_FILE", "AZURE_CONFIG_DIR", "CLOUDSDK_CONFIG", "KUBECONFIG"),
+)
 _IN_CONFIG_HOME = ("git", "gh", "glab-cli", "tea", SESSIONS_FOLDER)
 _LINKED = ("git/credentials", "gh/hosts.yml", "glab-cli/config.yml", "tea/config.yml")
+_LINKED_IN_HOME = (".aws/credentials", ".kube/config", ".config/gcloud/application_default_credentials.json")
 # These start programs outside the sandbox for whoever asks.
 _SERVICES = (
     *("/run/docker.sock", "/run/containerd", "/run/podman", "/run/systemd/private", "/run/dbus"),
@@ -79,8 +96,12 @@ class Credentials:
         named = self._named | self.git.files | self.git.named | self._ssh.named
         # The system's own settings for ssh are public, and jobs need them.
         named |= {file for file in self._ssh.files if not file.is_relative_to("/etc")}
-        placed = (Path(value) for name in _PLACING_VARIABLES if (value := os.getenv(name, ""))[:1] == "/")
+        places = (place for name in _PLACING_VARIABLES for place in _places_in(name))
+        placed = (Path(place) for place in places if place.startswith("/"))
         keys = (path for name in (".ssh", ".gnupg") for path in _linked_from(self._home / name))
+        linked = [self._config_home / name for name in _LINKED] + [
+            self._home / name for name in _LINKED_IN_HOME
+        ]
         paths = {
             *(
                 path
@@ -89,11 +110,11 @@ class Credentials:
             ),
             # Unlike Path's, this accepts any name.
             *(path for path in named if not os.path.isdir(path)),  # noqa: PTH112
-            *(home / name for home in account_homes() for name in _IN_HOME),
-            *(self._config_home / name for name in _IN_CONFIG_HOME),
+            *(home / name for home in account_homes() for name in (*_IN_HOME, *_CLOUDS_IN_HOME)),
+            *(self._config_home / name for name in (*_IN_CONFIG_HOME, *_CLOUDS_IN_CONFIG_HOME)),
             # Hiding a folder does not hide where its links lead, such as into a repository of settings.
-            *(link.resolve() for link in (self._config_home / name for name in _LINKED) if link.is_symlink()),
-            *map(Path, filter(None, [os.environ.get("CREDENTIALS_DIRECTORY"), *_SERVICES])),
+            *(link.resolve() for link in linked if os.path.islink(link)),  # noqa: PTH114
+            *map(Path, filter(None, [os.environ.get("CREDENTIALS_DIRECTORY"), *_SERVICES, *_CLUSTERS])),
             *_own_session_folders(),
             self._socket_folder,
         }
@@ -126,6 +147,11 @@ class Credentials:
             with contextlib.suppress(OSError):
                 stamps[file] = file.stat().st_mtime_ns if file.is_file() else 0
         return stamps
+
+
+def _places_in(variable: str) -> list[str]:
+    value = os.getenv(variable, "")
+    return value.split(os.pathsep) if variable == "KUBECONFIG" else [value]
 
 
 def _lies_in(path: Path, folders: Iterable[Path]) -> bool:

@@ -50,7 +50,7 @@ def require_separate_homes(user: str | None) -> None:
 
 
 def give_own_home(mounts: Mounts, user: str | None) -> list[Path]:
-    """Returns the caches."""
+    """Returns the caches, even those that it leaves alone: outside the home, a job can write them anyway."""
     home = home_of(user)
     homes = {home} if user else {each.resolve() for each in account_homes()}
     _prepare_home(user)
@@ -70,13 +70,13 @@ def give_own_home(mounts: Mounts, user: str | None) -> list[Path]:
     mounts.exempt(
         path for path in (*shared, Path(tempfile.gettempdir())) if Path(os.path.realpath(path)) not in homes
     )
-    return shared
+    return caches
 
 
 def swap_caches(mounts: Mounts, caches: list[Path], folder: Path, user: str | None) -> None:
     """The account's caches hold one repository's sources and outputs. Another's are kept in `folder`."""
     folder.parent.mkdir(mode=0o700, exist_ok=True)
-    for cache in {path.resolve() for path in caches if path.is_dir()} - {home_of(user)}:
+    for cache in {path.resolve() for path in caches if os.path.isdir(path)} - {home_of(user)}:  # noqa: PTH112
         (stand_in := folder / quote(str(cache), safe="")).mkdir(parents=True, exist_ok=True)
         if user:
             os.chown(stand_in, *pwd.getpwnam(user)[2:4])

@@ -1,0 +1,72 @@
+"""The machine's other accounts can read nothing of a gate's, and can't use the origin that it serves."""
+
+import os
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.harness import ENVIRONMENT, Gate
+from tollgate.base.errors import TollgateError
+from tollgate.runtime.folders import close_folder
+from tollgate.runtime.git_auth import shown_url
+
+STRANGER = 54321
+
+
+@pytest.fixture
+def open_gate(project):
+    """In a folder that anyone can enter."""
+    umask = os.umask(0o022)
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:
+        Path(name).chmod(0o755)
+        yield (gate := Gate(Path(name), project))
+        gate.down()
+    os.umask(umask)
+
+
+def readable(gate):
+    files = [str(path) for path in gate.folder.rglob("*") if path.is_file() and path.name != ".lock"]
+    probe = ["sh", "-c", 'for file; do ! test -r "$file" || echo "$file"; done', "sh", *files]
+    return subprocess.check_output(probe, user=STRANGER, group=STRANGER, extra_groups=[], cwd="/").split()
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another account")
+@pytest.mark.parametrize("security", ["", 'job_user = "nobody"'])
+def test_they_can_read_no_file_even_of_a_gate_that_was_open(open_gate, project, security):
+    gate = open_gate
+    project.git("remote", "set-url", "origin", gate.json("up", "--workers", 1)["origin"])
+    project.git("fetch", "origin")
+    assert not readable(gate)
+    gate.down()
+    (gate.folder / "nodes/machine-9").mkdir()
+    (gate.folder / "nodes/machine-9/left").touch()
+    for folder in (gate.folder / "logs", gate.folder / "origin.git", *gate.folder.glob("nodes/*")):
+        folder.chmod(0o755)
+    assert readable(gate)
+    config = gate.folder / "tollgate.toml"
+    config.write_text(config.read_text().replace("[security]", f"[security]\n{security}"))
+    gate.cli("up")
+    job = f"git show HEAD && test $(id -un) = {'nobody' if security else 'root'}"
+    gate.cli("approve", project.branch("probe", {"test.sh": job}, on="origin/main"), "--timeout", 120)
+    assert not readable(gate)
+
+
+def test_the_served_origin_needs_its_password_even_if_it_had_none(gate):
+    def answers(url):
+        variables = ENVIRONMENT | {"GIT_TERMINAL_PROMPT": "0"}
+        return not subprocess.run(["git", "ls-remote", url], env=variables, capture_output=True).returncode
+
+    bare = shown_url(origin := gate.json("up", "--workers", 1)["origin"])
+    assert [*map(answers, (origin, bare, bare.replace("://", "://git:wrong@")))] == [True, False, False]
+    for file in (gate.folder / "tollgate.toml", gate.folder / "cluster.json"):
+        file.write_text(file.read_text().replace(origin, bare))
+    assert [*map(answers, (gate.json("up")["origin"], bare))] == [True, False]
+
+
+def test_a_folder_that_all_accounts_share_is_refused_and_left_as_it_is(tmp_path):
+    tmp_path.chmod(0o1777)
+    with pytest.raises(TollgateError, match="use a folder in it"):
+        close_folder(tmp_path)
+    assert tmp_path.stat().st_mode & 0o7777 == 0o1777
