@@ -68,7 +68,7 @@ At first a webhook made the gate forget that comment until the next reading. Und
 | The same on GitHub | Its log of failed deliveries has each edit's text. |
 
 It needs no call to the forge. It costs a read of the store at each look, and a write when the comments have changed or a spell has passed. A bot that edits its comment during a failover now causes a question, which the figures above leave out.
-It misses a comment that the gate had never read, as after a restore, and one that is edited once more, with its webhook, between the spell and the next reading.
+At first it [missed](bugs/k-b14-unseen-edits.md) a comment that the gate had never read, as after a restore, and one that was edited once more, with its webhook, between the spell and the next reading. Both now cause a question.
 
 ## Decisions apart from I/O
 

@@ -72,3 +72,7 @@ An independent, model-run tester attacked the first version on a real Gitea. Eac
 | A `/merge` of a new head was refused for good after a slow reading | The head was older than the timeline. It is now read again. |
 
 The extra listings also took the tests of GitHub's rules past the stand-in's limit of calls in a minute, which the gate had never counted. Queries now go at an even pace.
+
+## A merge by hand
+
+The forge's word "merged" used to clear a pull request's commits. But [any writer can set that mark](bugs/192-marked-as-merged.md), and [a squash may be meant to keep the commits out](bugs/191-cancelled-then-squashed.md). Git must now bear the mark out, and no objection may stand.

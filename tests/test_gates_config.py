@@ -68,7 +68,21 @@ def test_the_jobs_keep_their_digest_on_the_way_to_their_gates_process(load, keys
 
 def test_the_forge_serves_the_repositories_on_its_host_and_no_others(load):
     assert load(TOOLS).for_gate("tools").gitea.repo == "team/tools"
-    assert load(TOOLS.replace("git.example", "other.example")).for_gate("tools").forge is None
+    elsewhere = TOOLS.replace("git.example", "other.example")
+    assert load(f"{elsewhere}no_forge = true").for_gate("tools").forge is None
+
+
+@pytest.mark.parametrize(
+    "url", ["https://alias/team/tools", "ssh://git@git.example:2222/team/tools", "/srv/a.git"]
+)
+def test_a_gate_does_not_lose_its_forge_in_silence(load, url):
+    gate = f'[[gates]]\nname = "tools"\nbranch = "main"\nurl = "{url}"\n'
+    with pytest.raises(TollgateError, match=r"gate tools: .* its forge is unknown"):
+        load(gate)
+    own = '[gates.gitea]\nurl = "https://alias"\nrepo = "team/tools"'
+    assert load(gate + own).for_gate("tools").gitea.url == "https://alias"
+    with pytest.raises(TollgateError, match="keep one of them"):
+        load(f"{gate}no_forge = true\n{own}")
 
 
 def test_a_gate_may_use_a_ci_beside_one_with_workers(load):

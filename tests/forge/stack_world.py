@@ -237,6 +237,9 @@ class World:
     async def covers(self, commit):
         return tuple(sorted(self.ancestors(commit) - self.on_main, reverse=True))
 
+    async def has_work_of(self, commit, merged_as):
+        return True
+
     def made_at(self, commit):
         return self.dates[commit]
 

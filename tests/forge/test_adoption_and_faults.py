@@ -193,3 +193,13 @@ def test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_
         checks = {"enable_status_check": True, "status_check_contexts": ["tollgate"]}
         team.call(team.owner, "POST", "/branch_protections", {"rule_name": "release"} | checks)
         assert "Not all required status checks" in backport.press_merge()
+
+
+def test_status_does_not_say_that_it_merges_while_the_forge_cannot_be_read(github_team):
+    team = github_team
+    team.start(connected=True)
+    until(lambda: not team.api.status()["stalled"])
+    with team.api_refusing():
+        until(lambda: team.api.status()["stalled"])
+        assert "STALLED: no pull request can land" in team.gate.cli("status").stdout
+    until(lambda: not team.api.status()["stalled"])

@@ -4,6 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from tests.forge.stack_world import World
 from tollgate.forge import blind_spells
 from tollgate.forge.blind_spells import Spell
 
@@ -289,6 +290,43 @@ def test_an_unseen_edit_counts_from_its_own_time_and_a_deletion_from_the_end_of_
     world.run(world.claims.note_webhook(heard.number, {1: 0, 2: 7}))
     assert read_comments(world, edited, {1: 5, 2: edited_at}) == edited_at
     assert edited_at < read_comments(world, deleted, {1: 5}) < ended_by
-    assert read_comments(world, same, {1: 5, 2: 6}) == read_comments(world, heard, {2: 7}) == 0
+    assert read_comments(world, same, {1: 5, 2: 6}) == 0
+    # Its comments may have changed in the outage too.
+    assert edited_at < read_comments(world, heard, {2: 7}) < ended_by
     # It has been read since, so the outage did not hide this one.
     assert read_comments(world, same, {}) == 0
+
+
+def test_an_edit_that_a_webhook_told_of_before_the_outage_is_no_unseen_change(world):
+    read_comments(world, pull := world.open(), {1: 5, 2: 6})
+    world.run(world.claims.note_webhook(pull.number, {1: 0, 2: 7}))
+    world.start()
+    assert read_comments(world, pull, {2: 7}) == 0
+
+
+def test_an_unseen_edit_counts_though_the_gate_had_never_read_that_comment(world):
+    (pull := world.open()).say("Thanks!")
+    with world.down():
+        edited_at = world.now
+        pull.pull = replace(pull.pull, events=(replace(pull.pull.events[-1], id="1", edited=True),))
+    assert read_comments(world, pull, {1: edited_at}) == edited_at
+
+
+@pytest.mark.xfail(strict=True, reason="only its date tells it from a commit that was made after the outage")
+def test_a_lost_head_is_doubted_though_it_is_dated_after_the_outage(world):
+    lost = lose_a_head(world)
+    world.dates[lost] = world.now
+    assert ASKED in world.open(lost).ask()
+
+
+@pytest.mark.xfail(strict=True, reason="a new gate reads only the open pull requests and the latest")
+def test_a_new_gate_knows_the_refused_head_of_a_pull_request_that_was_closed_long_ago(world, monkeypatch):
+    async def only_the_latest(since, most=None):
+        return await World.updated(world, world.now if most else since)
+
+    (bottom := world.open()).refuse()
+    bottom.close()
+    world.rows.clear()
+    monkeypatch.setattr(world, "updated", only_the_latest)
+    world.start()
+    assert world.open(bottom.head).ask()

@@ -233,6 +233,17 @@ def passed_in_a_pause(team, *names):
     return pulls
 
 
+@pytest.mark.xfail(strict=True, reason="the forge and the push share no transaction")
+def test_a_cancel_during_the_push_stops_it(github_team, tmp_path):
+    team = github_team
+    team.start(connected=True)
+    team.gate.hold()
+    (pull,) = passed_in_a_pause(team, "late")
+    with push_on_its_way(team, tmp_path / "arrived"):
+        pull.say("/cancel")
+    assert team.api.endings(pull.id) == ["withdrawn"]
+
+
 def test_a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled(github_team, tmp_path):
     team = github_team
     team.start(method="squash", connected=True)

@@ -11,7 +11,7 @@ from tests.cluster.harness import Gate, tollgate, until
 from tests.forge.gitea_team import GiteaTeam
 from tests.forge.team import seconds_pass
 from tollgate.base.config import Gitea, Security, parse_config
-from tollgate.forge.gitea import rights, timeline, wire
+from tollgate.forge.gitea import activity, rights, timeline, wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeError, Setup
 from tollgate.forge.registry import open_forge
@@ -394,6 +394,19 @@ async def test_an_outage_that_ends_just_after_its_404_deletes_no_pull_request(
         team.call(team.owner, "PATCH", "", {"has_pull_requests": False})
     async with client_session() as session:
         assert (await forge_of(team, tmp_path, session).pull(pull.number)).state == "open"
+
+
+async def test_one_404_does_not_hide_a_forks_pushes(gitea_team, api, monkeypatch):
+    team, confirm = gitea_team, GiteaApi.confirm
+    pull = team.open_from_fork("forked")
+    team.wait_until_logged(pull.commit, fork := pull.read()["head"]["repo"]["full_name"])
+
+    async def end_the_outage_first(*arguments):
+        team.share_fork()
+        await confirm(*arguments)
+
+    monkeypatch.setattr(GiteaApi, "confirm", end_the_outage_first)
+    assert await activity.pushes_by_ref(api, fork, 0)
 
 
 async def test_such_an_outage_hides_no_dependency(gitea_team, tmp_path, monkeypatch):

@@ -38,7 +38,7 @@ def test_a_status_never_shows_part_of_a_command():
 
 def failure_of(*shards):
     """Each shard is the tests that it named, with the last one first."""
-    views = [SimpleNamespace(shard=0, outcome="failed", tests=tests, excerpt="") for tests in shards]
+    views = [SimpleNamespace(shard=0, outcome="failed", tests=tests, excerpt="printed") for tests in shards]
     build = SimpleNamespace(id=7, test=shards[0][0], shards=views)
     change = SimpleNamespace(
         id=2, state="failed", reason="tests", commit="c", build=7, because_of=[1], passes_alone=True, note=""
@@ -51,6 +51,15 @@ def test_a_verdict_names_every_test_that_failed():
     status = failure_of(["tolerated", "broken"], ["elsewhere", "broken"])
     assert status.text.startswith("Failed: tolerated, broken, elsewhere, as ")
     assert "The failing tests:\n\n```text\ntolerated\nbroken\nelsewhere\n```" in status.detail
+
+
+def test_a_verdict_links_to_the_log_and_quotes_none_of_it():
+    detail = failure_of(["broken"]).detail
+    assert "printed" not in detail and "/#/builds/7?shard=0" in detail
+
+
+def test_a_tests_name_stays_text():
+    assert "````text\n``` @rob closes #1\n````" in failure_of(["``` @rob closes #1"]).detail
 
 
 def test_many_tests_are_counted_and_leave_room_for_the_cause():

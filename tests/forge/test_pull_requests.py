@@ -28,13 +28,13 @@ def test_an_approving_review_shows_progress_and_ends_as_merged(team):
     third.shows("Building: position 1, taking longer than usual")
 
 
-def test_a_failure_quotes_the_log_as_text(team):
+def test_a_failure_links_to_the_log(team):
     log = "FAILED test_tolls\n```\n@rob closes #1\n"
     broken = team.open("broken-one", {"broken": log})
     broken.review()
     team.gate.release()
     comment = broken.is_told("**Failed.**")
-    assert f"````text\ntesting\n{log}````" in comment
+    assert "@rob closes" not in comment
     assert f"/#/builds/{broken.changes()[0]['build']}?shard=0" in comment
     assert broken.shows("Failed")["status"] == "failure"
     assert broken.state() == "open"
@@ -48,8 +48,9 @@ def test_a_failure_shows_none_of_the_jobs_own_secrets(gitea_team, monkeypatch):
     team.start(job="secrets = ['LICENCE']\ntest_pattern = '^FAILED (?P<test>.*)'", connected=True)
     broken = team.open("leaky", {"broken": ""})
     broken.review()
-    assert "+ echo FAILED *** ***" in broken.is_told("**Failed.**")
+    assert "```text\n*** ***\n```" in broken.is_told("**Failed.**")
     (change,) = broken.changes()
+    assert "+ echo FAILED *** ***" in team.gate.cli("logs", change["id"]).stdout
     told = [broken.texts(), broken.status(), team.api.get("/v1/events"), change]
     told += [team.api.get(f"/v1/builds/{change['build']}"), team.gate.cli("logs", change["id"]).stdout]
     assert "made-up" not in str(told)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.forge.request_world import World
 from tollgate.base.errors import Conflict
-from tollgate.forge.interface import Ruling
+from tollgate.forge.interface import Hint, Ruling
 
 LINT = "the required check lint has not passed"
 
@@ -437,4 +437,65 @@ def test_the_last_look_finds_that_a_comment_went_while_the_gate_could_not_see(wo
     assert world.may_land(pull.changes[0])
     spoken.pull = replace(spoken.pull, comments={})
     world.now += 3600
+    assert not world.may_land(pull.changes[0])
+
+
+def merge_by_hand(world, pull):
+    async def adds_nothing(commit):
+        return True
+
+    world.adds_nothing = adds_nothing
+    pull.act("close", changes={"state": "merged", "merged_as": "e" * 40}, by="owner")
+
+
+BEFORE_A_MERGE = {
+    "": lambda pull: pull.say("/cancel", by="eve"),
+    "rob cancelled it": lambda pull: pull.say("/cancel"),
+    "owner requested changes": lambda pull: pull.refuse("owner"),
+    "was dismissed": lambda pull: pull.dismiss(pull.pull.events[1]),
+    "pushed after the approval": lambda pull: pull.push(),
+    "was closed": lambda pull: (pull.close(), pull.reopen()),
+}
+
+
+@pytest.mark.parametrize("why", BEFORE_A_MERGE)
+def test_a_squash_by_hand_overrides_no_objection(world, why):
+    pull = queued(world)
+    with world.busy():
+        BEFORE_A_MERGE[why](pull)
+        merge_by_hand(world, pull)
+        pull.say("/merge")
+    assert pull.states == ["withdrawn" if why else "queued"] and why in pull.changes[0].note
+
+
+def test_nor_one_on_a_twin(world):
+    twin = world.open((pull := queued(world)).head)
+    merge_by_hand(world, pull)
+    twin.say("/cancel")
+    assert pull.states == ["withdrawn"]
+
+
+def test_nor_one_that_an_outage_may_have_hidden(world):
+    pull, world.is_busy = queued(world), True
+    merge_by_hand(world, pull)
+    world.is_busy = False
+    world.miss_a_change_of(pull)
+    assert pull.states == ["withdrawn"]
+
+
+def test_a_late_webhook_of_a_review_that_still_shows_takes_back_no_later_request(world):
+    refusal = (pull := world.open()).refuse()
+    pull.review()
+    late = replace(refusal, id="review", at=world.now, earliest=refusal.at - 1)
+    world.lost_webhooks.append(Hint(cancels={pull.number: [late]}))
+    world.tick()
+    assert pull.states == ["queued"]
+
+
+@pytest.mark.xfail(strict=True, reason="with its webhook lost, nothing tells it from any other comment")
+def test_a_cancel_counts_though_it_is_gone_before_the_next_sync_and_its_webhook_is_lost(world):
+    pull = queued(world)
+    pull.amend(pull.record("comment", by="rob", text="/cancel"))
+    world.dates[pull.number] = world.now
+    world.tick()
     assert not world.may_land(pull.changes[0])

@@ -64,6 +64,19 @@ def test_a_squash_by_hand_clears_its_commits_and_is_named(world):
     assert top.at_landing().merges == ("merge-1",)
 
 
+@pytest.mark.parametrize("objection", [Proposal.refuse, lambda pull: pull.say("/cancel")])
+@pytest.mark.parametrize("is_answered", [False, True])
+def test_but_not_while_someone_objects_to_them(world, objection, is_answered):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    objection(bottom)
+    if is_answered:
+        bottom.approve()
+    bottom.say("/cancel", by="eve")
+    bottom.merge(squash=True)
+    assert ("never cleared" in top.ask()) != is_answered
+
+
 def test_a_refused_head_does_not_land_through_a_twin(world):
     refused = world.open()
     refused.refuse()

@@ -7,6 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 from yarl import URL
 
 from tests.pool.rig import until
@@ -56,7 +57,7 @@ async def site(tmp_path):
             async with session.post(URL(site.url + path, encoded=True), **options) as reply:
                 return reply.status, await reply.text()
 
-        site.post = post
+        site.post, site.gates = post, front.gates
         yield site
 
 
@@ -100,3 +101,10 @@ async def test_a_webhook_goes_to_its_repositorys_gates_and_fails_if_any_missed_i
 async def test_a_cis_report_is_answered_by_the_gate_that_knows_its_commit(site, statuses, answer):
     site.statuses.update(zip(CONFIG.gate_names, statuses, strict=True))
     assert (await site.post("/v1/checks", headers={"Authorization": "Bearer the-ci-token"}))[0] == answer
+
+
+async def test_a_stopped_gates_webhook_goes_to_no_other_repository(site):
+    tools = site.gates["tools"]
+    site.gates["tools"] = replace(tools, repo=replace(tools.repo, stopped=True))
+    status, _ = await site.post("/v1/webhooks/gitea", json={"repository": {"full_name": "team/tools"}})
+    assert (status, site.seen) == (503, {})

@@ -319,6 +319,12 @@ class OtherGate(Section, frozen=True, kw_only=True):
     queue: Queue | None = None
     gitea: Gitea | None = None
     github: GitHub | None = None
+    # Its repository is on no forge, so the `approver` token may queue any commit.
+    no_forge: bool = False
+
+    def __post_init__(self) -> None:
+        if self.no_forge and (self.gitea or self.github):
+            raise ValueError("it has a forge's table and `no_forge = true`: keep one of them")
 
 
 class Oidc(Section, frozen=True, kw_only=True):
@@ -446,13 +452,20 @@ class Config(Section, frozen=True, kw_only=True):
         return repository_of(gate.url or self.repo.url)
 
     def _forge_of(self, gate: OtherGate) -> ForgeSettings | None:
-        """The default gate's serves every repository on its host."""
+        """The default gate's serves every repository on its host. Another spelling may be the same host."""
+        if gate.no_forge:
+            return None
         own, usual = (
             each.rsplit("/", 2) for each in (self._repository_of(gate), repository_of(self.repo.url))
         )
         if own == usual or not self.forge:
             return self.forge
-        return replace(self.forge, repo="/".join(own[1:])) if own[0] == usual[0] else None
+        if own[0] != usual[0]:
+            raise ValueError(
+                f"its url is not at {usual[0]}, as that of [repo] is, so its forge is unknown: write both"
+                " alike, or give the gate [gates.gitea], [gates.github] or `no_forge = true`"
+            )
+        return replace(self.forge, repo="/".join(own[1:]))
 
     def _tenant(self, repository: str) -> Tenant:
         usual = repository_of(self.repo.url)

@@ -23,6 +23,7 @@ MOST_KEPT = 500
 # A commit that is dated so long after it was seen has a date that says nothing.
 SKEW_SECONDS = 60
 ASK_AGAIN = "it changed while the gate could not see it, and a /cancel may have been deleted: comment /merge"
+MERGED_UNSEEN = "it was merged by hand, and a /cancel may have been deleted while the gate could not see it"
 
 
 class Spell(Struct, frozen=True):
@@ -49,9 +50,12 @@ class _Questions(Struct, frozen=True, omit_defaults=True):
     comments: Mapping[int, float] = {}
     comments_at: float = 0
 
-    def after_reading(self, comments: Mapping[int, float], blind_until: float, now: float) -> "_Questions":
+    def after_reading(self, pull: Pull, blind_until: float, now: float) -> "_Questions":
         """A comment that was edited or deleted in a blind spell may have been a `/cancel` meanwhile."""
-        older = self.comments if self.comments_at <= blind_until else {}
+        comments, edited = pull.comments, {each.id for each in pull.events if each.edited}
+        # The gate may never have read one, as after a restore.
+        unread = {id: 0.0 for id in comments if str(id) in edited and comments[id] <= blind_until}
+        older = {**unread, **self.comments} if self.comments_at <= blind_until else {}
         if not older and comments == self.comments:
             return self
         edits = (comments.get(id, math.inf) for id, at in older.items() if comments.get(id) != at)
@@ -111,18 +115,18 @@ class BlindSpells:
                 "asked", {str(number): replace(rows[number], changed_at=at) for number, at in later.items()}
             )
 
-    async def note_webhook(self, number: int, comments: Mapping[int, float]) -> None:
+    async def note_webhook(self, number: int, comments: Mapping[int, float], blind_until: float) -> None:
         def heard(row: _Questions) -> _Questions:
-            kept = {id: at for id, before in row.comments.items() if (at := comments.get(id, before))}
+            # Until they have been compared, this edit may hide another from the blind spell.
+            edits = comments if row.comments_at > blind_until else {}
+            kept = {id: at for id, before in row.comments.items() if (at := edits.get(id, before))}
             return replace(row, heard_at=self._clock.latest(time.time()), comments=kept)
 
         await self._update(number, heard)
 
     async def note_comments(self, pull: Pull, blind_until: float) -> None:
         now = self._clock.earliest(time.time())
-        await self._update(
-            pull.number, lambda row: row.after_reading(pull.comments, min(blind_until, now), now)
-        )
+        await self._update(pull.number, lambda row: row.after_reading(pull, min(blind_until, now), now))
 
     async def unheard(self, dates: Mapping[int, float]) -> dict[int, float]:
         return {

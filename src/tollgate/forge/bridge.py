@@ -130,10 +130,18 @@ class Bridge:
             + [READING_FORGE] * (time.monotonic() < self._starting_until)
         )
 
+    @property
+    def stall(self) -> str | None:
+        """It is no pause, since what an admin has queued still lands."""
+        why = self._troubles.of("sync") or (self._forge.standing.unjudged if self._is_started else "")
+        return f"no pull request can land: {why}" if why else None
+
     async def handle(self, request: web.Request) -> web.Response:
         if request.match_info["forge"] != self._forge.name:
             raise NotFound(f"this gate takes webhooks from {self._forge.name} only")
         hint = self._forge.notified(request.headers, body := await request.read())
+        if hint is None:
+            return json_response({}, 202)
         if self.checks:
             self.checks.notified(body)
         await self._webhooks.note(hint)

@@ -177,7 +177,7 @@ class Claims:
     async def note_webhook(self, number: int, comments: Mapping[int, float] = {}) -> None:
         """It vouches for all that came before it, in case the leader goes before its next listing."""
         if number and not self._is_blind():
-            await self.spells.note_webhook(number, comments)
+            await self.spells.note_webhook(number, comments, self._blind_until)
 
     async def note_comments(self, pull: Pull) -> None:
         """No listing shows that one was edited or deleted, so each reading that may clear a change must."""

@@ -7,13 +7,13 @@ from dataclasses import dataclass
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tollgate.forge.blind_spells import ASK_AGAIN
+from tollgate.forge.blind_spells import ASK_AGAIN, MERGED_UNSEEN
 from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Ruling
 from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms
-from tollgate.forge.timeline import is_cancel
+from tollgate.forge.timeline import is_cancel, without_its_merge
 
 
 class Finding(Struct, frozen=True):
@@ -67,7 +67,7 @@ class Eligibility:
         read = [pull, *(each.pull for each in await self._forge.judge(others) if each.pull.head)]
         objections = [event for each in read for event in await self._objections(each, pull)]
         twins = [each for each in read if each.head == pull.head]
-        for twin in filter(self._terms.is_in_play, twins):
+        for twin in (*filter(self._terms.is_in_play, twins), *filter(self._terms.is_merged_here, twins)):
             await self._requests.note_objections(
                 twin.number, [each for each in objections if each.twin != twin.number]
             )
@@ -102,10 +102,10 @@ class Eligibility:
             # If it was merged by hand, that ends the change.
             await self._commits.confirm_main()
         # Squashed or rebased by hand, its work is on main and its commit is not. Those built on it need that.
-        if (pull.state, pull.target) == ("merged", terms.branch) and await self._commits.adds_nothing(
-            change.commit
-        ):
-            return Finding(is_by_hand=True)
+        if terms.is_merged_here(pull) and await self._commits.adds_nothing(change.commit):
+            departure = await self._objection_despite_merge(change, pull)
+            if not departure:
+                return Finding(is_by_hand=True)
         for twin in await self.judge(self._twins(pull.number, change.commit)):
             if self._is_asked_for(twin) and not terms.departure(twin.pull, change):
                 if not twin.ruling.refusal:
@@ -114,6 +114,16 @@ class Eligibility:
             elif (reset := twin.pull.last_reset) and reset.at >= int(terms.asked_at(change)):
                 departure = reset.why
         return Finding(departure)
+
+    async def _objection_despite_merge(self, change: Approved, pull: Pull) -> str:
+        """Landing it would still put its commits into main's history, which a squash has kept them out of."""
+        terms, still_open = self._terms, without_its_merge(pull)
+        mergers = (await self._forge.ruling(pull, terms.timeline(pull).speakers)).mergers
+        judged = Judged(still_open, Ruling(mergers=mergers))
+        if why := terms.departure(still_open, change) or terms.objection(judged, change):
+            return why
+        # Nobody can ask again for one that is merged.
+        return MERGED_UNSEEN if await self._unanswered_change(judged, terms.asked_at(change)) else ""
 
     async def _finding(self, change: Approved, judged: Judged, refusal: str) -> Finding:
         if not refusal and (at := await self._unanswered_change(judged, self._terms.asked_at(change))):

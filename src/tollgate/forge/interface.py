@@ -58,6 +58,8 @@ class Event(Struct, frozen=True, kw_only=True):
     ]
     # By the forge's clock.
     at: float
+    # If set, the time is not known, and `at` is only the latest that it can be.
+    earliest: float = 0
     by: str = ""
     # A comment's body, a label's name, or the new target.
     text: str = ""
@@ -167,7 +169,7 @@ class Hint(NamedTuple):
     news: Sequence[int] = ()
     # Those that were opened or pushed to.
     moved: Sequence[int] = ()
-    # By pull request, a `/cancel` that may be edited away or deleted before the gate looks.
+    # By pull request, an objection that may be edited away or deleted before the gate looks.
     cancels: Mapping[int, Sequence[Event]] = {}
     # By pull request, a commit that has been its head, of which the forge may show no trace.
     heads: Mapping[int, str] = {}
@@ -221,6 +223,8 @@ class Setup(Struct, frozen=True):
     problems: list[str]
     # The branches that have a gate, this one's included.
     gated: frozenset[str]
+    # As in `Ruling`.
+    unjudged: str = ""
 
 
 class Forge(Protocol):
@@ -253,8 +257,8 @@ class Forge(Protocol):
     async def recount_gates(self) -> None:
         """Makes `standing.gated` at least as recent as the last reading of a pull request."""
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
-        """Raises unless the webhook is signed."""
+    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint | None:
+        """Raises unless the webhook is signed. One that is about another repository tells nothing."""
 
     async def missed(self, since: float) -> list[Hint]:
         """What lost webhooks would have told, as far as the forge keeps it. Some may be older."""
@@ -320,6 +324,9 @@ class Commits(Protocol):
         """Those of its own diff, and those that merging it would change."""
 
     async def adds_nothing(self, commit: str, /) -> bool: ...
+
+    async def has_work_of(self, commit: str, merged_as: str, /) -> bool:
+        """Whether `merged_as` has all the commit's edits, and main has not undone them since."""
 
     async def first_landed_with(self, commit: str, /) -> list[int]:
         """The changes that the first landing on main to hold it names, as it is or squashed."""

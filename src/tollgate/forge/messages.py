@@ -13,7 +13,6 @@ from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event, Pull
 
 MOST_STATUS_CHARACTERS = 240
-MOST_LOG_LINES = 40
 MOST_TESTS = 19
 MOST_BLOCK_CHARACTERS = 6000
 PLEASE_ASK = "**Please ask again.**"
@@ -203,8 +202,8 @@ class Messages:
         tests = _failed_tests(story)
         listed = _block("\n".join(_first(tests, MOST_TESTS)))
         test = [f"The failing test{'s' * (len(tests) > 1)}:\n\n{listed}"] if tests else []
-        log = _block("\n".join(shard.excerpt.splitlines()[-MOST_LOG_LINES:]))
-        return [*test, f"From [the log of build {build.id}]({page}?shard={shard.shard}):", log]
+        # No mask knows every secret, and a forge shows and mails a comment to many who can't read the log.
+        return [*test, f"See [the log of build {build.id}]({page}?shard={shard.shard})."]
 
     def _link(self, change: ChangeView) -> str:
         return f"{self._dashboard}/#/changes/{change.id}"

@@ -23,7 +23,7 @@ def settings_of(config: Config) -> ForgeSettings:
 def open_forge(
     config: Config, tokens: Tokens, session: aiohttp.ClientSession, commits: Commits | None = None
 ) -> Forge:
-    """Only a ruling needs `commits`."""
+    """Only a ruling or a history needs `commits`."""
     if config.github:
         return GitHubForge(config, config.github, tokens, GitHubApi(config.github, config.security, session))
     assert config.gitea

@@ -16,7 +16,7 @@ from tollgate.forge.interface import Event, Forge, Judged, Pull, Reset
 from tollgate.forge.memory import Memory
 from tollgate.forge.messages import voided_by
 from tollgate.forge.terms import Terms
-from tollgate.forge.timeline import IN_REVIEW, Signal, is_cancel, is_command, may_ask
+from tollgate.forge.timeline import IN_REVIEW, Signal, is_cancel, is_command, may_ask, objects
 
 
 class _Row(Struct, frozen=True, omit_defaults=True):
@@ -29,7 +29,7 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     arrival: tuple[str, float] = ("", 0)
     # The last ending that the requests were compared with.
     ending: int = 0
-    # By writer, the last `/cancel` that a webhook told of, or the last objection on a twin.
+    # By writer, the last objection that a webhook told of, or that was made on a twin.
     objections: dict[str, Event] = {}
     # The last change that it ceased to propose, and the note that the change gets if it ends for that.
     departure: tuple[int, str] = (0, "")
@@ -66,8 +66,9 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     def after_objections(self, objections: Sequence[Event]) -> "_Row":
         last = dict(self.objections)
         for each in objections:
-            if each.by not in last or _is_later(each, last[each.by]):
-                last[each.by] = replace(each, text="/cancel" if is_cancel(each) else "")
+            key = f"{each.by} in a review" if each.earliest else each.by
+            if key not in last or _replaces(each, last[key]):
+                last[key] = replace(each, text="/cancel" if is_cancel(each) else "")
         return replace(self, objections=last)
 
 
@@ -109,7 +110,7 @@ class RequestLog:
         events = [*pull.events]
         shown = {(each.id.replace(IN_REVIEW, ""), each.by) for each in events if is_cancel(each)}
         for noted in (await self._read(pull.number)).objections.values():
-            if (noted.id, noted.by) not in shown:
+            if (noted.id, noted.by) not in shown and not any(_may_be(each, noted) for each in pull.events):
                 events.insert(sum(not _is_later(each, noted) for each in events), noted)
         return replace(pull, events=tuple(events))
 
@@ -153,6 +154,16 @@ class RequestLog:
     async def _update(self, number: int, change: Callable[[_Row], _Row]) -> _Row:
         async with self._lock:
             return await self._memory.update("pull", str(number), _Row, change)
+
+
+def _may_be(shown: Event, noted: Event) -> bool:
+    """For an objection whose webhook gave no time. The timeline knows better, for as long as it shows it."""
+    return objects(shown) and shown.by == noted.by and not noted.twin and 0 < noted.earliest <= shown.at
+
+
+def _replaces(new: Event, old: Event) -> bool:
+    """Webhooks may come in any order."""
+    return new.earliest > old.earliest if new.earliest != old.earliest else _is_later(new, old)
 
 
 def _is_later(one: Event, other: Event) -> bool:

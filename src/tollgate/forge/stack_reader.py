@@ -11,6 +11,7 @@ from tollgate.forge.claims import AT_ONCE, Claims, covers_if_known
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, GateService, History, Pull
 from tollgate.forge.stacks import Beneath, Other, Snapshot
+from tollgate.forge.timeline import is_cancel, may_ask
 
 MOST_KEPT = 5000
 
@@ -64,6 +65,9 @@ class StackReader:
             is_landed = bool(latest and latest.state == "merged")
         kinds = ("rejection", "approval") if theirs.state == "merged" and not is_here else ("rejection",)
         people = {each.by for each in theirs.events if each.kind in kinds}
+        is_by_hand = is_here and theirs.state == "merged" and is_landed is None
+        if is_by_hand and any(map(is_cancel, theirs.events)):
+            people |= {each.by for each in theirs.events if is_cancel(each) or may_ask(each)}
         if theirs.number > seen.pull.number and theirs.author != seen.pull.author:
             people.add(theirs.author)
         is_partner = is_queued or seen.pull.number in self._awaited_by(theirs.number)
@@ -75,6 +79,7 @@ class StackReader:
             writers={each for each in people if await self._forge.may_write(each)},
             covers={each: await covers_if_known(self._commits, each) or () for each in walked},
             is_landed_by_gate=is_landed,
+            is_work_on_main=is_by_hand and await self._commits.has_work_of(theirs.head, theirs.merged_as),
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
         )

@@ -1,7 +1,8 @@
 """Decides, with no I/O, whether a pull request would land commits of another that were not cleared.
 
-A commit is cleared by a queued change that brings it in, or by the merge of the pull request that holds it.
-Until then it belongs to each pull request that has had it as its head, whatever became of that one.
+A commit is cleared by a queued change that brings it in, or by the merge of the pull request that holds it,
+if nobody objects to that one. Until then it belongs to each pull request that has had it as its head,
+whatever became of that one.
 """
 
 from collections.abc import Mapping, Sequence, Set
@@ -10,6 +11,7 @@ from msgspec import Struct
 
 from tollgate.forge.claims import Claim
 from tollgate.forge.interface import Event, Pull, Ruling, Setup
+from tollgate.forge.timeline import is_cancel, is_command
 
 _REBASE = "rebase it to drop that commit, or with --force-rebase to take it over"
 
@@ -39,6 +41,8 @@ class Other(Struct, frozen=True):
     covers: Mapping[str, Sequence[str]]
     # Only where the forge's state does not tell: whether the gate has landed its head.
     is_landed_by_gate: bool | None
+    # Only if it was merged here by hand, which any writer can claim: whether git bears that out.
+    is_work_on_main: bool
     # Only if it was asked for and can't be queued first: it waits for this one, or this one is queued.
     ruling: Ruling | None
     # It was closed while the two had the same head.
@@ -170,15 +174,26 @@ class _Relation:
         theirs = self.theirs
         if self._other.is_landed_by_gate is not None:
             return self._other.is_landed_by_gate
-        if theirs.state != "merged" or theirs.target == self._seen.branch:
-            return theirs.state == "merged"
+        if theirs.state != "merged" or not all(map(self._is_answered, self._refusals)):
+            return False
+        if theirs.target == self._seen.branch:
+            return self._other.is_work_on_main and not self._is_cancelled()
         # Another branch may have no rules, so being moved there and merged is no way round this one's.
         is_approved = any(
             (each.kind, each.commit, each.dismissed) == ("approval", theirs.head, False)
             for each in theirs.events
             if each.by in self._other.writers
         )
-        return all(map(self._is_answered, self._refusals)) and (is_approved or not self._has_left)
+        return is_approved or not self._has_left
+
+    def _is_cancelled(self) -> bool:
+        """A squash may have been made to keep its commits out of main's history."""
+        for each in reversed(self.theirs.events):
+            if is_cancel(each) and each.by in {self.theirs.author, *self._other.writers}:
+                return True
+            if (each.kind == "approval" or is_command(each)) and each.by in self._other.writers:
+                break
+        return False
 
     def _refuses(self, refusal: Event, commit: str) -> bool:
         """Until it is answered, it goes on to each later head, which may be a copy of the refused commit."""

@@ -39,6 +39,9 @@ class Terms:
     def is_in_play(self, pull: Pull) -> bool:
         return pull.state == "open" and pull.target == self.branch
 
+    def is_merged_here(self, pull: Pull) -> bool:
+        return pull.state == "merged" and pull.target == self.branch
+
     def departure(self, pull: Pull, change: Approved) -> str:
         """Why the pull request no longer proposes the change's commit for the branch."""
         if pull.state == "merged":

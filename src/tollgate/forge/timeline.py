@@ -84,6 +84,16 @@ def hidden_after(earlier: Sequence[Event]) -> Event:
     return Event(id="", kind="hidden", at=earlier[-1].at if earlier else 0)
 
 
+def without_its_merge(pull: Pull) -> Pull:
+    """As if it were still open. A request that came after the merge was refused."""
+    closes = [index for index, each in enumerate(pull.events) if each.kind == "close"]
+    # GitHub records a merge, and a close within the next second.
+    merge = [index for index in closes if pull.events[index].at >= pull.events[closes[-1]].at - 1]
+    first = min(merge, default=len(pull.events))
+    later = (each for each in pull.events[first:] if each.kind != "close" and not may_ask(each))
+    return replace(pull, state="open", events=(*pull.events[:first], *later))
+
+
 class Timeline:
     def __init__(self, pull: Pull, settings: ForgeSettings) -> None:
         self._pull, self._settings = pull, settings
@@ -92,7 +102,7 @@ class Timeline:
     def speakers(self) -> set[str]:
         """Those whose right to merge matters."""
         events = self._pull.events
-        return {each.by for each in events if each.kind == "approval" or self._asks(each) or _objects(each)}
+        return {each.by for each in events if each.kind == "approval" or self._asks(each) or objects(each)}
 
     def signals(self, mergers: Set[str]) -> list[Signal]:
         return [signal for signal in self._requests(mergers) if self._asks(signal.event)]
@@ -134,7 +144,7 @@ class Timeline:
         found = (
             Reset(each.at, self._reset(each, mergers))
             for each in reversed(self._pull.events)
-            if _objects(each)
+            if objects(each)
         )
         return next((each for each in found if each.why), None)
 
@@ -197,7 +207,7 @@ class Timeline:
 
     def _reset(self, event: Event, mergers: Set[str]) -> str:
         """Why the event voids every signal before it, if it does."""
-        if _objects(event) and event.by and (event.by in mergers or event.by == self._pull.author):
+        if objects(event) and event.by and (event.by in mergers or event.by == self._pull.author):
             where = f" on #{event.twin}, which has the same head" if event.twin else ""
             return f"{event.by} {'cancelled it' if event.kind == 'comment' else 'requested changes'}{where}"
         if event.kind == "unlabel" and is_the_label(self._settings, event.text):
@@ -245,6 +255,6 @@ def _since_the_push(events: Sequence[Event]) -> Iterator[Event]:
     return itertools.takewhile(lambda each: each.kind != "push", reversed(events))
 
 
-def _objects(event: Event) -> bool:
+def objects(event: Event) -> bool:
     """A request for changes that is dismissed no longer blocks, but what it took back stays so."""
     return event.kind == "rejection" or is_cancel(event)

@@ -135,18 +135,18 @@ class Front:
     async def _webhook(self, request: web.Request) -> web.Response:
         """It goes to all its repository's gates. Each checks the signature, and heeds only its branch."""
         body, forge = await request.read(), request.match_info["forge"]
-        repos = {
-            name: each.forge.repo for name, each in self.gates.items() if each.forge and not each.repo.stopped
-        }
+        repos = {name: each.forge.repo for name, each in self.gates.items() if each.forge}
         with contextlib.suppress(msgspec.DecodeError):
             repo = msgspec.json.decode(body, type=_Delivery).repository.full_name.casefold()
             # After a renaming, no gate knows the new name.
             repos = {name: each for name, each in repos.items() if each.casefold() == repo} or repos
         if not repos:
             raise NotFound(f"no gate here takes webhooks from {forge}")
+        if not (running := [name for name in repos if not self.gates[name].repo.stopped]):
+            raise Unavailable("the gate of that repository is stopped")
         path = request.rel_url.raw_path_qs
         replies = await asyncio.gather(
-            *(self._ask(gate, request, path, WEBHOOK_SECONDS, body) for gate in repos)
+            *(self._ask(gate, request, path, WEBHOOK_SECONDS, body) for gate in running)
         )
         # A delivery that any gate missed must count as failed, since gates look those up.
         return max(replies, key=lambda reply: reply.status).to(request)

@@ -40,6 +40,7 @@ class Condition:
     _lost_merges: LostMerges
     _standbys: Standbys
     _forge_notices: Callable[[], Iterable[str | None]]
+    _forge_stall: Callable[[], str | None]
     host_check: HostCheck
     # Completes a sentence about the leader. It leaves /healthz alone, since the leader serves all else.
     handicap: str | None = field(default=None, init=False)
@@ -106,7 +107,8 @@ class Condition:
     def stall(self) -> str | None:
         engine = self._engine
         slow_store = None if engine.view.pauses.current else engine.write_times.stall(engine.state)
-        return slow_store or engine.view.stall(engine.now(), engine.trouble or self._assembler.trouble)
+        trouble = engine.trouble or self._assembler.trouble
+        return slow_store or engine.view.stall(engine.now(), trouble) or self._forge_stall()
 
     def notices(self) -> list[str]:
         push_trouble = None if self._engine.view.pauses.find("origin") else self._mirror.push_trouble

@@ -123,6 +123,7 @@ class Leader:
             self._takeover.lost_merges,
             self._standbys,
             lambda: self.bridge.notices if self.bridge else (),
+            lambda: self.bridge.stall if self.bridge else None,
             origin.host,
         )
         self._forecast = Forecast(engine.view)

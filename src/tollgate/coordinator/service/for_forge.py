@@ -80,6 +80,16 @@ class CommitsForForge:
         main = self._assembler.require_main()
         return not await self._inspect(commit, main) or await self._merged_tree(commit, main) == main.tree
 
+    async def has_work_of(self, commit: str, merged_as: str) -> bool:
+        mirror, main = self._mirror, self._assembler.require_main()
+        if not merged_as or await mirror.fetch([commit, merged_as]):
+            return False
+        tree = await self._merger.by_attributes_of(self._merger.start_from(main.history), merged_as, commit)
+        if tree != mirror.objects.tree_of(merged_as):
+            return await self.adds_nothing(commit)
+        # The gate may not have read main since that merge.
+        return not (await mirror.ancestry.holds(main.commit, merged_as) and await self.is_undone(commit))
+
     async def first_landed_with(self, commit: str) -> list[int]:
         mirror = self._mirror
         if not mirror.has(commit):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.gitea.timeline import Entries
-from tollgate.forge.interface import ForgeError, ForgeRefused, Hint, Push
+from tollgate.forge.interface import ForgeError, Hint, Push
 from tollgate.forge.webhooks import Comment, cancels_in
 
 _REMARKS = ("comment_pull", "approve_pull_request", "reject_pull_request")
@@ -16,15 +16,17 @@ _REMARKS = ("comment_pull", "approve_pull_request", "reject_pull_request")
 
 async def _read(api: GiteaApi, fork: str, since: float) -> list[wire.Action]:
     """Oldest first."""
-    path, actions = f"{f'/repos/{fork}' if fork else api.repo}/activities/feeds", dict[int, wire.Action]()
-    try:
+    path = f"{f'/repos/{fork}' if fork else api.repo}/activities/feeds"
+
+    async def read() -> list[wire.Action]:
+        actions = {}
         async for action in api.paged(path, list[wire.Action], list):
             if action.created.timestamp() < since:
                 break
             actions[action.id] = action
-    except ForgeRefused as error:
-        await api.confirm(error, *((403, 404) if fork else ()))
-    return [actions[id] for id in sorted(actions)]
+        return [actions[id] for id in sorted(actions)]
+
+    return await (api.unless_refused(read, 403, 404) if fork else read()) or []
 
 
 async def cancels(api: GiteaApi, since: float) -> list[Hint]:

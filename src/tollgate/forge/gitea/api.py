@@ -13,6 +13,7 @@ from yarl import URL
 from tollgate.base.config import Gitea, Security
 from tollgate.base.errors import TollgateError
 from tollgate.forge.clock import ForgeClock
+from tollgate.forge.gitea.wire import Identity
 from tollgate.forge.interface import ForgeError, ForgeRefused
 from tollgate.forge.tls import forge_context
 from tollgate.runtime.net import proxy_for
@@ -33,6 +34,10 @@ class _Complaint(msgspec.Struct):
     message: str
 
 
+class Unwritable(ForgeError):
+    """Gitea sends an empty reply in place of one that would have a commit with an impossible date."""
+
+
 def segment(name: str) -> str:
     return quote(name, safe="")
 
@@ -47,6 +52,12 @@ class GiteaApi:
         self.clock = ForgeClock()
         # Unknown until the settings have been read.
         self.version = ""
+        self.identity: Identity | None = None
+
+    def is_own(self, repository: Identity) -> bool:
+        if own := self.identity:
+            return (repository.id, repository.created_at) == (own.id, own.created_at)
+        return f"/repos/{repository.full_name}".casefold() == self.repo.casefold()
 
     async def send(self, method: str, path: str, body: object = None) -> bytes:
         try:
@@ -150,6 +161,8 @@ def _pages(path: str, size: int) -> Iterator[str]:
 
 
 def _decode(reply: bytes, kind: type[T], path: str) -> T:
+    if not reply:
+        raise Unwritable(f"Gitea's reply to {path} is empty")
     try:
         return msgspec.json.decode(reply, type=kind)
     except msgspec.DecodeError as error:

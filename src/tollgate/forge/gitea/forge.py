@@ -13,14 +13,16 @@ from tollgate.api.schemas import ChangeView
 from tollgate.base.config import Config, Gitea
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.forge.ci_reports import CheckSource
-from tollgate.forge.gitea import activity, code_owners, issues, rights, rules, settings, timeline, wire
-from tollgate.forge.gitea.api import PAGE, GiteaApi, segment
+from tollgate.forge.claims import covers_if_known
+from tollgate.forge.gitea import activity, code_owners, issues, news, rights, rules, settings, timeline, wire
+from tollgate.forge.gitea.api import PAGE, GiteaApi, Unwritable, segment
 from tollgate.forge.gitea.ci_source import GiteaSource
 from tollgate.forge.interface import (
     CONTEXT,
     Commits,
     CommitStatus,
     Event,
+    ForgeError,
     ForgeRefused,
     Hint,
     History,
@@ -34,7 +36,7 @@ from tollgate.forge.interface import (
     unverified,
 )
 from tollgate.forge.timeline import Timeline
-from tollgate.forge.webhooks import Comment, cancels_in, require_signature
+from tollgate.forge.webhooks import Comment, require_signature
 from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Tokens
 
@@ -100,18 +102,13 @@ class GiteaForge:
         gated = await settings.read_gated(self._api, self._branch)
         self.standing = replace(self.standing, gated=gated)
 
-    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint:
+    def notified(self, headers: Mapping[str, str], body: bytes) -> Hint | None:
         require_signature(self._tokens, self.name, headers.get("X-Gitea-Signature", ""), body)
         delivery = msgspec.json.decode(body, type=wire.Delivery)
-        if not (subject := delivery.pull_request or (delivery.issue if delivery.is_pull else None)):
-            return Hint()
-        moved = [subject.number] if delivery.action in ("opened", "synchronized") else []
-        cancels = cancels_in(subject.number, delivery.comment, delivery.changes, delivery.sender)
-        heads = dict.fromkeys(moved, subject.head.sha) if subject.head else {}
-        comments = {}
-        if (comment := delivery.comment) and comment.updated_at and delivery.action != "created":
-            comments[comment.id] = 0 if delivery.action == "deleted" else comment.updated_at.timestamp()
-        return Hint([subject.number], moved, cancels, heads, subject=subject.number, comments=comments)
+        # All the gates of an installation share one secret.
+        if not (delivery.repository and self._api.is_own(delivery.repository)):
+            return None
+        return news.in_webhook(delivery, self.clock.earliest(time.time()))
 
     async def missed(self, since: float) -> list[Hint]:
         """Only its web pages list lost webhooks."""
@@ -216,6 +213,8 @@ class GiteaForge:
                 pull = await self.pull(number)
                 try:
                     return await self._history(pull) if pull.head else History(pull, [])
+                except Unwritable:
+                    return History(pull, await self._commits_by_git(pull))
                 except ForgeRefused:
                     # Gitea may fail for good, once the branch that it was aimed at is gone.
                     if pull.state == "open":
@@ -224,6 +223,14 @@ class GiteaForge:
 
         return await all_of(map(read, numbers))
 
+    async def _commits_by_git(self, pull: Pull) -> list[str]:
+        assert self._commits
+        try:
+            return list(await covers_if_known(self._commits, pull.head) or ())
+        except Unavailable as error:
+            # Only this pull request is unread for that.
+            raise ForgeError(f"Gitea can't list the commits of #{pull.number}, and {error}") from None
+
     async def _history(self, pull: Pull) -> History:
         listed = await self._list_commits(f"pulls/{pull.number}/commits?")
         closed_at = max((each.at for each in pull.events if each.kind == "close"), default=0)
@@ -231,12 +238,10 @@ class GiteaForge:
             return History(pull, listed)
         # That list misses what was pushed while it was closed, if it was reopened through the API.
         query = f"commits?sha={pull.head}&not={segment(pull.target)}&stat=false&"
-        try:
-            return History(pull, await self._list_commits(query))
-        except ForgeRefused as error:
+        if (found := await self._api.unless_refused(lambda: self._list_commits(query), 404)) is None:
             # The head is only in a fork.
-            await self._api.confirm(error, 404)
             return History(pull, listed, unlisted_since=closed_at)
+        return History(pull, found)
 
     async def _list_commits(self, query: str) -> list[str]:
         path, commits = f"{self._repo}/{query}verification=false&files=false", []
@@ -339,9 +344,13 @@ class GiteaForge:
         if not rule.require_signed_commits or self._landing.merge_method != "merge":
             return ""
         path = f"{self._repo}/commits?sha={pull.head}&not={segment(f'refs/heads/{self._branch}')}"
-        async for each in self._api.paged(f"{path}&stat=false&files=false", list[wire.VerifiedCommit], list):
-            if not each.commit.verification.verified:
-                return unverified(each.sha)
+        commits = self._api.paged(f"{path}&stat=false&files=false", list[wire.VerifiedCommit], list)
+        try:
+            async for each in commits:
+                if not each.commit.verification.verified:
+                    return unverified(each.sha)
+        except Unwritable:
+            return "Gitea can't show whether its commits are signed: correct any impossible date in them"
         return ""
 
     async def _open_dependency(self, number: int) -> str:

@@ -9,6 +9,11 @@ def matches(pattern: str, text: str) -> bool:
     return bool(compile_glob(pattern).fullmatch(text))
 
 
+def names_branch(rule: str, branch: str) -> bool:
+    """A rule's name is a pattern, or else a branch's name in any case."""
+    return rule.casefold() == branch.casefold() or bool(compile_glob(rule, "/").fullmatch(branch))
+
+
 def compile_glob(pattern: str, separators: str = "") -> re.Pattern[str]:
     """`*` and `?` stop at `separators`. A malformed pattern matches nothing."""
     one = f"[^{re.escape(separators)}]" if separators else "."

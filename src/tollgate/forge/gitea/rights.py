@@ -3,7 +3,8 @@
 import msgspec
 
 from tollgate.forge.gitea import wire
-from tollgate.forge.gitea.api import GiteaApi, segment
+from tollgate.forge.gitea.api import GiteaApi, Unwritable, segment
+from tollgate.forge.gitea.globs import names_branch
 from tollgate.forge.interface import ForgeError, ForgeRefused
 
 ADMIN = ("admin", "owner")
@@ -24,8 +25,21 @@ _NOT_FOR_THE_GATE = (
 )
 
 
+async def read_branch(api: GiteaApi, branch: str) -> wire.Branch:
+    try:
+        return await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
+    except Unwritable:
+        # That reply has the branch's tip. Gitea lists its rules in the order in which it tries them.
+        rules = await api.all(f"{api.repo}/branch_protections", list[wire.Protection])
+        name = next((each.rule_name for each in rules if names_branch(each.rule_name, branch)), "")
+        # The account's rights only serve for advice. Gitea enforces them itself.
+        return wire.Branch(
+            bool(name), user_can_push=True, user_can_merge=True, effective_branch_protection_name=name
+        )
+
+
 async def read_protection(api: GiteaApi, branch: str) -> wire.Protection:
-    found = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
+    found = await read_branch(api, branch)
     if not found.protected:
         return wire.Protection()
     for fields in await api.all(f"{api.repo}/branch_protections", list[dict[str, object]]):

@@ -8,7 +8,7 @@ from yarl import URL
 
 from tollgate.base.config import Gitea, Repo
 from tollgate.forge.gitea import rights, rules, wire
-from tollgate.forge.gitea.api import GiteaApi, segment
+from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import CONTEXT, WEBHOOKS, ForgeError, ForgeRefused, Setup, context_of
 
 WEBHOOK_PATH = f"{WEBHOOKS}/gitea"
@@ -19,11 +19,12 @@ async def read_standing(
     api: GiteaApi, settings: Gitea, repo: Repo, *, has_ci: bool, is_shared: bool
 ) -> Setup:
     (account, repository), branch = await require_admin(api), repo.branch
+    api.identity = repository
     every = await _hooks(api)
     hooks = every.get(branch) or every.get("")
     if not hooks:
         raise ForgeError("the Gitea repository has no webhook for the gate: run `tollgate gitea connect`")
-    main = await api.get(f"{api.repo}/branches/{segment(branch)}", wire.Branch)
+    main = await rights.read_branch(api, branch)
     rule = await rights.read_protection(api, branch)
     api.version = (await api.get("/version", wire.Version)).version
     gated = _gated(branch, every)
@@ -59,7 +60,7 @@ async def read_standing(
         )
     if why := rules.beyond_judging(api.version, rule, settings):
         problems.append(f"No pull request is queued, as {why}.")
-    return Setup(account, _connected_at(hooks, branch), problems, gated)
+    return Setup(account, _connected_at(hooks, branch), problems, gated, why)
 
 
 async def read_gated(api: GiteaApi, branch: str) -> frozenset[str]:

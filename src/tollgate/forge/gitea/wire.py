@@ -15,7 +15,15 @@ class Permissions(Struct):
     admin: bool
 
 
-class Repository(Struct):
+class Identity(Struct):
+    """Of a repository. Another Gitea may have one with the same name and id."""
+
+    id: int
+    full_name: str
+    created_at: datetime
+
+
+class Repository(Identity):
     permissions: Permissions
     allow_manual_merge: bool
 
@@ -213,12 +221,22 @@ class Checks(Struct):
 class Numbered(Struct):
     number: int
     head: Commit | None = None
+    updated_at: datetime | None = None
+
+
+class Remark(Struct):
+    """All that a webhook tells of a review."""
+
+    type: str
+    content: str = ""
 
 
 class Delivery(Struct):
     """A webhook's body. A comment's has the pull request's number under `issue`."""
 
     action: str = ""
+    repository: Identity | None = None
+    review: Remark | None = None
     pull_request: Numbered | None = None
     issue: Numbered | None = None
     is_pull: bool = False

@@ -63,13 +63,15 @@ class GitHubApi:
 
     async def find(self, path: str, kind: type[T], *, or_forbidden: bool = False) -> T | None:
         """None if there is no such thing."""
-        try:
-            return await self.get(path, kind)
-        except ForgeRefused as error:
-            if error.code != 404 and not (error.code == 403 and or_forbidden):
-                raise
-        # A proxy may answer 404 to everything while the server is down, and so does a lost installation.
-        await self.get(self.repo, wire.Numbered)
+        # An outage may end between a refusal and the answer that confirms it.
+        for _ in range(2):
+            try:
+                return await self.get(path, kind)
+            except ForgeRefused as error:
+                if error.code != 404 and not (error.code == 403 and or_forbidden):
+                    raise
+            # A proxy may answer 404 to everything while the server is down, and so does a lost installation.
+            await self.get(self.repo, wire.Numbered)
         return None
 
     async def all(self, path: str, kind: type[list[T]], under: str | None = None) -> list[T]:

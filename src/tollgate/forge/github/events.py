@@ -27,7 +27,7 @@ async def read_events(api: GitHubApi, pull: wire.PullRequest) -> list[Event]:
     forced = max((index for index, each in enumerate(events) if each.kind == "push"), default=0)
     # After "Update branch" or an identical rebase, GitHub moves a review to the new head. One from before
     # the head was pushed, or else before it was made, was not of the head.
-    arrived = pushed or (pull.head.committed_date.timestamp() if pull.head else 0)
+    arrived = pushed or (pull.head.committed_at if pull.head else 0)
     for index, event in enumerate(events):
         if event.kind != "push" and event.commit == head and (index < forced or event.at < arrived):
             events[index] = replace(event, commit="")

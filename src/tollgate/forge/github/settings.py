@@ -119,7 +119,7 @@ async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Set
         )
     if why := rules.beyond_judging(found, has_merge_queue=has_merge_queue):
         problems.append(f"No pull request is queued or landed, as {why}.")
-    return Setup(f"{installation.app_slug}[bot]", connected_at, problems, gated), found
+    return Setup(f"{installation.app_slug}[bot]", connected_at, problems, gated, why), found
 
 
 def _classic_needs(found: rules.Rules, app: int) -> list[str]:

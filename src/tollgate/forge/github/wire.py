@@ -1,5 +1,6 @@
 """The parts of GitHub's replies that the gate reads."""
 
+import math
 from datetime import datetime
 from typing import Any, Generic, Literal, TypeVar
 
@@ -320,8 +321,16 @@ class Sharer(Node):
 
 
 class Head(Commit):
-    committed_date: datetime
+    # As text, since its author may give it any year and time zone.
+    committed_date: str
     sharers: Nodes[Sharer] | None
+
+    @property
+    def committed_at(self) -> float:
+        try:
+            return datetime.fromisoformat(self.committed_date).timestamp()
+        except ValueError:
+            return math.inf
 
 
 class Tip(Node):

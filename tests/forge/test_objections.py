@@ -1,0 +1,96 @@
+"""An objection counts for its own pull request, whatever else happens to that one."""
+
+import pytest
+
+from tests.cluster.harness import until
+from tests.forge.conftest import team_on
+from tests.forge.team import seconds_pass
+
+only_on_gitea = pytest.mark.parametrize("connected", ["gitea"], indirect=True)
+
+
+def test_a_cancel_keeps_the_commits_of_a_squash_by_hand_out_of_mains_history(team):
+    pull = team.open("squashed")
+    pull.review()
+    change = pull.queued()
+    pull.merge_by_hand(squash=True)
+    pull.say("/cancel its first commit has a key")
+    team.gate.release()
+    assert team.api.verdict(change["id"])["note"] == "rob cancelled it"
+
+
+def test_a_squash_by_hand_that_main_has_undone_clears_nothing(team):
+    bottom = team.open("undone")
+    top = team.open("on-undone", on=bottom.commit)
+    bottom.merge_by_hand(squash=True)
+    team.main()
+    team.project.git("checkout", "--detach", "FETCH_HEAD")
+    team.project.git("revert", "--no-edit", "HEAD")
+    team.force_main(undoing := team.project.git("rev-parse", "HEAD"))
+    until(lambda: team.api.status()["main"] == undoing)
+    assert "never cleared" in top.approve_by_token()[1].get("error", "")
+
+
+@only_on_gitea
+def test_a_mere_mark_of_a_merge_clears_nothing(team):
+    bottom = team.open("marked")
+    top = team.open("on-marked", on=bottom.commit)
+    assert not bottom.press_merge(team.author, Do="manually-merged", MergeCommitID=team.project.root)
+    assert "never cleared" in top.approve_by_token()[1].get("error", "")
+
+
+@pytest.mark.parametrize(("event", "text"), [("COMMENT", "/cancel"), ("REQUEST_CHANGES", "No.")])
+def test_a_review_counts_though_it_is_deleted_before_the_gate_looks(gitea_team, event, text):
+    team = gitea_team
+    team.start(sync_seconds=3600, connected=True)
+    team.gate.hold()
+    pull = team.open("reviewed")
+    pull.review()
+    change = pull.queued()
+    leader = team.gate.cluster.process(team.gate.cluster.node("coordinator-1"))
+    leader.suspend()
+    try:
+        review = pull.review(team.owner, event, body=text)
+        team.call(team.owner, "DELETE", f"/pulls/{pull.number}/reviews/{review}")
+    finally:
+        leader.resume()
+    assert team.owner.name in team.api.verdict(change["id"])["note"]
+    pull.shows("Withdrawn")
+    seconds_pass(2)
+    pull.say("/merge")
+    pull.queued()
+
+
+def test_a_cancel_in_another_repository_withdraws_nothing(gitea_team, request, tmp_path):
+    team = gitea_team
+    team.start(sync_seconds=3600, connected=True)
+    team.gate.hold()
+    (hook,) = team.call(team.owner, "GET", "/hooks")
+    hook["config"]["secret"] = (team.gate.folder / "tokens/gitea-webhook").read_text().strip()
+    (folder := tmp_path / "neighbour").mkdir()
+    with team_on("gitea", request, folder) as neighbour:
+        neighbour.call(neighbour.owner, "POST", "/hooks", hook)
+        own, other = team.open("own"), neighbour.open("other")
+        own.review()
+        change = own.queued()
+        other.say("/cancel")
+        # Only a later webhook can tell of this one.
+        (later := team.open("later")).review()
+        later.queued()
+        team.gate.release()
+        assert (own.number, team.api.endings(change["id"])) == (other.number, ["merged"])
+
+
+@pytest.mark.xfail(strict=True, reason="a conflict's verdict does not wait for the forge")
+def test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed(github_team):
+    team = github_team
+    team.start(connected=True)
+    team.gate.hold()
+    (pull := team.open("edited")).review()
+    change = pull.queued()
+    with team.api_refusing():
+        until(lambda: "refused" in team.notices())
+        pull.merge_by_hand(squash=True)
+        team.main()
+        team.force_main(team.project.branch("edit", {"edited": "more"}, on="FETCH_HEAD", push=False))
+        assert team.api.endings(change["id"]) != ["failed"]
