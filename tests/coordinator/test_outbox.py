@@ -254,3 +254,15 @@ async def test_a_resume_is_on_the_origin_when_it_is_answered(site):
     await site.ask(lambda service: service.pause("a freeze"))
     await resume(site)
     assert "a freeze" not in site.host.git("log", "-1", FENCE)
+
+
+async def test_a_push_of_too_many_endings_gets_smaller(site, monkeypatch):
+    monkeypatch.setattr(outbox, "FEW_ENDINGS", 1)
+    await site.elect()
+    site.farm.held, tip = True, site.host.first
+    for name in "ABCD":
+        await site.approve(tip := site.host.change(name, parent=tip))
+    count = "git log --format=%b $new --not --all | grep -o approved_at | wc -l"
+    site.host.hook("pre-receive", f"new=$(grep ' {FENCE}' | cut -d' ' -f2); [ $({count}) -le 2 ]")
+    site.host.set_main(tip)
+    await until(lambda: len(endings_on_origin(site)) == 4)

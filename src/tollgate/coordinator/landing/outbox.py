@@ -27,7 +27,7 @@ log = structlog.get_logger()
 ENDING_SECONDS = 5.0
 # Under a pace, a push may have to wait for the turns of a pin and of a landing.
 PACED_TURNS = 3
-ENDINGS_A_PUSH = 500
+ENDINGS_A_PUSH, FEW_ENDINGS = 500, 20
 RETRY_SECONDS = 5.0
 
 
@@ -58,6 +58,7 @@ class Outbox:
         self._must_look = asyncio.Event()
         self._saved = Notifier()
         self._waiting = 0
+        self._most_endings = ENDINGS_A_PUSH
         # Set when an answer has waited in vain. No read waits until a push has got through again.
         self._overdue = False
         self._lander_is_due = lander_is_due
@@ -161,7 +162,11 @@ class Outbox:
     async def parcel(self) -> Parcel:
         state = self._state
         self._revised.clear()
-        ids = heapq.nsmallest(ENDINGS_A_PUSH, self.due, key=lambda id: (id not in state.unsaved, id))
+        ids = heapq.nsmallest(
+            min(self._most_endings, ENDINGS_A_PUSH), self.due, key=lambda id: (id not in state.unsaved, id)
+        )
+        # Unless it is delivered, the next is smaller. This one may be too large for a hook or a proxy.
+        self._most_endings = max(FEW_ENDINGS, len(ids) // 2)
         orders = orders_of(state) if self._has_orders else None
         if ids or orders:
             # The origin must not tell of anything that a crash could still undo.
@@ -193,7 +198,7 @@ class Outbox:
             self._record_saved(ending.change.id for ending in parcel.endings)
         if parcel.orders:
             self._saved_orders = parcel.orders
-        self._overdue = False
+        self._overdue, self._most_endings = False, ENDINGS_A_PUSH
         self._saved.notify()
         if not self.is_empty:
             self._lander_is_due.set()
