@@ -153,7 +153,7 @@ def test_a_record_that_was_trimmed_just_before_an_edit_of_the_jobs(story):
 async def test_retention_overtakes_the_reading(story):
     story.merge(story.approve())
     story.merge(story.approve())
-    pages = [story.events[:2], story.events[6:], [], story.events[6:7]]
+    pages = [story.events[:2], story.events[6:], [], story.events[6:7], story.events[-1:]]
 
     class Record:
         async def get(self, path, after, limit):

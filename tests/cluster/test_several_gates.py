@@ -100,6 +100,8 @@ def test_a_gate_joins_with_its_history_while_the_others_run(gate, tmp_path):
     edit(gate, "stopped = true\n", "")
     gate.release()
     assert main.verdict(change)["build"] == running[change]
+    until(lambda: api_of(gate, "rel").status()["other_gate"])
+    gate.cli("take-over", "--gate", "rel")
     until(lambda: api_of(gate, "rel").status()["pause_id"])
     gate.cli("resume", "--gate", "rel")
     assert api_of(gate, "rel").endings(1, waiting) == ["merged"] * 2

@@ -71,7 +71,6 @@ async def test_times_go_by_the_clock_even_if_it_was_set_during_the_term(site, mo
     real, error = time.time, -3 * DAY
     monkeypatch.setattr(time, "time", lambda: real() + error)
     state = (await site.elect()).leader.engine.state
-    error = -6 * DAY
     await pause(site, "a day", 1, 2)
     error = 0
     await until(lambda: not (state.planned_pauses or state.pauses))

@@ -2,7 +2,9 @@
 
 import pytest
 
+from tests.stories.test_proposals import land, passed, withdraw_the_rest
 from tollgate.core import records as r
+from tollgate.core.policy import Idle
 
 
 def pass_trial(gate):
@@ -35,6 +37,16 @@ def test_the_changes_that_a_refused_pass_carries_land_by_builds_of_their_own(beg
     assert gate.paused == f"the origin refused to take change {gate.ids['H']}: hook declined"
     gate.withdraw("H")
     gate.play()
+
+
+def test_the_core_starts_those_builds_whatever_the_policy_does(begin):
+    gate = begin(Idle)
+    gate.origin.refuses = {"B"}
+    gate.approve(*"AB")
+    land(gate, passed(gate, "AB"))
+    running = gate.running
+    withdraw_the_rest(gate)
+    assert running == ["A"]
 
 
 @pytest.mark.xfail(strict=True, reason="a change that the host refuses holds the queue until it is withdrawn")
