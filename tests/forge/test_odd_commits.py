@@ -12,7 +12,7 @@ DATES = {"far": "1700000000000 +0000", "zone": "1700000000 +2400"}
 def dated(team, folder, name, date, on):
     git = team.project.git
     tree = git("rev-parse", team.project.branch(name, on=on, push=False) + "^{tree}")
-    people = f"author A <a@example.com> {date}\ncommitter A <a@example.com> 1700000000 +0000"
+    people = f"author A <a@example.com> {date}\ncommitter A <a@example.com> {date}"
     (file := folder / "commit").write_text(f"tree {tree}\nparent {on}\n{people}\n\nOddly dated\n")
     return git("hash-object", "-w", "-t", "commit", file)
 
@@ -38,6 +38,8 @@ def test_one_in_a_pull_request_casts_no_doubt_on_the_others(team, tmp_path, kind
     other = team.open(f"beside-{kind}", on=team.project.branch(f"first-{kind}", push=False))
     odd.say("Look at its date.")
     assert [each.approve_by_token()[1].get("error") for each in (other, odd)] == [None, None]
+    team.gate.release()
+    odd.merged()
 
 
 def test_the_gate_picks_the_rule_that_gitea_does(team):

@@ -35,7 +35,7 @@ class _Complaint(msgspec.Struct):
 
 
 class Unwritable(ForgeError):
-    """Gitea sends an empty reply in place of one that would have a commit with an impossible date."""
+    """Gitea's reply is empty, or broken JSON, if it would have a commit with an impossible date."""
 
 
 def segment(name: str) -> str:
@@ -161,9 +161,9 @@ def _pages(path: str, size: int) -> Iterator[str]:
 
 
 def _decode(reply: bytes, kind: type[T], path: str) -> T:
-    if not reply:
-        raise Unwritable(f"Gitea's reply to {path} is empty")
     try:
         return msgspec.json.decode(reply, type=kind)
     except msgspec.DecodeError as error:
+        if reply[:1] in (b"", b"[", b"{") and not isinstance(error, msgspec.ValidationError):
+            raise Unwritable(f"Gitea could not write its reply to {path}") from None
         raise ForgeError(f"the reply to {path} is not Gitea 1.25's: {error}") from None
