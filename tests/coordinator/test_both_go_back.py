@@ -82,3 +82,15 @@ async def test_a_catch_up_stores_all_of_the_orders_or_none(site, monkeypatch):
     monkeypatch.setattr(engine, "PIECE_BYTES", 1)
     checkpoints = (await catch_up_from(site, backup)).checkpoints
     assert checkpoints.in_order("before store caught_up", "after store drained")
+
+
+@pytest.mark.xfail(strict=True, reason="a leader that can't reach the origin trusts its store")
+async def test_a_store_on_an_old_disk_gives_no_answers_while_the_origin_is_away(site):
+    change, backup = await one_queued_in_a_backup(site)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await keep_folder(site, "none")
+    await restore_into(site, backup, marked=False)
+    site.host.path.rename(site.folder / "away")
+    leader = (await site.elect()).leader
+    await until(lambda: leader.engine.view.pauses.find("origin"))
+    assert not leader._takeover.may_answer

@@ -237,3 +237,18 @@ def test_a_backup_on_another_machine_is_elsewhere_even_at_the_same_local_address
 @pytest.mark.xfail(strict=True, reason="the fence of an earlier release does not say where its gate runs")
 def test_a_copy_beside_a_live_gate_of_an_earlier_release_is_elsewhere():
     assert is_elsewhere(Home("store", "coordinators", "here"), Fence().home, is_older=True)
+
+
+async def test_a_gate_that_was_replaced_gives_no_answers_while_the_origin_is_away(site, other):
+    await site.elect()
+    await site.verdict((await site.approve(site.host.change("A"))).id)
+    await other.elect()
+    await until_refused(other)
+    await take_over(other)
+    await other.change(1)
+    await site.elect()
+    await until(lambda: site.current.leader.engine.view.pauses.find("origin"))
+    site.host.path.rename(site.folder / "away")
+    leader = (await site.elect()).leader
+    await until(lambda: leader.engine.view.pauses.find("origin"))
+    assert not leader._takeover.may_answer

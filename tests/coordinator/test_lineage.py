@@ -15,13 +15,14 @@ from tests.coordinator.backups import (
     resume,
     take_backup,
 )
-from tests.coordinator.rig import until
+from tests.coordinator.rig import Checkpoints, WatchedStore, until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.restore.format_1 import OLD_GATE
 from tollgate.coordinator.restore.own_backup import COMPARED_ROWS, require_own_backup
 from tollgate.coordinator.storage.identity import IDENTITY_KEY
 from tollgate.store.backup import Contents
+from tollgate.store.interface import StoreUnavailable
 
 
 async def merge(site, name):
@@ -119,6 +120,9 @@ async def test_a_restore_refuses_the_backup_of_another_branch(site, other, knows
     await require_own_backup(own, site.store, "main")
     with pytest.raises(Conflict, match=why):
         await require_own_backup(foreign, site.store, "main")
+    (silent := Checkpoints()).quorum = False
+    with pytest.raises(StoreUnavailable):
+        await require_own_backup(own, WatchedStore(site.store, silent), "main")
 
 
 async def test_gates_that_began_on_0_1_are_told_apart_by_their_first_change(site, other):

@@ -76,3 +76,12 @@ async def test_times_go_by_the_clock_even_if_it_was_set_during_the_term(site, mo
     await until(lambda: not (state.planned_pauses or state.pauses))
     await pause(site, "begun", -1, 1)
     assert await site.paused() == "begun"
+
+
+async def test_the_one_pause_that_release_0_4_reads_is_the_oldest_in_force(site):
+    outbox = (await site.elect()).leader._outbox
+    await pause(site, "today", until=1)
+    await pause(site, "next week", 7, 8)
+    pass_days(site, 7.5)
+    await until(lambda: outbox.is_empty)
+    assert (await site.current.leader.origin.read_fence()).orders.freeze.reason == "next week"

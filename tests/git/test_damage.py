@@ -10,7 +10,7 @@ from tests.git.harm import HARMS, SEEDS, damage_all
 from tests.git.rig import LINES
 from tests.pool.pids import descendants_with
 from tollgate.base.errors import Unavailable
-from tollgate.git.command import git, write_loose
+from tollgate.git.command import GitFailed, git, write_loose
 from tollgate.git.mirror.mirror import FAILURES_TO_CHECK
 
 TRIES = 4
@@ -106,3 +106,14 @@ async def test_damage_that_only_a_new_commit_meets_is_found(host, leader):
             await leader.mirror.inspect([commit], main)
     [found] = await leader.mirror.inspect([commit], await leader.origin.read_main())
     assert found.covers == (commit,)
+
+
+async def test_a_reader_that_dies_does_not_make_a_commit_count_as_missing(leaders, host, monkeypatch):
+    mirror = (await leaders.next()).mirror
+    assert mirror.has(host.first)
+    mirror.objects._reader._git.stop()
+    assert mirror.has(host.first)
+    mirror.objects._reader.close()
+    with monkeypatch.context() as starved, pytest.raises(GitFailed):
+        starved.setenv("PATH", "/nowhere")
+        mirror.has(host.first)

@@ -93,11 +93,16 @@ class Objects:
         self._refs = None
 
     def kind(self, oid: str) -> str | None:
-        """None if it is missing or unreadable."""
-        with contextlib.suppress(GitFailed), self._noting_damage():
-            header = self._reader.header(bytes.fromhex(oid))
-            return header.kind.decode() if header else None
-        return None
+        """None only if git says that it is missing."""
+        if not re.fullmatch("[0-9a-fA-F]{40}", oid):
+            return None
+        with self._noting_damage():
+            try:
+                header = self._reader.header(bytes.fromhex(oid))
+            except GitFailed:
+                # Git may have been killed while it was idle.
+                header = self._reader.header(bytes.fromhex(oid))
+        return header.kind.decode() if header else None
 
     def ref(self, name: str) -> str | None:
         with self._noting_damage():

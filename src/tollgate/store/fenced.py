@@ -24,7 +24,7 @@ from tollgate.store.backend import (
     just_after,
     spans_to_delete,
 )
-from tollgate.store.interface import Deposed, StoreUnavailable, Term
+from tollgate.store.interface import Deposed, StoreUnavailable, StoreUnreadable, Term
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 from tollgate.store.stride import Stride
 
@@ -153,7 +153,7 @@ class FencedStore:
                 if await _digest(data) == snapshot.sha256:
                     return data
                 self._fetched = (None, [])
-        raise StoreUnavailable("the store's snapshot is damaged, or is replaced faster than it can be read")
+        raise StoreUnreadable("the store's snapshot is damaged, or is replaced faster than it can be read")
 
     async def _chunks_of(self, snapshot: layout.Snapshot) -> list[bytes]:
         if self._fetched[0] != snapshot:

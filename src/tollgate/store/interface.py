@@ -12,6 +12,10 @@ class StoreUnavailable(Unavailable):
     """No quorum, or no answer. A write that raised this may still have been committed."""
 
 
+class StoreUnreadable(StoreUnavailable):
+    """It answers, but what it holds can't be used."""
+
+
 class Deposed(Unavailable):
     """The term is over, and the write changed nothing."""
 

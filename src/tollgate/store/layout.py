@@ -4,7 +4,7 @@ import secrets
 
 import msgspec
 
-from tollgate.store.interface import StoreUnavailable, Term
+from tollgate.store.interface import StoreUnreadable, Term
 
 VERSION = 1
 
@@ -64,9 +64,9 @@ decode = msgspec.msgpack.decode
 def require_readable(row: bytes) -> None:
     identity = decode(row, type=Identity)
     if identity.version != VERSION:
-        raise StoreUnavailable(f"the store has format {identity.version}, and this Tollgate reads {VERSION}")
+        raise StoreUnreadable(f"the store has format {identity.version}, and this Tollgate reads {VERSION}")
     if identity.restoring:
-        raise StoreUnavailable("a restore has not finished: wait, or run `tollgate store restore` again")
+        raise StoreUnreadable("a restore has not finished: wait, or run `tollgate store restore` again")
 
 
 def nonce() -> str:

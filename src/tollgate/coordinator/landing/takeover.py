@@ -35,6 +35,8 @@ from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
 
 # An archive row. Unlike a dry run, the gate has had a fence and pins.
 WAS_LIVE_KEY = "was-live"
+# Another. The last comparison with the origin ended in a refusal.
+REFUSED_KEY = "refused"
 
 
 class EpochTooLow(Fenced):
@@ -70,7 +72,7 @@ class Takeover:
         self._branch = BranchState.COMPARING
         self._changed = Notifier()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
-        self._must_move_fence = True
+        self._must_move_fence, self._was_refused = True, False
         # By landing, for the last push of this leader that got no answer.
         self._push_troubles: dict[str, str] = {}
         # Whose fence this leader may replace, besides its own.
@@ -113,7 +115,8 @@ class Takeover:
 
     async def load(self) -> None:
         """Call before the term stores any record."""
-        if await self._is_restored():
+        self._was_refused = bool((await self._store.get([REFUSED_KEY]))[0])
+        if self._was_refused or await self._is_restored():
             self._move_to(BranchState.BEHIND)
         if not await self._identity.load():
             new_gate = self._identity.become_new_gate
@@ -157,7 +160,12 @@ class Takeover:
     async def _take_fence(self) -> None:
         # Compared again, the fence would show this leader's own marks.
         if self._branch in UNCOMPARED:
-            await self._compare()
+            try:
+                await self._compare()
+            except Unavailable:
+                await self._note_refusal()
+                raise
+            await self._note_refusal()
         self._fence_was_missing |= not await self._origin.has_fence()
         # A leader that has lost the store must not move the fence under its successor.
         await self._engine.stored()
@@ -169,6 +177,15 @@ class Takeover:
             await self._store.put(self._term, {WAS_LIVE_KEY: b"1"})
         if landing := self._state.landing:
             await self._settle(landing, fence)
+
+    async def _note_refusal(self) -> None:
+        """So that a gate which was replaced gives no answers in a term that can't reach the origin."""
+        if self._branch is BranchState.REFUSED and not self._was_refused:
+            await self._store.put(self._term, {REFUSED_KEY: b"1"})
+            self._was_refused = True
+        elif self._branch not in UNCOMPARED and self._was_refused:
+            await self._store.delete(self._term, REFUSED_KEY, REFUSED_KEY + "\0")
+            self._was_refused = False
 
     async def _compare(self) -> None:
         origin = self._origin

@@ -43,6 +43,8 @@ def lack_something(saved: Orders, state: State) -> bool:
     is_pushed = state.outside_push is not None and state.outside_push[0] == state.main
     return (
         state.orders_index > saved.index
+        # The clock gives no order, but it changes the one pause that release 0.4.0 reads.
+        or (saved.freeze and saved.freeze.id) != ((oldest := state.pause_of("admin")) and oldest.id)
         or (is_pushed and state.main != saved.main)
         or any(saved.widened.get(id) != spans for id, spans in state.widened.items())
     )

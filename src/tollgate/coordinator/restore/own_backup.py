@@ -2,6 +2,7 @@
 
 import contextlib
 import zlib
+from collections.abc import Iterator
 
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.restore.format_1 import OLD_GATE
@@ -10,7 +11,7 @@ from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.state import State
 from tollgate.store.backup import Contents
-from tollgate.store.interface import RESTORED_KEY, Store
+from tollgate.store.interface import RESTORED_KEY, Store, StoreUnavailable, StoreUnreadable
 
 # What `require_own_backup` asks of a backup.
 COMPARED_ROWS = (IDENTITY_KEY, FIRST_CHANGE)
@@ -33,7 +34,7 @@ async def require_own_backup(backup: Contents, store: Store, branch: str) -> Non
 
 async def _began_otherwise(backup: Contents, store: Store, gate: str) -> bool:
     """Gates that began on release 0.1.0 share one id, so only their changes tell them apart."""
-    with contextlib.suppress(TollgateError, ValueError, zlib.error):
+    with _unless_damaged():
         if gate == OLD_GATE and (row := backup.row(FIRST_CHANGE)) and await _gate_with_changes(store):
             first = await Archive(store, State()).changes([1])
             return any(each.commit != unpack(row, ChangeRow).change.commit for each in first)
@@ -42,8 +43,18 @@ async def _began_otherwise(backup: Contents, store: Store, gate: str) -> bool:
 
 async def _gate_with_changes(store: Store) -> str | None:
     """None too for a store that is damaged, or that an earlier restore filled and no leader took up."""
-    with contextlib.suppress(TollgateError, ValueError):
+    with _unless_damaged():
         row, restored = await store.get([IDENTITY_KEY, RESTORED_KEY])
         if row and not restored and (await load_state(store)).next_change > 1:
             return read_identity(row)[0]
     return None
+
+
+@contextlib.contextmanager
+def _unless_damaged() -> Iterator[None]:
+    """A store that only gave no answer may be whole, and another gate's."""
+    try:
+        yield
+    except (TollgateError, ValueError, zlib.error) as error:
+        if isinstance(error, StoreUnavailable) and not isinstance(error, StoreUnreadable):
+            raise
