@@ -161,9 +161,10 @@ async def test_an_orphan_that_succeeds_does_not_pass_the_job(tmp_path, isolation
 
 async def test_a_job_outlasts_a_lease_but_not_a_frozen_worker(tmp_path, isolation):
     job, _ = start(tmp_path, BROOD + "sleep 600", isolation, lease=1)
-    await reaper_of(tmp_path)
+    await until((tmp_path / "shell").exists)
     await asyncio.sleep(1.5)
-    assert len(survivors(tmp_path)) == 2
+    # A scan of a busy machine's processes must not hold up the heartbeats.
+    assert len(await asyncio.to_thread(survivors, tmp_path)) == 2
     time.sleep(2)  # noqa: ASYNC251
     with pytest.raises(TollgateError, match="froze"):
         await asyncio.wait_for(job, 10)
