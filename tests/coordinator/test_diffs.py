@@ -10,10 +10,12 @@ from msgspec.structs import replace
 
 from tests.coordinator.backups import go_back_to_backup, take_backup
 from tests.coordinator.rig import FakePool, until
+from tests.coordinator.test_history import all_archived
 from tests.git.rig import run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.core.model import ALL_FILES, Build, Debt, Probe
+from tollgate.core.thresholds import THRESHOLDS
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
 
@@ -440,3 +442,28 @@ async def test_a_control_of_every_file_shows_what_its_suspect_moves_only_once_th
         base = await assembler._base_for_job(control, tree)
     diff = run_git(assembler._mirror.git_dir, "diff", "--name-only", "--no-renames", base, tree).split()
     assert ("a/test" in diff, "b/test" in diff) == (has_failed_so, True)
+
+
+@pytest.mark.parametrize("again", ["rebased", "rebased once it is archived", "retried once it is forgotten"])
+async def test_a_later_version_shows_what_failed_until_one_lands(site, jobs, monkeypatch, request, again):
+    monkeypatch.setattr("tollgate.core.gate.THRESHOLDS", replace(THRESHOLDS, remembered_failures=0))
+    await site.elect()
+    host = site.host
+    commits = [host.commit(host.main, {path: "new"}) for path in ("a/test", "b/code")]
+    ahead, change = [await site.approve(commit, title=commit) for commit in commits]
+    await jobs.end(await jobs.of(change), passes=False)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await jobs.end(await jobs.of(ahead), passes=True)
+    await site.verdict(ahead.id)
+    if "once" in again:
+        request.getfixturevalue("eager_snapshots")
+        await all_archived(site)
+        assert not jobs.state.failed_with
+    commit = host.commit(host.main, {"b/code": "new"}) if "rebased" in again else commits[1]
+    later = await site.approve(commit, key="again", title=commits[1] if "rebased" in again else "another")
+    build = await jobs.of(later)
+    assert jobs.diffs[build.id] == {"a/test", "b/code"}
+    await jobs.end(build, passes=True)
+    await site.verdict(later.id)
+    namesake = await site.approve(host.commit(host.main, {"c/code": "new"}), title=later.title)
+    assert jobs.diffs[(await jobs.of(namesake)).id] == {"c/code"}

@@ -50,9 +50,9 @@ def test_what_a_policy_says_before_a_verdict_stays_only_if_it_came_true(gate):
     gate.fails_again("ACD")
     gate.play()
     gate.expect(merged="AC", failed="BD")
-    assert (b.because_of, b.evidence[2:]) == ((a.id,), ("It passes alone.",))
+    assert (b.because_of, b.evidence[3:]) == ((a.id,), ("It passes alone.",))
     assert (c.because_of, c.evidence) == ((), ())
-    assert (d.because_of, d.evidence[2:]) == ((), ())
+    assert (d.because_of, d.evidence[3:]) == ((), ())
 
 
 def test_a_partner_found_while_the_row_is_written_keeps_the_change_for_the_next_batch(gate):

@@ -55,12 +55,12 @@ def test_it_says_that_the_commit_passes_alone_before_it_knows_the_partner():
     assert "passes alone" in change.finding and not change.because_of
 
 
-def test_a_broken_change_costs_one_shard_and_names_nobody():
+def test_a_broken_change_costs_two_shards_and_a_control_and_names_nobody():
     gate = landed()
     gate.approve("X", effect="breaks")
     gate.play()
     change = gate.change("X")
-    assert [build.only for build in probes(gate)] == [(0,)]
+    assert [build.only for build in probes(gate)] == [(0,), (), (0,)]
     assert (change.because_of, change.passed_alone) == ((), None) and "fails alone too" in change.finding
 
 
@@ -150,6 +150,18 @@ def test_an_outage_that_fails_another_test_does_not_show_that_it_fails_alone(fai
     gate.play()
     assert change.searched and "fails alone" not in change.finding
     assert change.because_of == ((gate.ids["C"],) if failures == 2 else ())
+
+
+@pytest.mark.parametrize("failures", range(1, 6))
+def test_nor_does_one_that_fails_the_same_test(failures):
+    gate = landed()
+    gate.approve("X", effect="breaks", only_with="C")
+    change = until_the_verdict(gate)
+    for _ in range(failures):
+        if gate.workers.runs:
+            gate.shard_ends(gate.workers.runs[0], 0, "failed", "X")
+    gate.play()
+    assert change.searched and "fails alone" not in change.finding
 
 
 @pytest.mark.parametrize("moved_at", ["CDEFG", "DFHJK"])

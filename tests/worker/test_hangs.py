@@ -2,9 +2,14 @@
 
 import random
 
+import pytest
+from msgspec.structs import replace
+
+from tests.worker.test_node import start
 from tollgate.base.config import Job
 from tollgate.core.thresholds import THRESHOLDS
 from tollgate.core.verdicts.hangs import UNLEARNT, Passes, fixed_limit
+from tollgate.worker.watchdog import Watchdog
 
 RUN = 2100
 JOB = Job(command="x")
@@ -56,3 +61,12 @@ def test_quick_passes_make_a_quiet_job_a_suspect_but_it_is_hung_only_after_an_ho
 def test_the_fixed_limit_leaves_room_for_a_longer_hang_after_seconds():
     assert fixed_limit(JOB) == fixed_limit(LEARNT_ONLY) == 7200
     assert fixed_limit(Job(command="x", hang_after_seconds=10_000)) == 20_000
+
+
+@pytest.mark.parametrize(
+    ("kind", "configured", "limit"), [("chain", None, 4 * 7200), ("main", None, 7200), ("chain", 60, 60)]
+)
+def test_a_retry_after_a_timeout_may_print_four_times_as_long(kind, configured, limit):
+    order = start(1, timeout_seconds=configured)
+    order = replace(order, patience=4, ticket=replace(order.ticket, kind=kind))
+    assert Watchdog(order).fixed_limit == limit

@@ -224,7 +224,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
-    apply_debts.approved(state, change)
+    apply_debts.approved(state, change, record.owes)
     _cover(state, change)
     note_needs(state, change)
 
@@ -600,6 +600,7 @@ def _evict(state: State, record: r.Archived) -> None:
     state.root.builds = [id for id in state.root.builds if id in state.builds]
     _trim_trunk(state)
     apply_debts.forget_departed(state)
+    apply_debts.forget_archived(state)
     for id in tips:
         _prune(state, state.candidates.get(id))
     for tree in indexes.unbuilt:

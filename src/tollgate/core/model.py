@@ -107,6 +107,8 @@ class Change(Approval, kw_only=True):
     place: int
     urgent: bool = False
     other_keys: tuple[str, ...] = ()
+    # An earlier version of it had failed, and left tests that it must pass.
+    inherits: bool = False
     state: ChangeState = "queued"
     ended_at: float | None = None
     # The approvals from this id on came after its ending. 0 if that is not known.
@@ -157,6 +159,8 @@ class Probe(Struct, frozen=True, omit_defaults=True, gc=False):
     carried: tuple[str, ...] = ()
     # A commit whose tests it runs too, though its tree lacks it.
     also_selects: str | None = None
+    # It leaves the failed change out, as a control.
+    is_bare: bool = False
 
 
 class Base(Struct, frozen=True, order=True, gc=False):

@@ -131,6 +131,8 @@ class Approved(Fact, frozen=True, omit_defaults=True):
     approval: Approval
     # When it was given, if a restore has brought it back.
     first_at: float | None = None
+    # What the failed builds of its earlier versions showed. See `versions`.
+    owes: tuple[Span, ...] = ()
 
 
 class KeyAdded(Fact, frozen=True):

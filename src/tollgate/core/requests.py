@@ -11,7 +11,7 @@ from tollgate.core import records as r
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.model import Approval, Change, Pause
+from tollgate.core.model import Approval, Change, Pause, Span
 from tollgate.core.pause_wording import pauses_by_id
 from tollgate.core.state import State
 
@@ -43,10 +43,12 @@ class Requests:
         return change
 
     @fatal_errors
-    def approve(self, now: float, approval: Approval, first_at: float | None = None) -> Change:
+    def approve(
+        self, now: float, approval: Approval, first_at: float | None = None, owes: tuple[Span, ...] = ()
+    ) -> Change:
         """`repeat` must have found nothing."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
-        self._write(r.Approved(now, approval, first_at))
+        self._write(r.Approved(now, approval, first_at, owes))
         return self._state.changes[approval.id]
 
     @fatal_errors

@@ -232,8 +232,7 @@ def _affords_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
 
 def _was_the_last(ended: Ladder) -> bool:
     """A tree that both passes and fails would do so in the next ladder too."""
-    setbacks = ended.setbacks + (ended.setback != "dropped")
-    return ended.setback == "passed" or setbacks >= MOST_SETBACKS or ended.whole_tries >= MOST_LADDERS
+    return ended.setback == "passed" or ended.void_tries >= MOST_SETBACKS or ended.whole_tries >= MOST_LADDERS
 
 
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:

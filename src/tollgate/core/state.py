@@ -338,11 +338,18 @@ class State(Struct, kw_only=True, dict=True):
         if not 0 < limits.outvoted_from <= len(candidate.builds) or candidate.landed:
             return False
         ahead = self.builds_of(self.candidates.get(candidate.parent or 0, self.root))
-        owed = passes_owed(self.builds_of(candidate), ahead, limits.outvoted_from, limits.forgiven_failures)
-        on_top = (
+        controls = (each for each in ahead if each.subject == candidate.change)
+        owed = passes_owed(
+            self.builds_of(candidate), controls, limits.outvoted_from, limits.forgiven_failures
+        )
+        return self.passes_on_top(candidate, owed) < owed
+
+    def passes_on_top(self, candidate: Candidate, most: int) -> int:
+        """How many chain builds of later changes have passed with it."""
+        builds = (
             build for each in islice(self.subtree(candidate), 1, None) for build in self.chain_builds(each)
         )
-        return len([*islice((each for each in on_top if each.state == "passed"), owed)]) < owed
+        return len([*islice((each for each in builds if each.state == "passed"), most)])
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it.

@@ -33,14 +33,16 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # Of commits that have left the queue, and may be approved again.
     remembered_timeouts: int = 100
     remembered_failures: int = 200
+    # None of those is forgotten before the archive has it.
+    archives_failures: bool = False
 
     # Only the results of whole builds prove a change broken, or a machine sound.
     whole_results: bool = False
     # A tree that has failed so often lands only once it has passed as often. With 0, one pass is enough.
     outvoted_from: int = 0
-    # Of those, for each like failure of the tree ahead.
+    # Of those, for each that an outage explains, and each like failure of a control.
     forgiven_failures: int = 4
 
 
 # Those of each new term.
-THRESHOLDS = Thresholds(whole_results=True, outvoted_from=2)
+THRESHOLDS = Thresholds(archives_failures=True, whole_results=True, outvoted_from=2)

@@ -10,6 +10,8 @@ from tollgate.core.policy import Idle, Memory
 from tollgate.core.state_view import StateView
 
 PROMPT_TRIES = 2
+# A queued change's builds stay in the state, so even the head's tries must thin out.
+EAGER_TRIES = 16
 LEAST_WAIT_SECONDS = 10.0
 # Each change of a deep stack costs as much as the stack, so a step lays out only about so many merges.
 MERGES_PER_STEP = 5000
@@ -142,11 +144,12 @@ def _deserves_a_try(
     if not failed:
         return True
     last = failed[-1]
-    if keeps_trying:
-        # It may have been promoted as the fix, so it is tried as often as main is.
+    if keeps_trying and len(failed) < EAGER_TRIES:
+        # It may have been promoted as the fix, so at first it is tried as often as main is.
         return len(failed) < PROMPT_TRIES or (main_failure is not None and main_failure.id > last.id)
     test = last.failure and last.failure.test
-    if test and main_failure and main_failure.failure and test == main_failure.failure.test:
+    is_mains = test and main_failure and main_failure.failure and test == main_failure.failure.test
+    if is_mains and not keeps_trying:
         return False
     first_ended, last_ended = failed[0].ended_at or 0, last.ended_at or 0
     # The wait between tries doubles.

@@ -15,7 +15,8 @@ RECHECK_SECONDS = 0.1
 class Watchdog:
     def __init__(self, order: Start) -> None:
         self._limit = order.held.limit or UNLEARNT
-        self.fixed_limit = fixed_limit(order.job)
+        # If a control had longer than its suspect, an outage that slows every tree would fail that.
+        self.fixed_limit = fixed_limit(order.job, 1 if order.ticket.kind == "main" else order.patience)
         self._order = order
         self._began = self._last_output = self._longest_silence = 0.0
         self._limit_changed = asyncio.Event()

@@ -392,6 +392,7 @@ class Admission:
         self, accepted: list[tuple[_Applicant, Approval]], repeats: list[_Applicant], queued: list[Change]
     ) -> None:
         other_keys = [(each.queued_as, each.request.key) for each in repeats if each.queued_as]
+        owed = await self._archive.owed_by([approval for _, approval in accepted])
         approvals = self._with_needs([approval for _, approval in accepted])
         await self._pins.add(approvals, other_keys)
         for applicant, (change, key) in zip(repeats, other_keys, strict=True):
@@ -401,11 +402,11 @@ class Admission:
                 applicant.accept(change, created=False)
         merged = {change.id: change for change in queued if change.state == "merged"}
         landed = set[str]().union(*(change.covers for change in merged.values()))
-        for (applicant, _), approval in zip(accepted, approvals, strict=True):
+        for (applicant, _), approval, owes in zip(accepted, approvals, owed, strict=True):
             unmet = tuple(id for id in approval.needs if id not in merged)
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)
-            applicant.accept(self._engine.request(Requests.approve, current), created=True)
+            applicant.accept(self._engine.request(Requests.approve, current, None, owes), created=True)
 
 
 def _named_by(applicant: _Applicant) -> list[int]:

@@ -132,10 +132,11 @@ class JobBases:
         self._tidy()
         change = self._state.changes[build.change or 0]
         held = await self._landed_between(build.base, probe.onto, main)
-        for commit in (*probe.carried, change.commit):
-            held += await self._beyond(commit, probe.onto, main)
-        # An earlier main may lack the squash of a parent that it undoes.
-        held += await self._beyond(change.commit, change.failed_on or probe.onto, main)
+        if not probe.is_bare:
+            for commit in (*probe.carried, change.commit):
+                held += await self._beyond(commit, probe.onto, main)
+            # An earlier main may lack the squash of a parent that it undoes.
+            held += await self._beyond(change.commit, change.failed_on or probe.onto, main)
         made, widest_on = await self._showing(build, build.base, tree, held, main)
         if widest_on:
             made = await self._widened(build, widest_on, made, tree)

@@ -96,7 +96,7 @@ class Probes:
 
     async def _make(self, build: Build, probe: Probe) -> _Made | None:
         mirror, merger = self._mirror, self._merger
-        commits = (*probe.carried, self._state.changes[build.change or 0].commit)
+        commits = () if probe.is_bare else (*probe.carried, self._state.changes[build.change or 0].commit)
         await mirror.require([probe.onto])
         history = await mirror.squashes.history_of(probe.onto, self._main().history)
         merged = merger.start_from(history)

@@ -10,8 +10,9 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
+from tollgate.core.diffs import debts, versions
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import Build, Change
+from tollgate.core.model import Approval, Build, Change, Span
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
 from tollgate.store.interface import Store, Term
@@ -66,8 +67,8 @@ def require_format(found: int) -> None:
         raise TollgateError(f"the store holds format {found}, and this release reads {FORMAT}: upgrade it")
 
 
-def _key_row(key: str) -> str:
-    return f"key/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
+def _key_row(key: str, kind: str = "key") -> str:
+    return f"{kind}/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
 
 
 def _row(kind: str, id: int) -> str:
@@ -84,6 +85,10 @@ def kept_paths(change: Change) -> tuple[str, ...]:
 
 def change_rows(state: State, change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
+    rows |= {
+        _key_row(name, "owed"): msgspec.json.encode(spans)
+        for name, spans in versions.left_by(state, change).items()
+    }
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
@@ -122,6 +127,21 @@ class Archive:
             ids |= {key: int(row) for key, row in zip(others, rows, strict=True) if row is not None}
         changes = {change.id: change for change in await self.changes([*{*ids.values()}])}
         return {key: changes[id] for key, id in ids.items() if id in changes}
+
+    async def owed_by(self, approvals: Sequence[Approval]) -> list[tuple[Span, ...]]:
+        """For each: what the failed builds of its earlier versions showed."""
+        state, left = self._state, dict[str, tuple[Span, ...]]()
+        if state.runs_all_tests or not approvals:
+            return [()] * len(approvals)
+        ended = (each for each in state.changes.values() if each.state != "queued")
+        for change in sorted(ended, key=lambda each: each.ended_at or 0):
+            left |= versions.left_by(state, change)
+        names = list(map(versions.names, approvals))
+        others = list({name for own in names for name in own} - left.keys())
+        rows = await self._store.get([_key_row(name, "owed") for name in others])
+        for name, row in zip(others, rows, strict=True):
+            left[name] = msgspec.json.decode(row, type=tuple[Span, ...]) if row else ()
+        return [debts.merged(*map(left.__getitem__, own)) for own in names]
 
     async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
         state = self._state

@@ -1,6 +1,7 @@
 """The transitions of what changes owe. Only `apply` calls these, and `debts` reads them."""
 
 from collections.abc import Iterable, Mapping, Sequence
+from itertools import islice
 
 from tollgate.core.diffs import debts
 from tollgate.core.model import Build, Candidate, Change, Debt, Span
@@ -67,9 +68,13 @@ def _refresh(state: State, change: int, but: Candidate | None = None) -> None:
             each.owes = debts.owed(state, each)
 
 
-def approved(state: State, change: Change) -> None:
+def approved(state: State, change: Change, inherited: Sequence[Span]) -> None:
     """A commit that is approved again, alone or under a fix, must pass the tests that it failed."""
-    if spans := debts.merged(*(state.failed_with.get(commit, ()) for commit in change.covers)):
+    change.inherits = bool(inherited)
+    if spans := debts.merged(
+        () if state.runs_all_tests else inherited,
+        *(state.failed_with.get(commit, ()) for commit in change.covers),
+    ):
         state.debts[change.id] = Debt(spans=spans)
 
 
@@ -138,8 +143,18 @@ def failed_with(state: State, change: Change) -> list[Span] | None:
 def keep_failed_with(state: State, commit: str, spans: Sequence[Span]) -> None:
     if spans and not state.runs_all_tests:
         state.failed_with[commit] = debts.merged(spans)
-    if len(state.failed_with) > state.thresholds.remembered_failures:
+    if (
+        len(state.failed_with) > state.thresholds.remembered_failures
+        and not state.thresholds.archives_failures
+    ):
         del state.failed_with[next(iter(state.failed_with))]
+
+
+def forget_archived(state: State) -> None:
+    if (excess := len(state.failed_with) - state.thresholds.remembered_failures) > 0:
+        kept = {change.commit for change in state.changes.values()}
+        for commit in {*islice(state.failed_with, excess)} - kept:
+            del state.failed_with[commit]
 
 
 def forget_all(state: State) -> None:

@@ -30,6 +30,8 @@ class Wanted(NamedTuple):
     is_whole: bool = False
     # It also runs the tests of the next landed change, which its tree lacks.
     is_control: bool = False
+    # It runs the failed change's tests without that change.
+    is_bare: bool = False
 
 
 class Outcome(NamedTuple):
@@ -56,6 +58,8 @@ class Bisection:
         guesses: Collection[int],
     ) -> None:
         self._verdict, self._landed = verdict, landed
+        self._bare = [build for wanted, build in probes if wanted.is_bare]
+        probes = [(wanted, build) for wanted, build in probes if not wanted.is_bare]
         self._guessed = [point for point, each in enumerate(landed, 1) if each.change in guesses]
         self._failed = [(wanted.point, build) for wanted, build in probes if build.state == "failed"]
         self._tried_whole = {wanted.point for wanted, _ in probes if wanted.is_whole}
@@ -79,9 +83,12 @@ class Bisection:
         return [wanted._replace(is_whole=True) for wanted in step]
 
     def _alone(self) -> list[Wanted] | Outcome:
-        """Most failed changes are simply broken, and one shard shows that. An outage may fail any test."""
+        """Most failed changes are simply broken. One outage can't fail two probes and spare one between."""
         alike = [build for _, build in self._failed if self._is_alike(build)]
-        if len(alike) > (0 if _failed_test(self._verdict) else 1):
+        if alike and not (control := next((each for each in self._bare if each.state == "passed"), None)):
+            is_hopeless = len(self._bare) >= MOST_OTHER_FAILURES
+            return Outcome("unclear") if is_hopeless else [Wanted(0, is_whole=True, is_bare=True)]
+        if alike and control and control.ended_index < alike[-1].started_index:
             return Outcome("fails_alone", alike[-1])
         if len(self._failed) - len(alike) >= MOST_OTHER_FAILURES:
             return Outcome("unclear")

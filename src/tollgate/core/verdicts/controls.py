@@ -123,4 +123,5 @@ def may_decide(state: State, control: Build) -> bool:
     is_open = (
         control.state == "failed" and not control.excused and not state.candidates[control.candidate].void
     )
-    return control.state == "passed" or is_open or state.suspect_of(control) in state.ladders
+    ladder = state.ladders.get(state.suspect_of(control))
+    return control.state == "passed" or is_open or bool(ladder and not ladder.setback)

@@ -8,6 +8,10 @@ from tollgate.core.state import State
 
 # An explanation is stored for good, so it is bounded.
 MOST_CAUSES, MOST_SENTENCES, MOST_CHARACTERS = 20, 12, 500
+NOT_CHECKED = (
+    "No control can run a test that this change adds. If only such a test needs a service that was down,"
+    " retry the change."
+)
 
 Explanation = tuple[tuple[int, ...], tuple[str, ...]]
 
@@ -61,6 +65,8 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
                 facts.append(
                     f"It also failed in {rungs} further runs of that tree, begun at different times."
                 )
+            if change.control:
+                facts.append(NOT_CHECKED)
     others = tuple(dict.fromkeys(id for id in because_of if id != change.id))
     sentences = tuple(dict.fromkeys(text[:MOST_CHARACTERS] for text in (*facts, *said)))
     return others[:MOST_CAUSES], sentences[:MOST_SENTENCES]

@@ -56,9 +56,9 @@ class HangLimit(Struct, frozen=True, gc=False):
 UNLEARNT = HangLimit()
 
 
-def fixed_limit(job: Job) -> float:
+def fixed_limit(job: Job, timeout_factor: int = 1) -> float:
     """When a shard is stopped even if it still prints."""
-    return job.timeout_seconds or max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
+    return job.timeout_seconds or timeout_factor * max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
 
 
 class Passes(Struct, gc=False):

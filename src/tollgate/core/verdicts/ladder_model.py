@@ -97,6 +97,11 @@ class Ladder(Struct, kw_only=True, omit_defaults=True, gc=False):
     def whole_tries(self) -> int:
         return self.tries + (not self.setup.short)
 
+    @property
+    def void_tries(self) -> int:
+        """Its `setbacks`, with its own."""
+        return self.setbacks + (self.setback not in (None, "dropped"))
+
     def told_by(self, build: Build) -> int:
         """The record that hinted that this build fails as a first failure did, or 0."""
         earliest = 0

@@ -199,7 +199,8 @@ def _likeliest(failures: Sequence[Build], flaky: Container[str]) -> FirstFailure
 
 
 def _was_given_up(evidence: Evidence) -> bool:
-    return any(each.state == "cancelled" for each in evidence.controls[-1:])
+    """A failover cancels the builds that have not started."""
+    return any(each.state == "cancelled" and each.started_index for each in evidence.controls[-1:])
 
 
 def _may_land(build: Build) -> bool:

@@ -159,7 +159,7 @@ class PartnerSearch:
     def _start(self, search: _Search, wanted: Wanted, verdict: Build, only: tuple[int, ...]) -> Build:
         state, ledger, landed = self._state, self._ledger, search.landed or ()
         candidate, build = state.next_candidate, state.next_build
-        probe, in_verdict = _probe(landed, wanted), set(state.members(verdict))
+        probe, in_verdict = _probe(landed, wanted, search.change), set(state.members(verdict))
         # The diff keeps the changes that the failed build's had, since any of them may select the test.
         base = next((each.before for each in landed[: wanted.point] if each.change in in_verdict), probe.onto)
         ledger.write(r.Extended(ledger.now, candidate, state.root_id, search.change.id, probe=probe))
@@ -175,7 +175,9 @@ class PartnerSearch:
                 shards=verdict.shards,
                 fail_fast=True,
                 priority=LAST,
-                why=_why(landed, wanted.point),
+                why="It runs the failed commit's tests without it"
+                if wanted.is_bare
+                else _why(landed, wanted.point),
                 only=only,
                 purpose="partner",
             )
@@ -209,11 +211,13 @@ def _probes(state: State, change: Change) -> list[Build]:
 def _tested(state: State, build: Build) -> Wanted:
     probe = state.candidates[build.candidate].probe
     assert probe is not None
-    return Wanted(probe.point, not build.only, probe.also_selects is not None)
+    return Wanted(probe.point, not build.only, probe.also_selects is not None, probe.is_bare)
 
 
-def _probe(landed: Sequence[LandedWork], wanted: Wanted) -> Probe:
+def _probe(landed: Sequence[LandedWork], wanted: Wanted, change: Change) -> Probe:
     """Main never held a carried change without the rest of its landing, so those are merged again."""
+    if wanted.is_bare:
+        return Probe(0, landed[0].before, also_selects=change.commit, is_bare=True)
     point = wanted.point
     also_selects = landed[point].commit if wanted.is_control else None
     if point == len(landed):

@@ -54,7 +54,9 @@ def lacking(order: Order) -> tuple[int, int]:
     doubts = _doubts(order)
     to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubts, MOST_FAILURES)
     to_pass = min(max(least, PASSES) + doubts, UNSTEADY)
-    return max(0, to_fail - len(failures)), max(0, to_pass - len(order.passed_controls))
+    # Those of a void ladder may have met one bad spell together.
+    failed = sum(not each.is_of_ladder for each in failures)
+    return max(0, to_fail - failed), max(0, to_pass - len(order.passed_controls))
 
 
 def _least(order: Order) -> int:
@@ -78,12 +80,14 @@ def _share_of_flakes(state: State, cause: str) -> float:
 
 
 def _doubts(order: Order) -> int:
-    """The suspect's passes, and the controls that failed as it did."""
+    """The suspect's passes, its void ladders, and the controls that failed as it did."""
     passes = (each for each in order.tries if each.state == "passed")
-    lucky = sum(bases.selects_all_of(order.state, each, order.failures[-1]) for each in passes)
+    doubts = sum(bases.selects_all_of(order.state, each, order.failures[-1]) for each in passes)
+    if ladder := order.state.ladders.get(order.suspect.id):
+        doubts += ladder.void_tries
     # A control that fails only on a narrower or wider diff says nothing of chance.
     widths = set(map(controls.width, order.passed_controls))
-    return lucky + sum(
+    return doubts + sum(
         controls.width(each) in widths for each in failed_alike(order.controls, order.failures)
     )
 

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from tollgate.core.model import Build
 from tollgate.core.verdicts.ladder import Evidence
 from tollgate.core.verdicts.tally import unstuck
+from tollgate.core.verdicts.trial import uneven
 
 # From one rung to the next, as a share of a run or of the ladder's longest, whichever is longer.
 STEP = 0.1
@@ -55,9 +56,10 @@ def _lacking(evidence: Evidence) -> int:
         return 0
     wanted = needed + SPARES
     if not evidence.order.passed_controls:
-        wanted = min(wanted, AT_FIRST + evidence.doubt + len(evidence.sentries) + 1)
+        wanted = min(wanted, AT_FIRST + len(evidence.sentries) + 1)
     hopeful = unstuck(evidence.rungs, [*evidence.order.failures, *evidence.failures])
-    return max(0, wanted - failures - len(hopeful))
+    # Once there is doubt, haste would only crowd more failures into one bad spell.
+    return min(max(0, wanted - failures - len(hopeful)), SPARES if evidence.doubt else AT_FIRST)
 
 
 def _next(builds: Sequence[Build], step: float, now: float) -> float:
@@ -65,4 +67,4 @@ def _next(builds: Sequence[Build], step: float, now: float) -> float:
         # Rungs that wait for workers would all begin together.
         return math.inf
     # A clock that went back must not put it off.
-    return began + step if (began := last.started_at or last.planned_at) <= now else now
+    return began + uneven(step, len(builds)) if (began := last.started_at or last.planned_at) <= now else now

@@ -1,4 +1,4 @@
-"""Weighs the results of one tree against those of the tree ahead. It reads builds, and nothing else."""
+"""Weighs the results of one tree against those of its controls. It reads builds, and nothing else."""
 
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -17,10 +17,11 @@ def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Bui
     return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
 
 
-def passes_owed(own: Sequence[Build], ahead: Sequence[Build], least: int, forgiven: int) -> int:
+def passes_owed(own: Sequence[Build], controls: Iterable[Build], least: int, forgiven: int) -> int:
     """How many more passes a tree needs to land, once it has failed `least` times.
 
-    They must equal its failures, less so many that are `forgiven` for each like failure of the tree ahead.
+    They must equal its failures, less so many that are `forgiven` for each like failure of a control,
+    and for each of its own that was excused.
     """
     tries = [each for each in own if each.kind == "chain" or each.purpose == "ladder"]
     failed = [each for each in tries if _counts_against(each)]
@@ -33,7 +34,9 @@ def passes_owed(own: Sequence[Build], ahead: Sequence[Build], least: int, forgiv
     # A timeout was no hang if a pass has been as silent.
     quietest = max((result.silence or 0 for each in passed for result in each.results), default=0)
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
-    return max(0, len(failed) - len(passed) - forgiven * len(failed_alike(ahead, failed)))
+    # A service that comes and goes may also have caused the failures that no red spell covered.
+    excuses = len(failed_alike(controls, failed)) + sum(each.excused and bool(each.failure) for each in tries)
+    return max(0, len(failed) - len(passed) - forgiven * excuses)
 
 
 def _counts_against(build: Build) -> bool:

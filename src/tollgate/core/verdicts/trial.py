@@ -20,8 +20,6 @@ CONTROL_COPIES, DECIDING_COPIES = 3, 2
 # The plain proof starts builds with the suspect and without it in rounds, about this share of a run apart.
 # One bad spell of a flapping service would strike all that began together.
 ROUND_GAP, LEAST_GAP_SECONDS = 0.15, 0.05
-# A longer proof has larger rounds, so as to take about so many.
-ROUNDS = 6
 # Builds that wait for workers would all begin together.
 MOST_WAITING = 4
 # Its multiples make gaps that keep step with no period.
@@ -148,7 +146,7 @@ class Trial:
         # A clock that went back must not put it off.
         if last > self._now or not any(each.live for each in builds):
             return self._now
-        return last + max(ROUND_GAP * run * (0.5 + len(builds) * GOLDEN_RATIO % 1), LEAST_GAP_SECONDS)
+        return last + max(uneven(ROUND_GAP * run, len(builds)), LEAST_GAP_SECONDS)
 
     def _one_control(self) -> Needs:
         return Needs(0, self._serving(self._base.depth, self._also), 1, self._now, self._base)
@@ -177,4 +175,8 @@ class Trial:
 
 
 def _of_one_round(lacking: int, begun: int) -> int:
-    return min(lacking, max(1, (lacking + begun) // ROUNDS))
+    return min(lacking, 1 + (lacking + begun >= proof.UNSTEADY))
+
+
+def uneven(gap: float, count: int) -> float:
+    return gap * (0.5 + count * GOLDEN_RATIO % 1)

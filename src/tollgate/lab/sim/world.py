@@ -344,6 +344,9 @@ class World:
             if probe := candidate.probe:
                 carried = [name for each in probe.carried for name in origin.ancestry(each)]
                 tree = origin.trees.add_to(origin.commits[probe.onto], carried)
+                if probe.is_bare:
+                    self.gate.assembled(self.now, candidate.id, tree)
+                    continue
             conflicts = origin.conflicts(onto := origin.trees[tree], commit)
             covers = [each for each in change.covers if self.state.may_bring(change, each)]
             if conflicts or (not probe and origin.brings_back(onto, commit, covers)):
