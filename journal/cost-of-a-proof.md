@@ -1,5 +1,7 @@
 # What a ladder costs, and what ladders can share
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
     python -m benchmarks.proof_cost target outages spot --seeds 1-6 --trace 3
 
 That prints what each part of the proofs cost, and the builds of the changes that held the queue longest. Unless a table says otherwise, figures are means over seeds that were used for tuning. The policy changed meanwhile, so waits and totals include its gains. The cost of each part and the minutes to prove hardly depend on it.

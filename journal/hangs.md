@@ -1,5 +1,7 @@
 # Learning when a job is hung
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
 ## The problem
 
 A timeout must repeat on another machine, and the default was two hours. So one hanging change held the queue for four.

@@ -1,5 +1,7 @@
 # A ladder of overlapping builds proves a verdict
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
 This is the first design, for pools of 100 builds or more. [Later work](cost-of-a-proof.md) halved its cost, and brought it to pools of 40.
 
 In such a pool, a change is failed by a ladder (`core/verdicts/ladder.py`). Smaller pools keep [the three runs in turn](proof-of-a-verdict.md) of release 0.4.0.

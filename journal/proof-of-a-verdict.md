@@ -1,5 +1,7 @@
 # The proof of a verdict
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
 This replaces the rule in [controls](controls.md).
 
 ## The rule

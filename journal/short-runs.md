@@ -1,5 +1,7 @@
 # Short runs of the failed test prove a verdict
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
 Where a job can run one named test, a *short ladder* (`core/verdicts/short_ladder.py`) takes the place of whole controls, in a pool of any size.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Hangs and short runs in a small pool
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
 ## A job that fails a test and then hangs
 
 Its ladder waited for a build to end on that test, and turned to the hang only after one or two rounds of timeouts. These are minutes to the verdict, with 35-minute runs.

@@ -1,5 +1,7 @@
 # A change whose own test fails most runs
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
     python -m benchmarks.unsteady_changes --days 100
 
 ## The problem

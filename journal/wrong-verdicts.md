@@ -1,5 +1,7 @@
 # How often a good change is failed
 
+Since 0.6.0, [one rule](one-rule.md) replaces the proofs that this page describes. It has the reasons and the costs.
+
 A [ladder](ladder.md) had to be safer than the [proof in turn](proof-of-a-verdict.md) of release 0.4.0. The bar, in good changes failed per million suspects:
 
 - With default settings, no world may exceed the rate in turn by more than 20.
