@@ -1,0 +1,75 @@
+"""The audit's check of a verdict on tests. Each test falsifies one thing in a true record."""
+
+from copy import deepcopy
+from functools import cache
+
+import pytest
+from msgspec import json
+
+from tests.stories.timed import LARGE, SMALL, TimedStory
+from tollgate.audit.findings import Findings
+from tollgate.audit.record_checks import replay
+
+
+@cache
+def true_record(workers):
+    gate = TimedStory(workers=workers)
+    gate.approve("B", effect="breaks")
+    gate.finish()
+    return [json.decode(data) | {"index": n} for n, data in enumerate(gate.world.log, 1)]
+
+
+class Record:
+    def __init__(self, workers):
+        self.events = deepcopy(true_record(workers))
+        (self.verdict,) = self.all("rejected")
+
+    def all(self, type, **fields):
+        return [each for each in self.events if each["type"] == type and fields.items() <= each.items()]
+
+    def cites(self, role, build):
+        self.verdict[role] = self.verdict[build]
+
+    def edits(self, type, role, **fields):
+        for each in self.all(type, build=self.verdict[role]):
+            each.update(fields)
+
+    def ends(self, purpose, which, state, reason=None):
+        for planned in self.all("planned", purpose=purpose)[which]:
+            self.all("build_ended", build=planned["build"])[0].update(state=state, reason=reason)
+
+    @property
+    def breaches(self):
+        replay(self.events, findings := Findings())
+        return findings.breaches
+
+
+ANY_POOL = {
+    "had failed before": lambda it: it.edits("build_ended", "first_failure", state="cancelled", reason=None),
+    "no whole control": lambda it: it.edits("planned", "control", focus={"tests": ["B"]}),
+    "on its exact prefix": lambda it: it.edits("planned", "last_control", subject=None),
+    "not after a failure and a pass": lambda it: it.cites("first_failure", "build"),
+    "before another pass": lambda it: it.cites("last_control", "control"),
+    "may have ended before": lambda it: it.edits("build_ended", "build", at=10**12),
+    "no control": lambda it: it.verdict.update(control=None, whole_results=False),
+}
+FALSEHOODS = [
+    *((workers, *each) for workers in (SMALL, LARGE) for each in ANY_POOL.items()),
+    (SMALL, "too few failures", lambda it: it.ends("queue", slice(-1, None), "cancelled")),
+    (SMALL, "too few passes", lambda it: it.ends("control", slice(-1, None), "cancelled")),
+    (SMALL, "no complete ladder", lambda it: it.cites("second_failure", "build")),
+    (LARGE, "did not fail 12 times", lambda it: it.ends("ladder", slice(3), "cancelled")),
+    (LARGE, "did not fail 16 times", lambda it: it.ends("sentry", slice(1), "failed", "tests")),
+    (LARGE, "two sentries in a row", lambda it: it.ends("sentry", slice(2), "failed", "tests")),
+    (LARGE, "passed in its ladder", lambda it: it.ends("ladder", slice(1), "passed")),
+]
+
+
+@pytest.mark.parametrize(
+    ("workers", "objection", "falsify"), FALSEHOODS, ids=[f"{each[0]} {each[1]}" for each in FALSEHOODS]
+)
+def test_it_objects(workers, objection, falsify):
+    record = Record(workers)
+    assert not record.breaches
+    falsify(record)
+    assert objection in str(record.breaches)
