@@ -17,6 +17,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [what-a-diff-shows](what-a-diff-shows.md): Keeping every touched path, and every failed test, in a diff
 - [jobs-that-run-everything](jobs-that-run-everything.md): Two ways for a job to escape the made base
 - [proof-of-a-verdict](proof-of-a-verdict.md): The runs that fail a change, and what they cost
+- [one-rule](one-rule.md): The rule that every verdict meets, and the proof that must end
 - [ladder](ladder.md): A proof that overlaps its runs, in large pools
 - [cost-of-a-proof](cost-of-a-proof.md): What ladders share, their slowest cases, and the smallest pool that has them
 - [short-runs](short-runs.md): A proof by runs of the one failed test, in any pool
