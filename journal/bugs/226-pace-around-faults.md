@@ -11,3 +11,5 @@
 **Test.** `test_a_leader_whose_lease_may_be_over_pushes_only_once_it_is_renewed` and `test_a_trials_ref_is_dropped_once_it_has_stayed_behind`.
 
 **Cost.** One fetch a minute. A git process that was frozen with its leader still finishes its push.
+
+**A first attempt was not enough.** A run with faults then showed four pushes in a row outside the pace, which is as many as one trial makes. By the code, a standby went on with its trial after the leader had stopped waiting or had been replaced. It now stops (`test_a_standby_stops_its_trial_once_the_leader_has_taken_the_turn_back`).

@@ -2,6 +2,10 @@ import asyncio
 import itertools
 import time
 
+import pytest
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.leadership.push_trial import try_as_standby
 from tollgate.git.mirror.rate_limit import PushRateLimit
 from tollgate.runtime.tasks import race
 
@@ -78,3 +82,9 @@ async def test_a_trials_ref_is_dropped_once_it_has_stayed_behind(leaders, host):
     assert (
         host.git("for-each-ref", "--format=%(refname)", "refs/tollgate/check") == "refs/tollgate/check/in-use"
     )
+
+
+async def test_a_standby_stops_its_trial_once_the_leader_has_taken_the_turn_back(leaders, host):
+    mirror = (await leaders.standby(pushes_per_minute=60)).mirror
+    with pytest.raises(Unavailable, match="no longer waits"):
+        await try_as_standby(mirror, lambda: not host.refs("refs/tollgate/check"))

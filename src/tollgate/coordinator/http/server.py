@@ -25,7 +25,7 @@ from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
 from tollgate.runtime.lateness import number_in, possible_age, watch_freezes
-from tollgate.runtime.net import json_errors, json_response
+from tollgate.runtime.net import has_hung_up, json_errors, json_response
 
 MOST_BODY_BYTES = 2**16
 MOST_WEBHOOK_BYTES = 2**20
@@ -110,8 +110,11 @@ class Api:
         return json_response({})
 
     async def _push_trial(self, request: web.Request) -> web.Response:
+        term = self._election.other
         await self._require_fit(request)
-        await try_as_standby(self._context.mirror)
+        await try_as_standby(
+            self._context.mirror, lambda: term == self._election.other and not has_hung_up(request)
+        )
         return json_response({})
 
     async def _require_fit(self, request: web.Request) -> None:

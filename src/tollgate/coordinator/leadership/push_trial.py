@@ -5,8 +5,10 @@ pushes, which change no branch. They use up turns of `pushes_per_minute`, so it 
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import NoReturn
 
+from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.connectivity import CHECK_SECONDS
 from tollgate.coordinator.leadership.context import CoordinatorContext
@@ -25,6 +27,7 @@ TRIAL_PATH = "/internal/push-trial"
 PEERS_PASSES = 3
 PUSHES_A_TRIAL = 4
 REST_SECONDS = 60.0
+TURN_SECONDS = 0.1
 
 
 async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
@@ -72,6 +75,13 @@ async def _fail_once_silent(context: CoordinatorContext, url: str) -> bool:
             return False
 
 
-async def try_as_standby(mirror: Mirror) -> None:
+async def try_as_standby(mirror: Mirror, has_turn: Callable[[], bool]) -> None:
+    """It stops once the leader that lent it the turn has taken that back, or has been replaced."""
+
+    async def while_it_has_the_turn() -> None:
+        while has_turn():
+            await asyncio.sleep(TURN_SECONDS)
+        raise Unavailable("the leader no longer waits for this trial")
+
     mirror.pace.note_other_pusher()
-    await mode_of(mirror.repo).origin(mirror).host.check_key()
+    await race(while_it_has_the_turn(), mode_of(mirror.repo).origin(mirror).host.check_key())
