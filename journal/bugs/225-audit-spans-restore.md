@@ -11,3 +11,5 @@
 **Test.** `test_an_audit_that_spans_a_restore_could_not_run`.
 
 **Cost.** One request for each restore on record, and one more.
+
+**Still open.** A forced push during an audit can read as the gate having overwritten main (`test_a_push_that_is_forced_off_during_the_audit_is_no_breach`).

@@ -71,3 +71,12 @@ async def test_an_audit_that_spans_a_restore_could_not_run(story, when):
 
     with pytest.raises(TollgateError, match="restored or trimmed during the audit"):
         await read(story, lambda: story.events.extend([restored] * (when == "between two pages")), restore)
+
+
+@pytest.mark.xfail(strict=True, reason="a forced push that is not yet on record is laid at the gate")
+async def test_a_push_that_is_forced_off_during_the_audit_is_no_breach(story):
+    earlier = story.main
+    seen = await read(
+        story, lambda: story.move_main(story.commit({"x": "y"})), lambda: story.set_main(earlier)
+    )
+    assert "overwritten" not in [each.check for each in audit(seen)[1].breaches]
