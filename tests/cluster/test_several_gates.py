@@ -106,3 +106,42 @@ def test_a_gate_joins_with_its_history_while_the_others_run(gate, tmp_path):
     gate.cli("resume", "--gate", "rel")
     assert api_of(gate, "rel").endings(1, waiting) == ["merged"] * 2
     audit(gate, "default", "rel")
+
+
+def reload(gate, old, new):
+    """As without `up`, which has checks of its own."""
+    file = gate.folder / "tollgate.toml"
+    file.write_text(file.read_text().replace(old, new) if old else f"{file.read_text()}\n{new}")
+    gate.cluster.send(gate.cluster.nodes("coordinator"), signal.SIGHUP)
+
+
+def test_a_job_that_was_written_for_another_branch_sees_the_change(gate):
+    gate.project.git("push", "origin", "HEAD:refs/heads/trunk")
+    bases = ("origin/main", "origin/trunk", "trunk", "origin/release")
+    job = " && ".join(["git fetch --prune", *(f"git diff --name-only {b}...HEAD | grep fix" for b in bases)])
+    gate.up("--branch", "trunk", settings=f"{RELEASE}[[gates.jobs]]\ncommand = '{job}; true'\n")
+    gate.cli("approve", gate.project.branch("fix"), "--gate", "rel", "--wait")
+    assert gate.cli("logs", 1, "--gate", "rel").stdout.splitlines().count("fix") == len(bases)
+
+
+@pytest.mark.parametrize("refs", ["refs/heads/*", "refs/*"])
+def test_a_gates_queue_follows_its_name_to_another_repository_only_when_an_admin_says_so(
+    gate, tmp_path, refs
+):
+    project, fork = gate.project, tmp_path / "fork.git"
+    gate.up(settings=f'{RELEASE}url = "file://{project.origin}"\n')
+    release = api_of(gate, "rel")
+    gate.hold()
+    change = release.approve(project.branch("private"))
+    project.git("init", "--bare", str(fork))
+    project.origin_git("push", str(fork), f"{refs}:{refs}")
+    before = project.git("ls-remote", str(fork))
+
+    reload(gate, f"file://{project.origin}", f"file://{fork}")
+    assert "has the data of" in until(lambda: release.status().get("other_gate"))
+    gate.release()
+    assert project.git("ls-remote", str(fork)) == before
+    gate.cli("take-over", "--gate", "rel")
+    until(lambda: release.status()["pause_id"])
+    gate.cli("resume", "--gate", "rel", *([] if refs == "refs/*" else ["--confirm", change]))
+    assert release.endings(change) == ["merged"]

@@ -102,9 +102,12 @@ class Leader(Recorder):
 
 
 class SharedWorld:
-    """`machines` has the labels of each, and each gate is its share, its shards and its labels."""
+    """`machines` has the labels of each, and each gate is its share, its shards and its labels.
 
-    def __init__(self, *gates, machines=((),) * 4, each=3, seed=1):
+    `first_also` are further jobs of the first gate.
+    """
+
+    def __init__(self, *gates, machines=((),) * 4, each=3, seed=1, first_also=()):
         self.links, self._chance, self._ticks = [], random.Random(seed), 0
         self._began = {}
         self.workers = {cell: {} for cell in CELLS}
@@ -129,7 +132,7 @@ class SharedWorld:
                 name=f"g{n}",
                 branch=f"b{n}",
                 share=share,
-                jobs=(Job(command="x", shards=shards, labels=tuple(labels)),),
+                jobs=(Job(command="x", shards=shards, labels=tuple(labels)), *(() if n else first_also)),
             )
             for n, (share, shards, *labels) in enumerate(gates)
         )

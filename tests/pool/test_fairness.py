@@ -5,6 +5,7 @@ import random
 import pytest
 
 from tests.pool.shared_world import LEASE, SharedWorld
+from tollgate.base.config import Job
 from tollgate.cell.desks import FORGOTTEN_BEATS
 from tollgate.pool.fairness import fair_part
 
@@ -82,6 +83,15 @@ def test_a_gate_whose_label_is_missing_keeps_no_worker_idle():
         leader.want(20)
         world.wait(2 * LEASE)
     assert (world.held, world.leaders[0].given_up, world.leaders[0].capacity) == ([12, 0], [], 12)
+
+
+def test_a_gate_whose_jobs_fit_only_one_at_a_time_keeps_no_worker_idle():
+    gpu = Job(name="gpu", command="x", labels=("gpu",))
+    world = SharedWorld((1, 4), (1, 1), machines=ONE_GPU, each=1, first_also=[gpu])
+    for leader in world.leaders:
+        leader.want(9)
+        world.wait(2 * LEASE)
+    assert world.held == [0, 4]
 
 
 def test_a_new_leader_adopts_its_own_builds_and_leaves_alone_those_with_the_same_ids():

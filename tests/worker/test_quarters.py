@@ -8,6 +8,7 @@ import pytest
 from tests.worker.jobs import ISOLATED, run_to_the_end, shell_runner
 from tests.worker.test_sandbox import home, write  # noqa: F401
 from tollgate.base.gates import Tenant
+from tollgate.packs.faults import DiskFull, TreeFault
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.quarters import CACHE, UNUSED_SECONDS, Quarters
 from tollgate.worker.sandbox.sandbox import Sandbox
@@ -98,3 +99,19 @@ async def test_a_worker_keeps_two_checkouts_and_drops_the_cache_of_a_gate_long_u
     os.utime(workspaces["tools"].folder.parent, (0, time.time() - UNUSED_SECONDS - 1))
     await enter(quarters, "default")
     assert [gate for gate, each in workspaces.items() if not each.cache.git_dir.exists()] == ["tools"]
+
+
+async def test_a_tree_that_does_not_fit_gets_the_room_of_the_other_gates_files(quarters):
+    _, other = await enter(quarters, "default")
+    pack = write(other.cache.git_dir / "objects/pack/one.pack")
+    _, own = await enter(quarters, "tools")
+    await own.give_up_all_room()
+    assert not (other.checkout.exists() or pack.exists())
+
+
+async def test_a_full_disk_counts_against_a_tree_only_once_the_other_gates_files_are_gone(quarters):
+    await enter(quarters, "default")
+    for fault in (DiskFull, TreeFault):
+        _, own = await enter(quarters, "tools")
+        with pytest.raises(fault):
+            await own.after_job(failed=True, ran_out=True)

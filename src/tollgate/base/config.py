@@ -446,7 +446,8 @@ class Config(Section, frozen=True, kw_only=True):
             coordinators={node: url + path for node, url in self.cluster.coordinators.items()},
             cells={node: url + path for node, url in self.cluster.cells.items()},
         )
-        return _OneOfSeveral(**tables, gate=name, tenant=self._tenant(self._repository_of(gate)))
+        tenant = self._tenant(self._repository_of(gate))
+        return _OneOfSeveral(**tables, gate=name, tenant=tenant, default_branch=self.repo.branch)
 
     def _repository_of(self, gate: OtherGate) -> str:
         return repository_of(gate.url or self.repo.url)
@@ -493,6 +494,11 @@ class Config(Section, frozen=True, kw_only=True):
     @property
     def gate(self) -> str:
         return DEFAULT_GATE
+
+    @property
+    def default_branch(self) -> str:
+        """That of the default gate."""
+        return self.repo.branch
 
     @property
     def tenant(self) -> Tenant | None:
@@ -549,6 +555,7 @@ class Config(Section, frozen=True, kw_only=True):
 class _OneOfSeveral(Config, frozen=True, kw_only=True):
     gate: str
     tenant: Tenant
+    default_branch: str
 
 
 def _located(name: str, folder: Path) -> str:

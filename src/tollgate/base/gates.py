@@ -35,6 +35,16 @@ def repository_of(url: str) -> str:
     return address.rstrip("/").removesuffix(".git")
 
 
+def aliases_of(branch: str, default_branch: str) -> tuple[str, ...]:
+    """Jobs are written for main or for the default gate. A diff from a missing ref would select no test."""
+    # Git can't have both `a` and `a/b`.
+    return tuple(
+        name
+        for name in sorted({"main", default_branch})
+        if not (f"{name}/".startswith(f"{branch}/") or branch.startswith(f"{name}/"))
+    )
+
+
 class Tenant(Struct, frozen=True, omit_defaults=True):
     """A repository whose jobs share workers with those of others."""
 

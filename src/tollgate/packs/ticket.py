@@ -29,6 +29,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     kind: str = "chain"
     # If the gate made `base`: its one parent, a real commit of the branch.
     true_base: str = ""
+    # Other names by which a job may know `branch`.
+    aliases: tuple[str, ...] = ()
 
     @property
     def bases(self) -> tuple[str, ...]:

@@ -16,6 +16,7 @@ from tollgate.core.model import LabelLimit
 from tollgate.pool.labels import as_abilities, labels_in, wanted_by_label
 from tollgate.pool.placement import Request
 from tollgate.pool.roster import Roster
+from tollgate.pool.sharing import share_out
 from tollgate.pool.stock import Stock
 from tollgate.protocol.messages import ANY_WORKER, Claim, Need
 
@@ -44,6 +45,8 @@ class Fairness:
         self._heard: dict[str, dict[str, Claim]] = {}
         self._others: dict[str, Claim] = {}
         self._need: Need | None = None
+        # False while its most urgent build would not fit even an idle pool.
+        self._can_place = True
         self._now = 0.0
         # How long each other gate has been owed the workers for one and the same build.
         self._owed_seconds: dict[tuple[str, float], float] = {}
@@ -129,10 +132,11 @@ class Fairness:
 
     def waits(self, request: Request, barred: Set[str], held: int) -> None:
         """Its most urgent build is within its part, and finds no workers."""
-        stock, groups = self._roster.stock(), request.groups.items()
+        groups = request.groups.items()
+        wanted = {needs: len(shards) for needs, shards in groups}
 
         def fits_outside(machines: Set[str]) -> bool:
-            return all(stock.able_to(needs).outside(machines)[0] >= len(shards) for needs, shards in groups)
+            return share_out(wanted, self._roster.live_by_kind(machines)) is not None
 
         unfit = {machine.name for machine, sickness in self._roster.sick() if sickness.out_of_service}
         need = Need(
@@ -141,11 +145,12 @@ class Fairness:
             avoid=frozenset(unfit.union(barred) if fits_outside(barred) else unfit),
             is_owed=self._is_owed(request, held),
         )
-        self._need = need if fits_outside(frozenset()) else None
+        self._can_place = fits_outside(frozenset())
+        self._need = need if self._can_place else None
 
     def ends_wait(self) -> None:
         """Its next wait is behind every other gate's."""
-        self._need = None
+        self._need, self._can_place = None, True
 
     # For the pool.
 
@@ -155,7 +160,7 @@ class Fairness:
         # A wrong clock must not put this gate ahead of those that already wait.
         self._now = max([now, *(each.need.since + 1e-3 for each in self._others.values() if each.need)])
         self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
-        usable = max(math.ceil(self._part), held - self._outside)
+        usable = max(math.ceil(self._part) if self._can_place else 0, held - self._outside)
         wanted = self._by_label(max(0, min(workers - self._outside, usable)))
         claim = replace(self.claim, wanted=wanted, need=self._need, drained=frozenset(drained))
         if has_changed := claim != self.claim:

@@ -6,6 +6,7 @@ from functools import cached_property
 from msgspec.structs import fields, replace
 
 from tollgate.base.config import Config, Job
+from tollgate.base.gates import aliases_of
 from tollgate.core.effects import Dispatch
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
@@ -32,6 +33,7 @@ class Orders:
         self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
         self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
+        self._aliases = aliases_of(config.repo.branch, config.default_branch)
         self.precautions = Precautions()
 
     def start(self, request: Request, shard: int, offer: int = 0, *, is_rerun: bool = False) -> Start:
@@ -51,7 +53,7 @@ class Orders:
             attempt=dispatch.attempt,
             job=job,
             job_shard=job_shard,
-            ticket=request.ticket,
+            ticket=replace(request.ticket, aliases=self._aliases) if self._aliases else request.ticket,
             patience=dispatch.patience,
             focus=dispatch.focus if shard in self._focusing else None,
             prepare_seconds=self._config.cluster.prepare_seconds,

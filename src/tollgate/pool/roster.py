@@ -148,10 +148,12 @@ class Roster:
                     worker.bay.free[name] = worker
             self._recount(machine)
 
-    def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
+    def live_by_kind(self, without: Set[str]) -> dict[Abilities, int]:
         stock = self.stock()
-        live = {rack.abilities: stock.only([rack]).outside(without)[0] for rack in stock.racks}
-        return label_limit(self._jobs, live)
+        return {rack.abilities: stock.only([rack]).outside(without)[0] for rack in stock.racks}
+
+    def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
+        return label_limit(self._jobs, self.live_by_kind(without))
 
     def outdated(self, machine: Machine) -> str | None:
         """Why some of its workers can run no build, if they are of too early a release."""

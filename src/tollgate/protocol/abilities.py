@@ -29,7 +29,7 @@ _BASIC = {
 BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in names.split())
 # A worker that ignores these fields gives the results that its own release would.
 OPTIONAL = {"focus", "precautions", "is_rerun"}
-TRUE_BASE, OFFER = "ticket.true_base", "held.offer"
+TRUE_BASE, OFFER, ALIASES = "ticket.true_base", "held.offer", "ticket.aliases"
 _START = inspect.type_info(Start)
 _TELLING: dict[tuple[type, str], list[tuple[str, inspect.Field]]] = {}
 
@@ -85,6 +85,8 @@ OWN = Abilities(_known(_START)) - BASIC
 
 def needs_of(order: Start) -> Abilities:
     needs = set(_used(order, _START)) - BASIC - {OFFER}
+    if ALIASES in needs and not any(f"origin/{name}" in order.job.command for name in order.ticket.aliases):
+        needs.remove(ALIASES)
     if "TOLLGATE_RUN" in order.job.command:
         needs.add(OFFER)
     if "TOLLGATE_TRUE_BASE" in order.job.command:

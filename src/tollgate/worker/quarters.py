@@ -17,7 +17,7 @@ from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.shard import Host
 
-CACHE = "cache"
+CACHE, PACKS = "cache", "objects/pack/*.pack"
 GATES, REPOSITORIES = ".gates", ".repositories"
 UNUSED_SECONDS = 7 * 86400
 
@@ -51,7 +51,7 @@ class Quarters:
         if own != machine:
             own.mkdir(parents=True, exist_ok=True)
             own.touch()
-        if not (others := {machine, *machine.glob(f"{GATES}/*@*")} - {own}):
+        if not (others := self._other_folders()):
             return
         is_tight = is_nearly_full(machine)
         for folder in others:
@@ -65,6 +65,20 @@ class Quarters:
                     await self._erase_checkout(folder)
                     await to_the_end(partial(clear, folder.parent, [folder]))
 
+    def _other_folders(self) -> set[Path]:
+        return {self._host.dir, *self._host.dir.glob(f"{GATES}/*@*")} - {self._folder}
+
+    async def _evict_others(self) -> bool:
+        had_files = False
+        for folder in self._other_folders():
+            # Another worker may be deleting it.
+            with contextlib.suppress(OSError):
+                workspace = self._workspace_in(folder)
+                had_files |= workspace.checkout.exists() or any(workspace.cache.git_dir.glob(PACKS))
+                await self._erase_checkout(folder)
+                await workspace.cache.give_up_room()
+        return had_files
+
     async def _erase_checkout(self, folder: Path) -> None:
         self._workspaces.pop(folder, None)
         if (workspace := self._workspace_in(folder)).checkout.exists():
@@ -74,4 +88,4 @@ class Quarters:
         host = self._host
         if folder != host.dir and folder not in host.other_caches:
             host.other_caches[folder] = ObjectCache(folder / CACHE, host.session, host.tokens)
-        return Workspace(host.other_caches.get(folder, host.cache), folder / self._worker)
+        return Workspace(host.other_caches.get(folder, host.cache), folder / self._worker, self._evict_others)

@@ -9,6 +9,7 @@ from typing import NoReturn
 import msgspec
 
 from tollgate.base.errors import Conflict, Unavailable
+from tollgate.base.gates import DEFAULT_GATE, gate_at, repository_of
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -79,6 +80,7 @@ class Takeover:
         self._replacing: Owner | None = None
         # Why even a take-over is refused.
         self._obstacle: str | None = None
+        self._other_repository: str | None = None
 
     @property
     def branch(self) -> BranchState:
@@ -87,7 +89,7 @@ class Takeover:
     @property
     def refusal(self) -> str:
         """What to tell people while the branch is `REFUSED`."""
-        return self._obstacle or (
+        return (self._obstacle or self._other_repository) or (
             f"another gate holds {self._repo.branch} on this origin. If that gate is gone for good,"
             " `tollgate take-over` adopts its queue. To try this one beside it, set repo.dry_run"
         )
@@ -121,6 +123,8 @@ class Takeover:
         if not await self._identity.load():
             new_gate = self._identity.become_new_gate
             await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
+        if not self._identity.repository:
+            await self._identity.move_to(repository_of(self._repo.url))
 
     def origin_failed(self, error: Unavailable) -> None:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
@@ -196,6 +200,7 @@ class Takeover:
         ):
             pins, fence = await origin.read_pins(), await origin.read_fence()
         await self._check_owner(fence, pins)
+        await self._check_repository(fence)
         if self._is_ahead(fence, pins) or await self._is_main_ahead() or await self._may_be_old(pins):
             await self._note_restored()
         if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:
@@ -257,6 +262,13 @@ class Takeover:
         elif await self._is_unasked_copy(fence, pins):
             await self._succeed()
         self._replacing = holder
+
+    async def _check_repository(self, fence: Fence) -> None:
+        is_named = gate_at(self._term.url) != DEFAULT_GATE
+        self._other_repository = self._lineage.other_repository(fence, is_named=is_named)
+        if self._other_repository:
+            await self._succeed()
+        await self._identity.move_to(repository_of(self._repo.url))
 
     async def _is_unasked_copy(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         mark = await self._read_mark()

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Sequence
 
+from tollgate.base.gates import repository_of
 from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.identity import Identity
@@ -62,6 +63,19 @@ class Lineage:
         return (
             f"this store belongs to the gate of {branch}, not of {self._branch}."
             f" Correct repo.branch, or restore a backup of the gate of {self._branch}"
+        )
+
+    def other_repository(self, fence: Fence, *, is_named: bool) -> str | None:
+        """The gate's fence vouches for a new address. But a name may be used again, even for a mirror."""
+        was, now = self._identity.repository, repository_of(self._mirror.repo.url)
+        if was == now or not self.has_own_ids:
+            return None
+        has_same_path = was.partition("/")[2] == now.partition("/")[2]
+        if fence.owner.gate == self._identity.owner.gate and (has_same_path or not is_named):
+            return None
+        return (
+            f"this gate has the data of {was}, not of {now}. Correct its url, or give it a new name or store."
+            " If that repository has moved here, `tollgate take-over` brings its queue along"
         )
 
     def other_gate(self) -> str | None:

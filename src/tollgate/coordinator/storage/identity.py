@@ -1,4 +1,4 @@
-"""Which gate this is, and of which branch. The store keeps the answer, and the fence a copy."""
+"""Which gate this is, and of which repository and branch. The store keeps that, and the fence a part."""
 
 import secrets
 
@@ -19,6 +19,8 @@ class _Row(Struct, frozen=True):
     branch: str = ""
     # Of the last fence of another copy that this one replaced.
     replaced_epoch: int = 0
+    # As `repository_of` gives it. Empty in a store from before format 6, until it is next led.
+    repository: str = ""
 
 
 def read_identity(row: bytes) -> tuple[str, str]:
@@ -39,6 +41,10 @@ class Identity:
     @property
     def branch(self) -> str:
         return self._row.branch
+
+    @property
+    def repository(self) -> str:
+        return self._row.repository
 
     @property
     def replaced_epoch(self) -> int:
@@ -62,9 +68,15 @@ class Identity:
         if branch != self.branch:
             await self._save(replace(self._row, branch=branch))
 
+    async def move_to(self, repository: str) -> None:
+        if repository != self.repository:
+            await self._save(replace(self._row, repository=repository))
+
     async def become_copy_of(self, gate: str, *, upgrading: bool = False, replaced_epoch: int = 0) -> None:
         owner = Owner(gate, secrets.token_hex(8))
-        await self._save(_Row(owner, upgrading or self.upgrading, self.branch, replaced_epoch))
+        await self._save(
+            _Row(owner, upgrading or self.upgrading, self.branch, replaced_epoch, self.repository)
+        )
 
     async def end_upgrade(self) -> None:
         await self._save(replace(self._row, upgrading=False))

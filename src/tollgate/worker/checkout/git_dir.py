@@ -54,7 +54,11 @@ def lay_out_build(
     branch, tracking = f"refs/heads/{ticket.branch}", f"refs/remotes/origin/{ticket.branch}"
     # Each base is the parent of the one before.
     history = history._replace(commits=history.commits[-1:])
-    _lay_out(git_dir, borrowed, history, {branch: ticket.base}, f"ref: {branch}", {tracking: ticket.base})
+    heads, remotes = (
+        {f"refs/{kind}/{name}": ticket.base for name in (ticket.branch, *ticket.aliases)}
+        for kind in ("heads", "remotes/origin")
+    )
+    _lay_out(git_dir, borrowed, history, heads, f"ref: {branch}", remotes)
     committer = next(line for line in base_commit.split(b"\n") if line.startswith(b"committer "))
     base_at = committer.split()[-2]
     at = max(int(ticket.planned_at), int(base_at) if base_at.isdigit() and len(base_at) <= 10 else 0)

@@ -10,7 +10,7 @@ import errno
 import fcntl
 import os
 import pwd
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -48,11 +48,18 @@ _MACHINE_FAULTS = (
 _BAD_PATHS = (os.strerror(errno.ENAMETOOLONG), "error: invalid path")
 
 
+async def _no_others() -> bool:
+    return False
+
+
 class Workspace:
     """One node's checkout in `folder`, and what is known of it. Its shards use it one after another."""
 
-    def __init__(self, cache: ObjectCache, folder: Path) -> None:
-        self.cache = cache
+    def __init__(
+        self, cache: ObjectCache, folder: Path, evict_others: Callable[[], Awaitable[bool]] = _no_others
+    ) -> None:
+        """`evict_others` deletes the node's files of other gates, and returns whether it had any."""
+        self.cache, self._evict_others = cache, evict_others
         self.folder = folder.absolute()
         self.checkout = self.folder / "checkout"
         self._state = self.folder / "checkout.state"
@@ -115,6 +122,8 @@ class Workspace:
             raise MachineFault("the job failed, but the git objects that it was given were damaged")
         if (await self.make_room() or ran_out) and failed:
             await to_the_end(self.erase)
+            if await self._evict_others():
+                raise DiskFull("the job failed, with its disk full and another gate's files on it")
             # If there is room now, this job may be what took it. That shows if it repeats on other machines.
             raise (TreeFault if may_blame and not is_nearly_full(self.folder) else DiskFull)(
                 "the job failed, with its disk full"
@@ -141,6 +150,7 @@ class Workspace:
 
     async def give_up_all_room(self) -> None:
         """Deletes the idle checkout and the machine's cache, which may hold much that no build needs now."""
+        await self._evict_others()
         await to_the_end(self.erase)
         await self.cache.give_up_room()
 

@@ -1,0 +1,13 @@
+# The manual's job ran no test on a second gate
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** A release gate inherited a job that chose tests by `git diff origin/main...HEAD`. The diff failed, the job chose nothing, and a broken change landed.
+
+**Cause.** A checkout named its base only after the gate's own branch. A lone gate of `master` had the same trap.
+
+**Fix.** The base also goes by `main` and by the default gate's branch (`Ticket.aliases`), in the checkout and in its stand-in origin, so a fetch keeps it. The manual's recipe uses `$TOLLGATE_BASE`. Refusing such a job in `check` would have missed a ref that a script names.
+
+**Test.** `test_a_job_that_was_written_for_another_branch_sees_the_change`.
+
+**Cost.** A job whose command names such a ref waits for upgraded workers. One that names it only in a script is protected once its workers are upgraded.

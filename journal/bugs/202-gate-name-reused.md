@@ -1,0 +1,13 @@
+# A reused name landed approvals in another repository
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** A gate was removed with a change queued. A new gate with its name, for a fork, landed that change there.
+
+**Cause.** The store's identity had the branch but not the repository, and an origin with no fence counted as the gate's own. Only `up` compared repositories.
+
+**Fix.** The identity keeps the repository. Where that differs, the leader writes nothing until an admin runs `take-over` (`Lineage.other_repository`). The gate's own fence vouches for a new address. For a named gate it vouches only for a new host or port, since a mirror has the fence too.
+
+**Test.** `test_a_gates_queue_follows_its_name_to_another_repository_only_when_an_admin_says_so`.
+
+**Cost.** A repository that moves without `refs/tollgate/`, or a named gate's that is renamed, needs a `take-over`. A store that this release has never led does not know its repository, and adopts the first that it is given.
