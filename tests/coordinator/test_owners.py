@@ -7,14 +7,14 @@ from tollgate.runtime.tokens import Caller, Forbidden
 
 
 def person(name, right="approver"):
-    return Caller(name, right, frozenset([name]))
+    return Caller(name, right, frozenset([name, f"{name}@example.org"]))
 
 
 async def test_who_may_withdraw(site):
     service, site.farm.held = (await site.elect()).service, True
     commit = site.host.change("A")
     for by in ("approver", "second approver"):
-        request = ApprovalRequest(commit=commit, key=by, author="Login")
+        request = ApprovalRequest(commit=commit, key=by, author="Login@example.org")
         await site.ask(lambda service: service.approve(request, person(by)))  # noqa: B023
     address = site.host.git("log", "-1", "--format=%ae", commit)
     for caller in (person("approver"), person("login"), person(address), Caller("a token", "approver")):
@@ -27,14 +27,21 @@ async def test_who_may_withdraw(site):
     assert (await site.change(1)).state == "queued"
 
 
+async def test_a_display_name_makes_nobody_an_owner(site):
+    service, site.farm.held = (await site.elect()).service, True
+    change = await site.approve(site.host.change("A"), author="Alex")
+    with pytest.raises(Forbidden):
+        await service.withdraw(change.id, by=person("alex"))
+
+
 async def test_a_retry_brings_back_no_change_of_someone_else(site):
     def retry(id, name):
         return site.ask(lambda service: service.retry(RetryRequest(changes=[id], key=name), person(name)))
 
     await site.elect()
     site.farm.held = True
-    parent = await site.approve(site.host.change("broken"), author="ann")
-    child = await site.approve(site.host.change("B", parent.commit), author="bob")
+    parent = await site.approve(site.host.change("broken"), author="ann@example.org")
+    child = await site.approve(site.host.change("B", parent.commit), author="bob@example.org")
     site.farm.held = False
     await site.verdict(child.id)
     for named in (parent, child):

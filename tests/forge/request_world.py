@@ -125,6 +125,8 @@ class Proposal:
 
 
 class Queue:
+    restored_at = 0
+
     def __init__(self, world):
         self._world, self.all = world, []
 

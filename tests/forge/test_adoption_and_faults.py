@@ -180,7 +180,7 @@ def test_beside_another_gate_the_status_has_the_branchs_name_and_opens_no_other_
     config = team.gate.folder / "release.toml"
     text = (team.gate.folder / "tollgate.toml").read_text()
     config.write_text(text.replace("[repo]", '[repo]\nbranch = "release"'))
-    tollgate(team.forge, "connect", "--config", config, status=None)
+    tollgate(team.forge, "connect", "--config", config, "--gate-url", reserve_url(), status=None)
     team.connect()
     fix = team.open("fix")
     backport = team.propose("fix", fix.commit, base="release")

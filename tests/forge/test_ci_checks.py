@@ -51,7 +51,7 @@ async def follow():
 
         app.router.add_post("/{tail:.*}", hear)
         await stack.enter_async_context(serve(app, url, Security()))
-        await forge.connect(url, "secret")
+        await forge.connect(url, "secret", {"main"})
         background.start(checks.run())
         checks.forge = forge
         return checks

@@ -15,6 +15,7 @@ from tollgate.forge.gitea import activity, rights, timeline, wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.interface import ForgeError, Setup
 from tollgate.forge.registry import open_forge
+from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
 
@@ -566,8 +567,8 @@ def test_gates_for_two_branches_keep_their_own_webhooks(gitea_team):
     config.write_text(
         (team.gate.folder / "tollgate.toml").read_text().replace("[repo]", '[repo]\nbranch = "release"')
     )
-    for _ in range(2):
-        tollgate("gitea", "connect", "--config", config)
+    for address in [reserve_url()] * 2:
+        tollgate("gitea", "connect", "--config", config, "--gate-url", address)
     urls = sorted(hook["config"]["url"] for hook in team.call(team.owner, "GET", "/hooks"))
     assert [URL(url).query["branch"] for url in urls] == ["main", "release"]
 

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from tollgate.base.config import ForgeSettings
-from tollgate.forge.messages import Messages
+from tollgate.forge.messages import Messages, marker
 
 HOUR = 3600
 
@@ -60,6 +60,11 @@ def test_a_verdict_links_to_the_log_and_quotes_none_of_it():
 
 def test_a_tests_name_stays_text():
     assert "````text\n``` @rob closes #1\n````" in failure_of(["``` @rob closes #1"]).detail
+
+
+def test_a_key_stays_inside_its_marker():
+    change = SimpleNamespace(id=2, state="merged", key="gitea/1/7 -->\n@rob closes #1")
+    assert marker(change) == "<!-- tollgate: gitea/1/7%20--%3E%0A%40rob%20closes%20%231 2 merged -->"
 
 
 def test_many_tests_are_counted_and_leave_room_for_the_cause():

@@ -440,6 +440,18 @@ def test_the_last_look_finds_that_a_comment_went_while_the_gate_could_not_see(wo
     assert not world.may_land(pull.changes[0])
 
 
+@pytest.mark.parametrize("ask_again", [lambda pull: pull.say("/merge"), lambda pull: pull.review()])
+def test_a_review_that_did_not_count_does_not_come_to_count_by_a_take_over(world, ask_again):
+    (pull := world.open()).review("eve")
+    world.mergers.add("eve")
+    world.rows.clear()
+    world.queue.restored_at = world.now
+    stays_out(world, pull)
+    assert pull.status.text.endswith("comment /merge")
+    ask_again(pull)
+    assert pull.states == ["queued"]
+
+
 def merge_by_hand(world, pull):
     async def adds_nothing(commit):
         return True

@@ -11,7 +11,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.cli.options import config_option, gate_option
 from tollgate.cli.output import say
 from tollgate.forge.interface import Forge, ForgeError, Setup
-from tollgate.forge.registry import open_forge
+from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.webhooks import secret_file
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens, write_token
@@ -46,7 +46,9 @@ def connect(context: click.Context, config_file: Path, gate_name: str | None, ga
         if not tokens.lines(secret_file(name)):
             write_token(path := Path(config.security.tokens_dir, secret_file(name)))
             say(f"Wrote {path}. Every coordinator needs a copy.")
-        await forge.connect(url, tokens.own(secret_file(name)))
+        repo = settings_of(gate).repo.casefold()
+        neighbours = (each for each in config.every_gate if each.forge and each.forge.repo.casefold() == repo)
+        await forge.connect(url, tokens.own(secret_file(name)), {each.repo.branch for each in neighbours})
 
     async def run() -> list[Setup]:
         async with client_session() as session:

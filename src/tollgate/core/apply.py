@@ -363,6 +363,7 @@ def _skip_ids(state: State, record: r.Restored) -> None:
     was_in_doubt = state.stale_refs and state.known_below is not None
     state.known_below = state.known_below or state.next_change
     state.newest_endings, state.last_endings, state.took_over = "", "", record.took_over
+    state.restored_at = record.at
     state.stale_refs = record.stale_refs or was_in_doubt
     if record.took_over:
         state.orders_index = 0

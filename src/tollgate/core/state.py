@@ -61,6 +61,7 @@ class State(Struct, kw_only=True, dict=True):
     skipped_events: list[tuple[int, int]] = field(default_factory=list)
     # Of the last `Restored`.
     took_over: bool = False
+    restored_at: float = 0
     stale_refs: bool = False
     # The queued changes that a restore found no trace of. Its pause lasts until an admin confirms them.
     untraced: set[int] = field(default_factory=set)

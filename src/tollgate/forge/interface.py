@@ -245,8 +245,11 @@ class Forge(Protocol):
     def has_spare_quota(self) -> bool:
         """Whether pull requests may be read again without a sign that they have changed."""
 
-    async def connect(self, gate_url: str, secret: str) -> None:
-        """Sets what the gate can set by itself, the webhook included. Safe to repeat."""
+    async def connect(self, gate_url: str, secret: str, branches: Set[str]) -> None:
+        """Sets what the gate can set by itself, the webhook included. Safe to repeat.
+
+        `branches` are all those of the repository that have a gate at that address.
+        """
 
     async def require_access(self) -> None:
         """Raises unless the gate's credential is enough for `connect`."""
@@ -336,6 +339,10 @@ class Commits(Protocol):
 
 
 class GateService(Protocol):
+    @property
+    def restored_at(self) -> float:
+        """By the gate's clock, when it was last restored, or took over from another. Else 0."""
+
     async def approve_pull_request(
         self, request: ApprovalRequest, by: str, pull: int, needs: Sequence[int], within: Set[str], /
     ) -> ChangeView: ...

@@ -4,6 +4,7 @@ import re
 import time
 from collections.abc import Sequence
 from itertools import accumulate
+from urllib.parse import quote
 
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
@@ -35,7 +36,7 @@ _TERMINAL_CODES = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]|[\x00-\x08\x0b-\x1f\x7f]"
 
 def marker(change: ChangeView) -> str:
     """Opens the comment about the change's present state, so that any later leader can find it."""
-    return f"<!-- tollgate: {change.key} {change.id} {change.state} -->"
+    return f"<!-- tollgate: {quote(change.key)} {change.id} {change.state} -->"
 
 
 def answer_marker(command: Event) -> str:

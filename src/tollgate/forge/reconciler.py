@@ -138,6 +138,10 @@ class Reconciler:
         asked_at = max(each.event.at for each in look.signals if not each.void)
         if (beneath := await self._entry.check(Judged(pull, look.ruling), asked_at)).obstacle:
             return beneath
+        if self._may_have_been_void(look):
+            return Beneath(
+                obstacle="it was approved before the gate was restored or replaced: comment /merge"
+            )
         key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
         request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
         try:
@@ -150,6 +154,12 @@ class Reconciler:
             return Beneath(obstacle=str(refusal))
         self._watched.add(change.id, pull.number)
         return beneath
+
+    def _may_have_been_void(self, look: Look) -> bool:
+        """Only the store knows that a review or a label did not count. A refused command has its answer."""
+        since = int(self._terms.clock.earliest(self._service.restored_at))
+        standing = (each.event for each in look.signals if not each.void)
+        return not any(is_command(each) or each.at >= since for each in standing)
 
     async def _report(self, look: Look) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""

@@ -193,7 +193,7 @@ class Leader:
         config, tokens = context.config, context.tokens
         copy_lfs = mode_of(config.repo).fork_lfs(context.mirror, tokens, git_credentials(config)).copy
         commits = CommitsForForge(context.mirror, context.merger, self._assembler, self._lander)
-        service, rows = ServiceForForge(self.service), RowsForForge(context.store, term)
+        service, rows = ServiceForForge(self.service, self.engine.state), RowsForForge(context.store, term)
         return Bridge(config, tokens, context.session, service, commits, rows, copy_lfs)
 
     async def run(self) -> None:

@@ -7,6 +7,7 @@ from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.service.gate_service import GateService
+from tollgate.core.state import State
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge.merge_tree import Conflicted
 from tollgate.git.merge.merger import Merger
@@ -18,7 +19,8 @@ from tollgate.store.interface import Store, Term
 
 
 class ServiceForForge:
-    def __init__(self, service: GateService) -> None:
+    def __init__(self, service: GateService, state: State) -> None:
+        self._state = state
         approvals, commands, queries, _ = service
         self.approve_pull_request = approvals.approve_pull_request
         self.withdraw, self.hold = commands.withdraw, commands.hold
@@ -26,6 +28,10 @@ class ServiceForForge:
         self.latest, self.bringers = queries.latest, queries.bringers
         self.latest_of = queries.latest_of
         self.story, self.status = queries.story, queries.status
+
+    @property
+    def restored_at(self) -> float:
+        return self._state.restored_at
 
 
 @dataclass

@@ -15,7 +15,9 @@ class Owners:
         names = caller.known_as
         if caller.right == "admin" or not names:
             return None
-        if names & {change.by.lower(), change.author.lower()} or await self._authors_address(change) in names:
+        # Unless it is an address, the author is a display name, which may be another person's id.
+        owners = [change.by, change.author] if "@" in change.author else [change.by]
+        if names.intersection(map(str.lower, owners)) or await self._authors_address(change) in names:
             return None
         return Forbidden(
             f"{caller.name} neither wrote nor approved change {change.id}: ask someone who did, or an admin"

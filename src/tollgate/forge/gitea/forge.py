@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Literal, NamedTuple
 
 import aiohttp
@@ -87,7 +87,8 @@ class GiteaForge:
         await settings.require_admin(self._api)
         await settings.require_scopes(self._api)
 
-    async def connect(self, gate_url: str, secret: str) -> None:
+    async def connect(self, gate_url: str, secret: str, branches: Set[str]) -> None:
+        await settings.drop_removed_gates(self._api, gate_url, branches)
         await settings.connect(
             self._api, self._branch, gate_url, secret, has_ci=bool(self.ci_source), is_shared=self._is_shared
         )

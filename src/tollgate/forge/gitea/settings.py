@@ -1,6 +1,6 @@
 """What the gate needs of the repository's settings: how to check it, and how to set it."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Set
 from itertools import zip_longest
 from urllib.parse import quote
 
@@ -79,7 +79,7 @@ async def connect(
     styles = {"has_pull_requests": True, "allow_manual_merge": True, "autodetect_manual_merge": True}
     await api.send("PATCH", api.repo, styles)
     # Gitea can't change a webhook's secret through its API, so each is replaced.
-    every, url = await _hooks(api), gate_url.rstrip("/") + WEBHOOK_PATH
+    every, url = await _hooks(api), _webhook_at(gate_url)
     # The gates of one installation have one address, and share a webhook.
     shared = {
         name: here for name, hooks in every.items() if (here := [h for h in hooks if _address(h) == url])
@@ -97,12 +97,27 @@ async def connect(
     hook = {"type": "gitea", "active": True, "events": events, "config": target}
     await api.send("POST", f"{api.repo}/hooks", hook)
     for each in {**earlier, **{each.id: each for each in every.get(branch, ())}}.values():
-        others = {name: _connected_at([each], name) for name in _branches(each) if name != branch}
-        if others and each.id not in earlier:
-            left = {"url": _with_branches(_address(each), others)}
-            await api.send("PATCH", f"{api.repo}/hooks/{each.id}", {"config": left, "events": each.events})
-        else:
-            await api.send("DELETE", f"{api.repo}/hooks/{each.id}")
+        await _narrow(api, each, set() if each.id in earlier else _branches(each).keys() - {branch})
+
+
+async def drop_removed_gates(api: GiteaApi, gate_url: str, branches: Set[str]) -> None:
+    """A branch that a webhook names counts as gated, and so do its reviews since then."""
+    removed = (hooks for name, hooks in (await _hooks(api)).items() if name and name not in branches)
+    for hook in {hook.id: hook for hooks in removed for hook in hooks}.values():
+        if _address(hook) == _webhook_at(gate_url):
+            await _narrow(api, hook, branches)
+
+
+async def _narrow(api: GiteaApi, hook: wire.Hook, kept: Set[str]) -> None:
+    if ages := {name: _connected_at([hook], name) for name in _branches(hook) if name in kept}:
+        left = {"url": _with_branches(_address(hook), ages)}
+        await api.send("PATCH", f"{api.repo}/hooks/{hook.id}", {"config": left, "events": hook.events})
+    else:
+        await api.send("DELETE", f"{api.repo}/hooks/{hook.id}")
+
+
+def _webhook_at(gate_url: str) -> str:
+    return gate_url.rstrip("/") + WEBHOOK_PATH
 
 
 def _address(hook: wire.Hook) -> str:

@@ -2,7 +2,7 @@
 
 import contextlib
 import time
-from collections.abc import AsyncIterator, Mapping, Sequence
+from collections.abc import AsyncIterator, Mapping, Sequence, Set
 from functools import partial
 from typing import Literal
 from urllib.parse import quote
@@ -93,7 +93,7 @@ class GitHubForge:
     async def require_access(self) -> None:
         await settings.require_access(self._api)
 
-    async def connect(self, gate_url: str, secret: str) -> None:
+    async def connect(self, gate_url: str, secret: str, branches: Set[str]) -> None:
         await settings.connect(self._api, self._repo.branch, gate_url, secret)
 
     async def check(self) -> Setup:
