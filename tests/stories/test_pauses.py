@@ -1,11 +1,13 @@
 """When the gate can't decide safely it says why, blames nobody, and goes on by itself afterwards."""
 
+from itertools import pairwise
 from typing import get_args
 
 import pytest
 
 from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
+from tollgate.coordinator.restore.orders import catching_up, orders_of
 from tollgate.core import records as r
 from tollgate.core.limits import MOST_PAUSES
 from tollgate.core.model import PauseKind
@@ -254,6 +256,80 @@ def test_a_plain_promotion_does_not_put_an_urgent_change_behind_the_pause(gate):
     gate.pause()
     gate.play()
     gate.expect(merged="C", queued="BA")
+    gate.resume()
+
+
+def approve_stack(gate, names):
+    gate.approve(names[0])
+    for parent, name in pairwise(names):
+        gate.approve(name, after=parent)
+
+
+@pytest.mark.parametrize("withdrawn", "BC")
+def test_a_parent_is_urgent_only_while_the_named_change_can_land(gate, withdrawn):
+    gate.pause()
+    approve_stack(gate, "ABC")
+    gate.promote("C", urgent=True)
+    gate.withdraw(withdrawn)
+    gate.fail_over()
+    gate.play()
+    gate.expect(withdrawn=withdrawn, queued="ABC".replace(withdrawn, ""))
+    gate.resume()
+
+
+@pytest.mark.parametrize("promoted", ["AB", "BA"])
+def test_a_parent_that_was_named_too_stays_urgent(gate, promoted):
+    gate.pause()
+    gate.approve("X")
+    approve_stack(gate, "AB")
+    for name in promoted:
+        gate.promote(name, urgent=True)
+    gate.withdraw("B")
+    gate.play()
+    gate.expect(merged="A", withdrawn="B", queued="X")
+    gate.resume()
+
+
+def test_a_parent_that_is_no_longer_urgent_holds_back_no_urgent_change(gate):
+    gate.pause()
+    approve_stack(gate, "AB")
+    gate.approve("C")
+    gate.promote("C", urgent=True)
+    gate.promote("B", urgent=True)
+    gate.withdraw("B")
+    gate.play()
+    gate.expect(merged="C", withdrawn="B", queued="A")
+    gate.resume()
+
+
+def test_a_restore_keeps_which_urgent_change_was_named(begin):
+    gate, restored = begin(), begin()
+    for each in (gate, restored):
+        each.pause()
+        approve_stack(each, "AB")
+    gate.promote("B", urgent=True)
+    world = restored.world
+    for record in catching_up(world.state, orders_of(gate.world.state), world.now, world.now):
+        world.gate.write(record)
+    assert restored.change("A").urgent
+    restored.withdraw("B")
+    assert not restored.change("A").urgent
+    for each in (gate, restored):
+        each.resume()
+        each.play()
+
+
+def test_an_urgent_stack_lands_in_a_pause_though_an_ordinary_change_could_carry_it(begin):
+    gate = begin("scouted", thin_chain=True)
+    gate.approve("W")
+    gate.play()
+    gate.pause()
+    gate.approve(*"ABC")
+    gate.approve("T", effect="breaks")
+    gate.approve("R", after="T", repairs="T")
+    gate.promote("R", urgent=True)
+    gate.play(rounds=4)
+    gate.expect(merged="WTR", queued="ABC")
     gate.resume()
 
 

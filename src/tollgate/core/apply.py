@@ -6,7 +6,7 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import apply_orders
+from tollgate.core import apply_orders, urgency
 from tollgate.core import records as r
 from tollgate.core.diffs import apply_bases, apply_debts
 from tollgate.core.id_sets import IdSet
@@ -279,14 +279,18 @@ def _reach(state: State, commits: set[str]) -> None:
 
 
 def _promote(state: State, record: r.Promoted) -> None:
-    count = len(record.changes)
     for id in record.changes:
         if record.urgent or not state.changes[id].urgent:
             state.changes[id].urgent, state.changes[id].promoted_by = record.urgent, record.by
-    if tuple(state.queue[:count]) == record.changes:
-        return
+            state.changes[id].taken_along = id in record.taken_along
+    if tuple(state.queue[: len(record.changes)]) != record.changes:
+        _put_first(state, record)
+    urgency.drop_needless(state)
+
+
+def _put_first(state: State, record: r.Promoted) -> None:
     state.progress_at = record.at
-    first = min(0, state.changes[state.queue[0]].place) - count
+    first = min(0, state.changes[state.queue[0]].place) - len(record.changes)
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
@@ -356,6 +360,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     apply_doubt.change_left(state, id)
     for candidate in change.candidates:
         _drop_ladder(state, candidate)
+    if change.urgent:
+        urgency.drop_needless(state)
     return change
 
 

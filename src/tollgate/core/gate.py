@@ -12,7 +12,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import giving_way, rules, stalls, timed_pauses
+from tollgate.core import giving_way, rules, stalls, timed_pauses, urgency
 from tollgate.core import records as r
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
@@ -104,6 +104,7 @@ class Gate:
         # The changes that ended in this term without merging. The archive may have taken them since.
         self._dropped: set[int] = set()
         self._policy_error: Exception | None = None
+        self._urgency_may_have_lapsed = True
         self._main_is_fresh = False
         self._content_outage: str | None = None
         self._archived: r.Archived | None = None
@@ -466,6 +467,7 @@ class Gate:
             ledger.write(lost)
         pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
         self._note_records()
+        self._keep_urgent_changes_first()
         wakes, error = [ledger.dispatch_due(), pause_due], None
         if ledger.cancel_doomed():
             # No policy sees a void chain build that is live.
@@ -511,10 +513,19 @@ class Gate:
                 self._unobserved.append(record)
             if type(record) is r.Rejected or type(record) is r.Withdrawn:
                 self._dropped.add(record.change)
+                self._urgency_may_have_lapsed |= self.state.changes[record.change].urgent
             elif type(record) is r.Explained:
                 self._explained.add(record.change)
             elif type(record) in _UPHEAVALS:
-                self._policy_is_stale = True
+                self._policy_is_stale = self._urgency_may_have_lapsed = True
+
+    def _keep_urgent_changes_first(self) -> None:
+        """A parent that is no longer urgent would hold them behind any pause."""
+        if self._urgency_may_have_lapsed and not self.state.landing:
+            if changes := urgency.held_back(self.state):
+                self.write(r.Promoted(self._ledger.now, changes, urgent=False))
+                self._note_records()
+            self._urgency_may_have_lapsed = False
 
     def _plan(self) -> list[float | None]:
         state, planner = self.state, self.planner

@@ -106,6 +106,8 @@ class Change(Approval, kw_only=True):
     # Sorts the queue. Only `promote` makes it differ from the order of ids.
     place: int
     urgent: bool = False
+    # It is urgent only for as long as it is the parent of an urgent change that an admin named.
+    taken_along: bool = False
     other_keys: tuple[str, ...] = ()
     # An earlier version of it had failed, and left tests that it must pass.
     inherits: bool = False

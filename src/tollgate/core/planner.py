@@ -95,6 +95,10 @@ class Planner:
         """Whether its verdict rests on a ladder, which makes any further failures needless."""
         return rules.needs_ladder(self._state, candidate, self.capacity)
 
+    def may_carry(self, change: Change, carried: Change) -> bool:
+        """In a pause, the pass of an ordinary change can't land an urgent one."""
+        return change.urgent or not carried.urgent or self._pauses.may_decide(urgent=False)
+
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
 

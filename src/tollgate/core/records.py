@@ -149,6 +149,8 @@ class Promoted(Fact, frozen=True):
     changes: tuple[int, ...]
     urgent: bool
     by: str = ""
+    # Those of them that are urgent only as the parents of another.
+    taken_along: tuple[int, ...] = ()
 
 
 class Withdrawn(Fact, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 from tollgate.base.errors import Conflict
 from tollgate.base.wording import moment
 from tollgate.core import records as r
+from tollgate.core import urgency
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
@@ -72,14 +73,15 @@ class Requests:
         stay_ahead = [] if urgent or change.urgent else [id for id in state.queue if state.changes[id].urgent]
         changes = tuple(dict.fromkeys([*stay_ahead, *(member.id for member in state.with_parents(change))]))
         # A repeat must not be a new order, which the origin would have to take before it is confirmed.
-        is_recorded = (
-            change.promoted_by == by and (by or change.place != change.id) and change.urgent >= urgent
-        )
+        is_recorded = change.promoted_by == by and (by or change.place != change.id)
+        is_recorded = is_recorded and urgency.was_named(change) >= urgent
         if is_recorded and tuple(state.queue[: len(changes)]) == changes:
             return
         if self._state.landing:
             raise LandingUnderWay("a push to main is under way: try again when its outcome is known")
-        self._write(r.Promoted(now, changes, urgent, by))
+        parents = (id for id in changes if urgent and id != change.id)
+        taken_along = tuple(id for id in parents if not urgency.was_named(state.changes[id]))
+        self._write(r.Promoted(now, changes, urgent, by, taken_along))
         self._ledger.cancel_void()
 
     @fatal_errors

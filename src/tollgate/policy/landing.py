@@ -60,6 +60,8 @@ def landing_pass(planner: Planner, tip: Candidate, position: int) -> tuple[Build
     for id in state.queue[position : position + planner.max_carry]:
         if (candidate := state.child(tip, id)) is None:
             break
+        if carried and not planner.may_carry(state.changes[id], state.changes[state.queue[position]]):
+            break
         tip, passed = candidate, state.passed(candidate) if candidate.builds else None
         if passed and all(state.can_land(passed, each) for each in carried):
             return passed, carried

@@ -21,13 +21,18 @@ def orders_of(state: State) -> Orders:
         state.orders_index,
         oldest,
         tuple(sorted(state.drained)),
-        tuple(Promotion(tuple(change.id for change in run), *how) for how, run in runs),
+        tuple(_promotion(list(run)) for _, run in runs),
         tuple(sorted(state.untraced)),
         state.forced_off,
         state.main,
         dict(state.widened),
         tuple(freezes),
     )
+
+
+def _promotion(alike: Sequence[Change]) -> Promotion:
+    taken_along = tuple(each.id for each in alike if each.taken_along)
+    return Promotion(tuple(each.id for each in alike), alike[0].urgent, alike[0].promoted_by, taken_along)
 
 
 def _freezes(state: State) -> dict[Freeze, Pause]:
@@ -82,7 +87,7 @@ def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> I
     queued = set(state.queue)
     for promotion in reversed(told.promoted) if told.promoted != own.promoted else ():
         if changes := tuple(filter(queued.__contains__, promotion.changes)):
-            yield r.Promoted(now, changes, promotion.urgent, promotion.by)
+            yield r.Promoted(now, changes, promotion.urgent, promotion.by, promotion.taken_along)
 
 
 def _catching_up_pauses(

@@ -54,10 +54,11 @@ class Freeze(Struct, frozen=True, omit_defaults=True):
     key: str = ""
 
 
-class Promotion(Struct, frozen=True):
+class Promotion(Struct, frozen=True, omit_defaults=True):
     changes: tuple[int, ...]
     urgent: bool
     by: str
+    taken_along: tuple[int, ...] = ()
 
 
 class Orders(Struct, frozen=True, omit_defaults=True):

@@ -143,7 +143,9 @@ class Chain:
     def _wanted(self, entry: Entry, candidate: Candidate, behind: Entry | None) -> tuple[int, str]:
         """How many builds it needs, and why."""
         planner, carried = self._planner, self._carried
-        if planner.max_carry == 1 or (behind and not _may_carry(behind, candidate)):
+        # A pause may begin at any time, and an ordinary change's pass then lands nothing.
+        is_last_urgent = entry.change.urgent and not (behind and behind.change.urgent)
+        if planner.max_carry == 1 or is_last_urgent or (behind and not _may_carry(behind, candidate)):
             return self._copies(entry), "Nothing can carry it"
         if self._is_first(entry):
             # After several failures, one try at a time may hold everyone up for several runs.
