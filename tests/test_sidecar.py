@@ -1,6 +1,7 @@
 import asyncio
 import subprocess
 import sys
+from unittest import mock
 
 import psutil
 import pytest
@@ -41,6 +42,15 @@ async def test_a_process_that_does_not_answer_is_replaced(queue, monkeypatch):
             await queue.call(asyncio.Queue.get)
     await queue.call(asyncio.Queue.put, "new")
     assert await queue.call(asyncio.Queue.get) == "new"
+
+
+async def test_an_answer_that_there_is_no_memory_for_is_lost_at_once(queue, monkeypatch):
+    await queue.call(asyncio.Queue.put, "old")
+    link = mock.Mock(wraps=queue._process._socket, **{"recv.side_effect": [MemoryError, b""]})
+    monkeypatch.setattr(queue._process, "_socket", link)
+    with pytest.raises(SidecarLost):
+        await queue.call(asyncio.Queue.get)
+    assert link.recv.call_count == 1
 
 
 def test_it_ends_with_a_parent_that_is_killed():

@@ -29,6 +29,10 @@ _PROGRESS = re.compile(
 _SERVERS_WORDS = re.compile(r"remote:|fatal: remote error:")
 _REF_TROUBLE = re.compile(r"(cannot lock|cannot update|could not delete|unable to update local) ref")
 _DISK_FULL = re.compile(r"No space left|quota exceeded|File too large")
+_SHORTAGE = re.compile(
+    r"out of memory|cannot allocate|too many open files|temporarily unavailable|loading shared libraries",
+    re.I,
+)
 # Not the loop's own few threads: a silent origin would hold them all, and the store needs them.
 _waiters = ThreadPoolExecutor(64, "git")
 
@@ -214,7 +218,9 @@ def matches_its_checksum(path: Path) -> bool:
             for left in range(path.stat().st_size - digest.digest_size, 0, -_READ_BYTES):
                 digest.update(file.read(min(left, _READ_BYTES)))
             return file.read() == digest.digest()
-    except OSError:
+    except OSError as error:
+        if is_shortage(error):
+            raise
         return False
 
 
@@ -226,6 +232,16 @@ def is_local_fault(error: Exception, git_dir: Path) -> bool:
 
 def is_disk_full(error: Exception) -> bool:
     return bool(_DISK_FULL.search(_own_words(error)))
+
+
+def is_shortage(error: Exception) -> bool:
+    """Of memory, file descriptors or processes."""
+    return bool(_SHORTAGE.search(_own_words(error)))
+
+
+def gave_no_verdict(error: GitFailed) -> bool:
+    """Whether git did not start, died, or ran short of something, which says nothing of what it was given."""
+    return (error.exit_status or -1) < 0 or is_shortage(error) or is_disk_full(error)
 
 
 def _own_words(error: Exception) -> str:

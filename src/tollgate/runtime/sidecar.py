@@ -111,6 +111,14 @@ class _Process:
             self._loop.remove_writer(self._socket)
 
     def _receive(self) -> None:
+        try:
+            self._read_answers()
+        except MemoryError:
+            # The socket would stay readable, and the loop would call this again at once.
+            self._received.clear()
+            self.kill()
+
+    def _read_answers(self) -> None:
         data, received = b"", self._received
         with contextlib.suppress(ConnectionError):
             received += (data := self._socket.recv(2**20))

@@ -9,7 +9,7 @@ import structlog
 from tollgate.base.errors import Conflict
 from tollgate.core.model import Approval, Change
 from tollgate.core.state import State
-from tollgate.git.command import GitFailed, git, is_disk_full
+from tollgate.git.command import GitFailed, gave_no_verdict, git
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.store.interface import Store, Term
 
@@ -53,7 +53,7 @@ class KeptCommits:
         try:
             await git(self._mirror.maintenance.fetched, "index-pack", "--stdin", "--strict", stdin=pack)
         except GitFailed as error:
-            if is_disk_full(error):
+            if gave_no_verdict(error):
                 raise
             # It may rest on commits that main has lost.
             log.warning("can't use the store's copy of a commit", error=str(error))

@@ -18,7 +18,15 @@ from typing import Any, TypeVar
 import structlog
 
 from tollgate.base.config import Repo
-from tollgate.git.command import GitFailed, git, init_bare, lock_files, matches_its_checksum
+from tollgate.git.command import (
+    GitFailed,
+    gave_no_verdict,
+    git,
+    init_bare,
+    is_shortage,
+    lock_files,
+    matches_its_checksum,
+)
 from tollgate.git.objects import Objects
 from tollgate.runtime.folders import remove_folder
 from tollgate.runtime.sidecar import Sidecar
@@ -67,7 +75,7 @@ class Maintenance:
         if damaged := await asyncio.to_thread(self._damaged_file, "*.idx"):
             await self._discard(damaged)
         # Git would do without a damaged commit graph, and go by dates.
-        if not await asyncio.to_thread(self._is_graph_whole):
+        if await self._has_damaged_graph():
             await asyncio.to_thread(self._graph_chain.unlink, missing_ok=True)
         self.remove_partial_packs()
         for lock in lock_files(self.fetched):
@@ -107,12 +115,18 @@ class Maintenance:
             source = ["--reachable"] if self.from_origin.ref(self.branch) else []
             await git(self.fetched, "commit-graph", "write", "--split", *source)
 
+    async def _has_damaged_graph(self) -> bool:
+        async with self._graph_lock:
+            return self._graph_chain.exists() and not await asyncio.to_thread(self._is_graph_whole)
+
     def _is_graph_whole(self) -> bool:
         try:
             names = self._graph_chain.read_text().split()
             files = [self._graph_chain.with_name(f"graph-{name}.graph") for name in names]
             return bool(files) and all(map(matches_its_checksum, files))
-        except (OSError, ValueError):
+        except (OSError, ValueError) as error:
+            if is_shortage(error):
+                raise GitFailed(f"can't check the mirror: {error}") from None
             return False
 
     def _lay_out(self) -> None:
@@ -147,7 +161,8 @@ class Maintenance:
             await git(self.fetched, "fsck", "--no-dangling", "--no-progress", "--connectivity-only")
             await git(self.git_dir, "fsck", "--no-dangling", "--no-progress")
         except GitFailed as error:
-            if error.exit_status is None:
+            # A damaged commit graph can crash git, or make it ask for any amount of memory.
+            if gave_no_verdict(error) and not await self._has_damaged_graph():
                 raise
             return error
         # `fsck` misses a broken link from an empty `work` to `fetched`.
@@ -157,7 +172,10 @@ class Maintenance:
 
     def _damaged_file(self, *patterns: str) -> str | None:
         paths = [path for pattern in patterns for path in self.fetched.glob(f"objects/pack/{pattern}")]
-        damaged = next((path for path in paths if not matches_its_checksum(path)), None)
+        try:
+            damaged = next((path for path in paths if not matches_its_checksum(path)), None)
+        except OSError as error:
+            raise GitFailed(f"can't check the mirror: {error}") from None
         return f"{damaged.name} does not match its checksum" if damaged else None
 
     async def rebuild(self, why: Exception) -> None:
