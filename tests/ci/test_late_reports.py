@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.rig import until
 from tollgate.ci import late_reports
+from tollgate.coordinator.leadership import pool_reports
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
 from tollgate.forge.gitea.ci_source import GiteaSource
@@ -70,6 +71,22 @@ async def test_a_late_failure_pauses_after_archiving_and_a_failover(site, ci):
     assert pushed.build not in state.builds
     await ci.report(pushed, "failed", run="2")
     assert state.pauses
+
+
+@pytest.mark.parametrize("most", [1, 2])
+async def test_ending_the_pause_over_one_late_report_hides_no_other(site, ci, monkeypatch, most):
+    monkeypatch.setattr(pool_reports, "MOST_CI_PAUSES", most)
+    await ci.report(pushed := await ci.begin(), "passed")
+    await site.verdict(1)
+    await ci.report(pushed, "passed", run="by hand")
+    state = site.current.leader.engine.state
+    [harmless] = state.pauses
+    for _ in range(2):
+        await ci.report(pushed, "failed", run="3")
+    assert (len(state.pauses), len(await site.events("paused"))) == (most, 2)
+    await site.ask(lambda service: service.resume(pause=harmless.id))
+    assert "another run of it failed" in await site.paused()
+    await site.check()
 
 
 @pytest.fixture

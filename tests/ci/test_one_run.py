@@ -48,7 +48,8 @@ async def test_a_second_ending_after_a_pass_pauses_the_gate_once(site, ci, failo
     await ci.ended(second)
     assert f"`test` passed build {pushed.build}, and then another run of it {state}" in await site.paused()
     assert (await site.change(2)).state == "queued"
-    await site.ask(lambda service: service.resume())
+    assert len(site.current.leader.engine.state.pauses) == 2, "one for each ending"
+    await site.ask(lambda service: service.resume(every=True))
     assert await ci.finish(2) == ["merged"]
 
 

@@ -1,15 +1,17 @@
 """Passes an executor's news to the core, and answers its questions from the core's view."""
 
-import contextlib
 from collections.abc import Callable, Sequence
 
-from tollgate.base.errors import Conflict
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
+from tollgate.core.records import Paused
 from tollgate.core.requests import Requests
 from tollgate.core.verdicts.hangs import HangLimit
+
+# They must leave room for an admin's.
+MOST_CI_PAUSES = 10
 
 
 class PoolReports:
@@ -36,10 +38,16 @@ class PoolReports:
         self._engine.submit(Gate.pass_doubted, build, late)
 
     def pause(self, reason: str) -> None:
-        """Until an admin resumes. One such pause is enough to fetch them."""
-        if all(each.by != CI_MACHINE for each in self._engine.state.pauses):
-            with contextlib.suppress(Conflict):
-                self._engine.request(Requests.pause, reason, CI_MACHINE)
+        """One for each reason, so that none is ended unread. Past a few, the last stands for the rest."""
+        own = [each for each in self._engine.state.pauses if each.by == CI_MACHINE]
+        if any(each.detail.startswith(reason) for each in own):
+            return
+        if replaced := own[MOST_CI_PAUSES - 1 :]:
+            reason += ". The `paused` events tell of more such builds"
+        record = Paused(self.now(), reason, by=CI_MACHINE, replaces=False)
+        self._engine.submit(lambda gate, _: gate.write(record))
+        for each in replaced:
+            self._engine.request(Requests.resume, CI_MACHINE, each.id)
 
     def shard_prepares(self, build: int, shard: int, preparing: bool) -> None:
         self._engine.submit(Gate.shard_prepares, build, shard, preparing)
