@@ -34,7 +34,7 @@ With 70% of runs lost, a trial then failed a broken change as `unbuildable` and 
 
 That argument assumed that the CI treats a control as it does any other build. A filter on branches or paths breaks that, and [good changes failed](bugs/new-ignored-builds-blamed.md). So a loss now counts against a tree only if the CI took up the check that gave no verdict.
 The same run of other losses pauses the gate and names the change. That is the last option of the table, with its cost: a change that deletes the workflow stops the queue until it is withdrawn, which its author can do.
-Pushing the tree under a control's name would have told the two apart, but a CI that treats controls differently might then pass it untested. A refused push can be told apart safely: the gate offers main's tree under the same name, and blames the tree only if the host takes that.
+Pushing the tree under a control's name would have told the two apart, but a CI that treats controls differently might then pass it untested. Up to 0.5.0, a refused push blamed the tree if the host took main's tree under the same name. A hook's outage [fooled that probe](bugs/new-hook-outage-fails-good-changes.md), so a refusal now only pauses the gate.
 
 ### Hangs
 

@@ -113,6 +113,24 @@ async def test_a_restored_gate_builds_again_what_has_lost_its_branch(site, ci):
     assert (await site.change(1)).build != first.build
 
 
+@pytest.mark.parametrize("had_passed", [False, True])
+async def test_a_restore_revives_no_build_whose_failure_it_has_lost(site, ci, had_passed):
+    site.host.hook("pre-receive", "! grep -q ' 0\\{40\\} refs/heads/tollgate-ci/'")
+    first = await ci.begin()
+    await site.ask(lambda service: service.pause("for the backup"))
+    if had_passed:
+        await ci.report(first, "passed")
+    backup = await take_backup(site)
+    await ci.report(first, "failed", run="2")
+    await catch_up_from(site, backup)
+    await ci.report(first, "passed")
+    await site.ask(lambda service: service.resume(every=True, confirm="1"))
+    async with ci.serving():
+        change = await site.verdict(1)
+    assert change.state == "merged"
+    assert change.build != first.build
+
+
 async def test_an_old_leader_deletes_no_branch_of_the_new_one(site, ci):
     old = await site.elect()
     await site.paused()
@@ -131,7 +149,7 @@ async def test_a_push_with_no_answer_is_looked_into(site, ci, when, lost):
     assert sum(each["state"] == "lost" for each in await site.events("build_ended")) == lost
 
 
-async def test_a_tree_that_the_host_refuses_fails_alone(site, ci):
+async def test_a_tree_that_the_host_refuses_waits_until_it_is_withdrawn(site, ci):
     site.host.hook(
         "pre-receive",
         "grep tollgate-ci/ | while read _ new _; do git log -p $new 2>/dev/null; done |"
@@ -143,8 +161,32 @@ async def test_a_tree_that_the_host_refuses_fails_alone(site, ci):
     host.set_main(host.commit(host.first, {"settings": "none\n"}))
     for commit in (host.change("a"), host.commit(host.main, {"settings": "a secret\n"}), host.change("c")):
         await site.approve(commit)
-    assert await ci.finish(1, 2, 3) == ["merged", "unbuildable", "merged"]
-    assert "a secret was found" in (await site.change(2)).evidence[0]
+    engine = site.current.leader.engine
+    async with ci.serving():
+        await until(lambda: "change 2 waits" in str(engine.view.pauses.reason))
+    assert "a secret was found" in await site.paused()
+    assert not any(each.aborted_on for each in engine.state.builds.values())
+    await site.ask(lambda service: service.withdraw(2))
+    assert await ci.finish(1, 3) == ["merged", "merged"]
+
+
+SCANNER_IS_DOWN = """grep tollgate-ci/ | grep -v ' 0\\{40\\} ' | while read _ new _; do
+    git diff --name-only main $new; done | grep -q . && exit 1; true"""
+
+
+@pytest.mark.parametrize("policy", ["classic", "scouted"])
+@pytest.mark.parametrize("script", [SCANNER_IS_DOWN, "! grep -q tollgate-ci/chain"], ids=["files", "name"])
+async def test_a_hook_that_refuses_builds_pauses_the_gate_until_it_is_well(site, ci, policy, script):
+    site.configure("queue", policy=policy)
+    hook = site.host.hook("pre-receive", script)
+    engine = (await site.elect()).leader.engine
+    await site.approve(site.host.change("a"))
+    async with ci.serving():
+        await until(lambda: engine.view.pauses.find("cant_build", "deadly_builds") or not engine.state.queue)
+    assert "the origin refused its branch" in str(await site.paused())
+    hook.unlink()
+    assert await ci.finish(1) == ["merged"]
+    assert not await site.paused()
 
 
 async def test_a_refused_branch_keeps_no_other_out_of_its_push(site, ci):

@@ -212,18 +212,15 @@ async def test_an_outage_pauses_merging_and_blames_nobody(site, ci, policy):
 
 
 @pytest.mark.parametrize("policy", ["classic", "scouted"])
-@pytest.mark.parametrize("way", ["filter", "rule"])
-async def test_builds_that_never_start_beside_a_healthy_main_pause_and_blame_nobody(site, ci, policy, way):
+async def test_builds_that_never_start_beside_a_healthy_main_pause_and_blame_nobody(site, ci, policy):
     site.configure("queue", policy=policy)
     site.configure("ci", start_seconds=1)
-    hook = site.host.hook("pre-receive", "! grep -q tollgate-ci/chain" if way == "rule" else "true")
     ci.judge = lambda pushed, _: "passed" if pushed.kind == "main" else None
     state = (await site.elect()).leader.engine.state
     await site.approve(site.host.change("a"))
     async with ci.serving():
         await until(lambda: state.pauses or not state.queue)
     assert "does not start the builds of change 1" in str(await site.paused())
-    hook.unlink()
     ci.judge = honest
     await site.ask(lambda service: service.resume())
     assert await ci.finish(1) == ["merged"]

@@ -1,7 +1,9 @@
 """A node that fails at its work says so and gives way. One that is only slow does not."""
 
 import json
+import os
 import secrets
+import shutil
 import signal
 import socket
 import time
@@ -86,6 +88,33 @@ def test_a_leader_stays_and_serves_if_nobody_has_room_for_one_commit(gate, proje
     notice(api, f"the leader can fetch main but not commit {commit[:12]}")
     assert api.endings(api.approve(project.branch("b"))) == ["merged"]
     assert (api.status()["epoch"], health(gate, before["leader"])) == (before["epoch"], 200)
+
+
+def test_a_leader_that_cant_merge_pauses_and_makes_way_only_for_one_that_can(gate, project, tmp_path):
+    for folder in (starved := tmp_path / "starved", programs := tmp_path / "programs"):
+        folder.mkdir()
+    (programs / "git").write_text(
+        f'#!/bin/sh\nfor name in $(ls {starved}); do case "$*" in *$name*merge-tree*)\n'
+        f'echo "fatal: Out of memory" >&2; exit 128;; esac; done\nexec {shutil.which("git")} "$@"\n'
+    )
+    (programs / "git").chmod(0o755)
+    path = f"{programs}:{os.environ['PATH']}"
+    gate.cli("up", "--repo", project.origin, "--job", gate.job, "--coordinators", 2, PATH=path)
+    api = gate.api
+    ours, theirs = (project.branch(name, {"same": name}) for name in "ab")
+    assert api.endings(api.approve(ours)) == ["merged"]
+    before = api.status()
+    [standby] = {"coordinator-1", "coordinator-2"} - {before["leader"]}
+
+    for name in (before["leader"], standby):
+        (starved / name).touch()
+    change = api.approve(theirs)
+    until(lambda: "the leader can't merge it" in str(api.status()["paused"]))
+    assert api.status()["epoch"] == before["epoch"]
+    (starved / standby).unlink()
+
+    assert api.endings(change) == ["failed"], "the two conflict"
+    assert api.status()["leader"] == standby
 
 
 def test_a_new_leader_takes_over_from_an_origin_that_is_slow_for_all(gate, project, tmp_path, monkeypatch):

@@ -47,7 +47,7 @@ LISTED = {
         ),
         ("a commit is on record before its push", "()\n        await self._listener.stored()", "()"),
         ("a refused gate pushes nothing", "self.live and self._holds_branch()", "self.live"),
-        ("a refused name blames no tree", " and await self._branches.takes_name(run, self.inbox.trial)", ""),
+        ("a refused push blames no tree", "build_lost(id, why, None)", "build_aborted(id, why, CI_MACHINE)"),
         ("nor does a dry run", " if origin.takes_pushes else 0", ""),
     ],
 }

@@ -3,7 +3,7 @@
 import re
 import secrets
 import time
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Container, Sequence
 from itertools import islice
 from typing import NamedTuple, get_args
 
@@ -98,17 +98,6 @@ class Branches:
                 self.unwanted, self.undeletable = self.unwanted | dict.fromkeys(self.undeletable), {}
             del self.unwanted[name]
         return errors
-
-    async def takes_name(self, refused: CiRun, before_push: Callable[[str], object]) -> bool:
-        """Whether the host takes that branch with main's tree, so that it objected to the build's own."""
-        found = await self._mirror.git("rev-parse", f"{refused.commit}^", f"{refused.commit}^^{{tree}}")
-        main, tree = found.decode().split()
-        probe = self._mirror.objects.write_commit(tree, [main], "Tollgate's check of this branch [skip ci]\n")
-        before_push(probe)
-        if await self._push([Branch(refused.branch, probe)]):
-            return False
-        self.unwanted[refused.branch] = None
-        return True
 
     async def _push(self, branches: Sequence[Branch]) -> dict[str, Unavailable]:
         """A push is atomic, and the host may object to one tree alone."""

@@ -217,7 +217,7 @@ class CiExecutor:
         for followed in batch:
             id, error = followed.build.id, errors.get(followed.run.branch)
             if isinstance(error, PushRefused):
-                await self._refused(followed, str(error))
+                self._refused(followed, str(error))
             elif not error and id in self._follower.builds:
                 self._follower.watch(followed, self._listener.now())
             elif not error:
@@ -226,12 +226,13 @@ class CiExecutor:
         if unknown := next((each for each in errors.values() if not isinstance(each, PushRefused)), None):
             raise unknown
 
-    async def _refused(self, followed: Followed, why: str) -> None:
-        build, run = followed.build, followed.run
-        if build.kind == "chain" and await self._branches.takes_name(run, self.inbox.trial):
-            self._listener.check_reported(build.id, Check(run.checks[0].name, "error", said=REFUSED))
-        self._follower.abort(followed, why)
-        # Someone's branch may be in the way, which is no tree's fault.
+    def _refused(self, followed: Followed, why: str) -> None:
+        """Nothing tells a hook's objection to a tree from that hook's outage, so this blames nobody."""
+        id, name = followed.build.id, followed.run.checks[0].name
+        self._listener.check_reported(id, Check(name, "error", said=REFUSED))
+        self._listener.build_lost(id, why, None)
+        self._follower.count_loss()
+        # Someone's branch may be in the way.
         self._sweep_at = 0.0
 
     def _next_batch(self) -> list[Followed]:

@@ -207,10 +207,11 @@ class Follower:
 
     def _lose(self, followed: Followed, strays: list[str]) -> None:
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
-        self.abort(followed, "; ".join(filter(None, [why, *strays, followed.stray])))
-
-    def abort(self, followed: Followed, why: str) -> None:
+        why = "; ".join(filter(None, [why, *strays, followed.stray]))
         self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
+        self.count_loss()
+
+    def count_loss(self) -> None:
         self._losses_in_a_row += 1
         if (rounds := self._losses_in_a_row // self._ci.max_builds) > 1:
             self.rest_until = self._listener.now() + min(rounds**2, LONGEST_REST_SECONDS)

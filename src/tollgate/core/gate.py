@@ -107,6 +107,7 @@ class Gate:
         self._urgency_may_have_lapsed = True
         self._main_is_fresh = False
         self._content_outage: str | None = None
+        self._front_trouble: tuple[int, str] | None = None
         self._archived: r.Archived | None = None
         # The changes that were explained since the last batch was chosen for the archive.
         self._explained: set[int] = set()
@@ -252,6 +253,10 @@ class Gate:
 
     # Merges.
 
+    def front_trouble_seen(self, now: float, trouble: tuple[int, str] | None) -> None:
+        """The first change, and why the leader keeps failing to prepare a build for it."""
+        self._front_trouble = trouble
+
     def assembled(self, now: float, candidate_id: int, tree: str) -> None:
         """A new leader merges again what its predecessor had merged, and reports that too."""
         candidate, ledger = self.state.candidates.get(candidate_id), self._at(now)
@@ -373,6 +378,19 @@ class Gate:
             ledger.write(r.Voided(now, candidate.id, why))
             ledger.cancel_void()
 
+    def ci_reports_lost(self, now: float) -> None:
+        """After a restore, any build on the CI may have had another ending, even one that had passed."""
+        state, ledger = self.state, self._at(now)
+        why = "the restored store may lack some of the CI's reports"
+        for build in state.live():
+            if build.ci:
+                self.build_lost(now, build.id, why, None)
+        for build in [*state.builds.values()]:
+            candidate = state.candidates.get(build.candidate) if build.ci and build.kind == "chain" else None
+            if candidate and not (candidate.void or candidate.landed or candidate is state.root):
+                ledger.write(r.Voided(now, candidate.id, why))
+        ledger.cancel_void()
+
     def check_reported(self, now: float, build_id: int, check: Check) -> None:
         """May be late or repeated."""
         build = self._at(now).build(build_id)
@@ -482,7 +500,9 @@ class Gate:
             self._search_for_partners()
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
-        pauses.end("content_host")
+        pauses.end("content_host", "cant_build")
+        if why := self._why_front_cant_build():
+            pauses.begin(Pause("cant_build", why, state.queue[0]))
         # Changes that need nothing new from that server go on merging.
         if self._content_outage and stalls.front_is_losing_builds(state):
             pauses.begin(Pause("content_host", self._content_outage))
@@ -493,6 +513,11 @@ class Gate:
         if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
             ready.wake_at = now
         return ready
+
+    def _why_front_cant_build(self) -> str | None:
+        if self._front_trouble and self._front_trouble[0] in self.state.queue[:1]:
+            return self._front_trouble[1]
+        return stalls.refusal_at_front(self.state) if self._config.ci else None
 
     def take_output(self) -> tuple[list[r.Record], list[Effect]]:
         """What the events since the last step gave, without planning. A step must still follow."""

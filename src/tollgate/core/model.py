@@ -39,6 +39,7 @@ PauseKind = Literal[
     "pull_request",
     "push_refused",
     "content_host",
+    "cant_build",
     "red_main",
     "dry_run",
     "backup",

@@ -25,6 +25,10 @@ SENTENCES: dict[PauseKind, str] = {
         "a server of LFS content or submodules is failing: {detail}."
         " Repair it or the gate's access to it, and merging resumes"
     ),
+    "cant_build": (
+        "change {change} waits for a build that can't start: {detail}."
+        " Merging resumes once that is repaired, or the change is withdrawn if it is the cause"
+    ),
     "red_main": "main itself fails its tests: promote a fix or push one, unless the test system is down",
     "dry_run": "dry run: changes are built, and none is landed or failed",
 }

@@ -47,6 +47,7 @@ STOPS: dict[PauseKind, Stops] = {
     "pull_request": Stops.NOTHING,
     "push_refused": Stops.NOTHING,
     "content_host": Stops.NOTHING,
+    "cant_build": Stops.NOTHING,
     "red_main": Stops.NOTHING,
     "dry_run": Stops.DECISIONS,
 }

@@ -2,6 +2,7 @@
 
 from tollgate.base.wording import duration
 from tollgate.core import rules
+from tollgate.core.ci_runs import REFUSED
 from tollgate.core.model import Build
 from tollgate.core.pauses import Pauses
 from tollgate.core.state import State
@@ -43,6 +44,14 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
 
 def front_is_losing_builds(state: State) -> bool:
     return bool(_lost_in_a_row(_awaited_builds(state)))
+
+
+def refusal_at_front(state: State) -> str | None:
+    """The host's words, if it refused the last push to the CI that the first change waited for."""
+    tried = [each for each in _awaited_builds(state) if each.ci and each.ci.has_begun]
+    last = tried[-1] if tried and not any(each.live for each in tried) else None
+    is_refused = last and last.ci and last.ci.checks[0].said == REFUSED
+    return f"the origin refused its branch: {last.note}" if last and is_refused else None
 
 
 def _awaited_builds(state: State) -> list[Build]:

@@ -20,6 +20,7 @@ from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
+from tollgate.coordinator.leadership.merge_trial import MERGE_TRIAL_PATH, try_merge
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
@@ -47,6 +48,7 @@ class Api:
         self.app.router.add_get(REACH_PATH, self._reach)
         self.app.router.add_post(REACH_PATH, self._reach)
         self.app.router.add_post(TRIAL_PATH, self._push_trial)
+        self.app.router.add_post(MERGE_TRIAL_PATH, self._merge_trial)
         self.app.router.add_get("/healthz", self._health)
         self.app.router.add_get("/metrics", self._metrics)
         self.app.router.add_get("/openapi.json", self._openapi)
@@ -115,6 +117,11 @@ class Api:
         await try_as_standby(
             self._context.mirror, lambda: term == self._election.other and not has_hung_up(request)
         )
+        return json_response({})
+
+    async def _merge_trial(self, request: web.Request) -> web.Response:
+        await self._require_fit(request)
+        await try_merge(self._context, msgspec.json.decode(await request.read(), type=str))
         return json_response({})
 
     async def _require_fit(self, request: web.Request) -> None:

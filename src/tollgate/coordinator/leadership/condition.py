@@ -82,6 +82,12 @@ class Condition:
         """One failure alone may have lost a race with someone else's push."""
         return self._origin.failed_pushes > 1 or bool(self._engine.view.pauses.find("push_refused"))
 
+    @property
+    def stuck_commit(self) -> str | None:
+        """The first change's, while its builds can't be prepared."""
+        trouble = self._assembler.front_trouble.lasting
+        return self._engine.state.changes[trouble[0]].commit if trouble else None
+
     def readings(self, store_trouble: str | None) -> dict[str, float]:
         """For `metrics.GAUGES`."""
         engine, state = self._engine, self._engine.state

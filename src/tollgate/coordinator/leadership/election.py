@@ -18,6 +18,7 @@ from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.making_way import (
     Stranded,
 )
+from tollgate.coordinator.leadership.merge_trial import make_way_for_merges
 from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.coordinator.leadership.push_trial import make_way_for_pushes
 from tollgate.coordinator.merging.rehearsal import keep_rehearsing
@@ -190,5 +191,6 @@ class Election:
             leader.condition.load.run(),
             make_way(self._context, self.name, leader.condition),
             make_way_for_commits(self._context, self.name, leader.condition),
+            make_way_for_merges(self._context, self.name, leader.condition),
             make_way_for_pushes(self._context, self.name, leader.condition),
         )

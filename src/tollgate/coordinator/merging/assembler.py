@@ -10,6 +10,7 @@ import structlog
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.coverage import Coverage
+from tollgate.coordinator.merging.front_trouble import FrontTrouble
 from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.merging.probes import Probes
@@ -57,6 +58,7 @@ class Assembler:
         self._mirror, self._merger = mirror, merger
         # Why merging or packing fails, while it does.
         self.trouble: str | None = None
+        self.front_trouble = FrontTrouble(engine)
         self.merges = 0
         self._main: Main | None = None
         self.main_known = asyncio.Event()
@@ -141,6 +143,10 @@ class Assembler:
         if candidate.probe:
             builds = self._state.builds_of(candidate)
             return await self.probes.tree_of(builds[0], candidate.probe) if builds else None
+        with self.front_trouble.trying_to("merge it", [candidate_id]):
+            return await self._merge_up_to(candidate, lanes)
+
+    async def _merge_up_to(self, candidate: Candidate, lanes: Lanes | None) -> str | None:
         unusual = None
         while not (merged := self._merged.get(candidate.id)):
             start, steps = self._path_to(candidate)
@@ -159,7 +165,7 @@ class Assembler:
                     if not await self._merge(self._merged[start], steps[0]):
                         return None
         if merged.tree != candidate.tree:
-            self._engine.submit(Gate.assembled, candidate_id, merged.tree)
+            self._engine.submit(Gate.assembled, candidate.id, merged.tree)
         return merged.tree
 
     def require_main(self) -> Main:
@@ -327,7 +333,12 @@ class Assembler:
 
     async def keep_merging(self) -> None:
         await self.main_known.wait()
-        await race(self._chain_lane.run(), self._scout_lane.run(), self.probes.keep_listing())
+        await race(
+            self._chain_lane.run(),
+            self._scout_lane.run(),
+            self.probes.keep_listing(),
+            self.front_trouble.keep_reporting(),
+        )
 
     async def _serve_urgently(self, candidate_id: int) -> None:
         with urgently():
@@ -362,7 +373,8 @@ class Assembler:
 
     async def bases_of(self, build: Build, tree: str) -> tuple[str, ...]:
         """As `Ticket.bases`."""
-        return self._bases.with_true_base(build, await self._base_for_job(build, tree))
+        with self.front_trouble.trying_to("make its base", [build.candidate]):
+            return self._bases.with_true_base(build, await self._base_for_job(build, tree))
 
     async def _base_for_job(self, build: Build, tree: str) -> str:
         """The commit that the job compares its tree with."""

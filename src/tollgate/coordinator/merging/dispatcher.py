@@ -115,7 +115,7 @@ class Dispatcher:
     async def _start(self, batch: list[ReadyBuild]) -> None:
         if live := [each for each in batch if each.build.live]:
             trees = {each.build.candidate: each.dispatch.tree for each in live}
-            with urgently():
+            with urgently(), self._assembler.front_trouble.trying_to("pack its tree", trees):
                 await self._executor.start(live, self._assembler.steps_to(trees, self._is_sent))
 
     def _retry(self, dispatch: Dispatch) -> None:

@@ -145,6 +145,7 @@ class Recovery:
         unnamed = [each for each in trace.unnamed if each.commit not in explained]
         left = diffs.spans([*trace.endings, *withdrawals], trace.landings, main, main_now.commit)
         forced_off = await self._lost_meanwhile(trace.fence, main_now)
+        self._engine.submit(Gate.ci_reports_lost)
         # What follows then goes in one append. Half of the orders would pass for all.
         await self._engine.stored()
         self._engine.keep_in_one_append()

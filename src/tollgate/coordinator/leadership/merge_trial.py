@@ -1,0 +1,44 @@
+"""A leader that can't merge the first change, as for want of memory, makes way for one that can."""
+
+import asyncio
+from functools import partial
+from typing import NoReturn
+
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.leadership.condition import Condition
+from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.making_way import make_way_for_better_peer, peer_passes, works
+
+MERGE_TRIAL_PATH = "/internal/merge-trial"
+CHECK_SECONDS = 1.0
+# Each trial may use up a peer's memory for a moment.
+REST_SECONDS = 15.0
+
+
+async def make_way_for_merges(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
+    """Raises `Stranded`. The peer must first make that merge, so equally tight ones never take turns."""
+    while True:
+        await asyncio.sleep(CHECK_SECONDS)
+        if commit := leader.stuck_commit:
+            await make_way_for_better_peer(
+                context,
+                name,
+                partial(_only_peer_merges, context, commit),
+                lambda peer: f"this coordinator can't merge the first change, and {peer} has merged it",
+            )
+            await asyncio.sleep(REST_SECONDS)
+
+
+async def _only_peer_merges(context: CoordinatorContext, commit: str, url: str) -> bool:
+    """The leader tries last, since trouble that both had may just have ended."""
+    has_merged = await peer_passes(context, url + MERGE_TRIAL_PATH, "POST", commit)
+    return has_merged and not await works(try_merge(context, commit))
+
+
+async def try_merge(context: CoordinatorContext, commit: str) -> None:
+    """Into main. The result is thrown away, and a conflict is as good as any other."""
+    history, merger = (await context.mirror.last_main()).history, context.merger
+    try:
+        await merger.merge(merger.start_from(history), commit, history, shared=set())
+    except (MemoryError, OSError) as error:
+        raise Unavailable(f"can't merge {commit}: {error!r}") from None
