@@ -1,6 +1,7 @@
 """Several gates on one set of nodes and workers."""
 
 import json
+import shutil
 import signal
 
 import pytest
@@ -145,3 +146,41 @@ def test_a_gates_queue_follows_its_name_to_another_repository_only_when_an_admin
     until(lambda: release.status()["pause_id"])
     gate.cli("resume", "--gate", "rel", *([] if refs == "refs/*" else ["--confirm", change]))
     assert release.endings(change) == ["merged"]
+
+
+def test_a_lone_coordinator_takes_on_gates_at_sighup_and_outlasts_the_loss_of_its_sockets(gate):
+    gate.up()
+    reload(gate, "", RELEASE)
+    release = api_of(gate, "rel")
+    until(lambda: release.send("GET", "/v1/changes")[0] == 200)
+    shutil.rmtree(f"{gate.cluster.node('coordinator-1').dir}/run")
+    until(lambda: release.status().get("epoch") == 2)
+    assert release.endings(release.approve(gate.project.branch("fix"))) == ["merged"]
+
+
+def test_a_stopped_gates_drain_outlasts_a_restart_of_every_node(gate):
+    gate.up(settings=RELEASE)
+    gate.cli("drain", "machine-1")
+    until(
+        lambda: any(
+            b'"default":["machine-1"]' in each.read_bytes() for each in gate.folder.rglob("*.sqlite*")
+        )
+    )
+    gate.cli("down")
+    edit(gate, "[repo]\n", "[repo]\nstopped = true\n")
+    assert "gate default has drained" in str(api_of(gate, "rel").status()["notices"])
+
+
+def test_up_takes_over_for_each_gate_that_is_refused(gate, tmp_path):
+    (tmp_path / "old").mkdir()
+    old = Gate(tmp_path / "old", gate.project)
+    try:
+        alone = old.up("--branch", "release")
+        assert alone.endings(alone.approve(gate.project.branch("first"))) == ["merged"]
+    finally:
+        old.cli("down")
+    gate.up(settings=RELEASE)
+    until(lambda: api_of(gate, "rel").status()["other_gate"])
+    gate.cli("up", "--take-over")
+    assert not api_of(gate, "rel").status().get("other_gate")
+    assert api_of(gate, "rel").endings(1) == ["merged"]

@@ -1,6 +1,8 @@
 """Two gates on one origin."""
 
 import asyncio
+import time
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -13,6 +15,7 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.homes import is_elsewhere
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.git.origin.fence import Fence, Home
 from tollgate.git.origin.origin import Fenced
 
@@ -252,3 +255,15 @@ async def test_a_gate_that_was_replaced_gives_no_answers_while_the_origin_is_awa
     leader = (await site.elect()).leader
     await until(lambda: leader.engine.view.pauses.find("origin"))
     assert not leader._takeover.may_answer
+
+
+async def test_gates_with_one_identity_name_only_their_older_events_alike():
+    names = []
+    for repository, branch in (("host/a", "main"), ("host/a", "release"), ("host/copy", "main")):
+        identity = Identity(AsyncMock(), None)
+        await identity.move_to(repository)
+        await identity.become_copy_of("format-1")
+        await identity.belong_to(branch)
+        names += [identity.name_at(1.0), identity.name_at(time.time())]
+    assert names[::2] == ["format-1"] * 3
+    assert len(set(names)) == 4

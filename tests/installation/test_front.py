@@ -108,3 +108,13 @@ async def test_a_stopped_gates_webhook_goes_to_no_other_repository(site):
     site.gates["tools"] = replace(tools, repo=replace(tools.repo, stopped=True))
     status, _ = await site.post("/v1/webhooks/gitea", json={"repository": {"full_name": "team/tools"}})
     assert (status, site.seen) == (503, {})
+
+
+async def test_a_damaged_body_is_the_callers_fault(site):
+    status, _ = await site.post("/v1/changes", data=b"not gzip", headers={"Content-Encoding": "gzip"})
+    assert status == 400
+
+
+@pytest.mark.parametrize("prefix", ["", "/gates/rel"])
+async def test_to_a_cell_a_gate_on_a_ci_is_gone(site, prefix):
+    assert (await site.post(f"{prefix}/healthz?for-workers"))[0] == 404

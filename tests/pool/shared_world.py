@@ -46,10 +46,11 @@ class Leader(Recorder):
         self._priorities = {}
         self.lead()
 
-    def lead(self):
+    def lead(self, drained=()):
         self.epoch += 1
         self.pool, self.inboxes = Pool(self.config, None, None, self.epoch, "", self), []
         self.pool.adopt(map(self.record, self.running))
+        self.pool.set_drained(set(drained))
         for cell, desks in self.world.cells.items():
             desk = desks.open(self.config.gate)
             self.inboxes.append(Link(self.world, lambda news, cell=cell: self.pool._heard(cell, news)))
@@ -69,14 +70,16 @@ class Leader(Recorder):
     def running(self):
         return [build for build in self.live if build in self.started]
 
-    def want(self, count):
+    def want(self, count, avoid=()):
         for build in itertools.islice(self._ids, count):
             self.live.append(build)
-            self._dispatch(build, priority=build)
+            self._dispatch(build, priority=build, avoid=avoid)
 
-    def _dispatch(self, build, priority):
+    def _dispatch(self, build, priority, avoid=()):
         self._priorities[build] = priority
-        order = Dispatch(build, f"tree {priority}", self.config.shards, attempt=1, priority=priority)
+        order = Dispatch(
+            build, f"tree {priority}", self.config.shards, attempt=1, priority=priority, avoid=avoid
+        )
         self.pool.dispatch(order, Ticket("", "", "", 0, ""))
 
     def replace_failed_offers(self):
@@ -95,8 +98,9 @@ class Leader(Recorder):
     def pool_changed(self, live_workers, machines, limit=None):
         self.capacity = limit.builds if limit else live_workers // self.config.shards
 
-    def give_way(self, workers):
-        builds = self.running[1:][-workers // self.config.shards :]
+    def give_way(self, workers, among=None):
+        spare = [build for build in self.running[1:] if among is None or build in among]
+        builds = spare[-workers // self.config.shards :]
         self.given_up += builds
         self.finish(*builds)
 

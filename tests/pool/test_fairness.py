@@ -149,6 +149,44 @@ def test_a_machine_that_one_gate_drains_is_drained_for_all_even_between_its_lead
     assert world.held == [0, 9]
 
 
+@pytest.mark.parametrize("then", ["nothing", "a new leader", "a long stop"])
+def test_an_idle_gate_keeps_off_a_machine_that_another_has_drained(then):
+    world = SharedWorld((1, 1), (1, 1))
+    first, second = world.leaders
+    first.pool.set_drained({"m0"})
+    world.settle()
+    if then != "nothing":
+        first.die()
+    if then == "a new leader":
+        first.lead(drained={"m0"})
+    world.wait(FORGOTTEN_BEATS + 5 if then == "a long stop" else 0)
+    second.want(20)
+    world.wait(1)
+    assert world.held == [0, 9]
+
+
+def test_plain_builds_keep_off_the_labelled_workers_of_an_idle_gate():
+    world = SharedWorld((1, 1), (1, 1, "gpu"), machines=ONE_GPU, each=1)
+    plain = world.leaders[0]
+    for build in range(1, 9):
+        plain.want(1)
+        world.wait(1)
+        assert plain.started[build][0].machine != "m3"
+        plain.finish(build)
+        world.wait(1)
+
+
+def test_gates_change_places_if_the_part_of_one_lies_on_a_machine_that_it_must_avoid():
+    world = SharedWorld((1, 1), (1, 1), machines=((), ()))
+    busy, other = world.leaders
+    busy.want(20)
+    world.wait(1)
+    other.want(1, avoid=(barred := busy.started[6][0].machine,))
+    world.wait(2 * LEASE + 2)
+    assert world.held == [5, 1]
+    assert other.started[1][0].machine != barred
+
+
 def test_an_idle_gate_hears_little_of_a_busy_one():
     world = SharedWorld((1, 1), (1, 1))
     busy, idle = world.leaders

@@ -41,6 +41,8 @@ class Desk:
         self.leader_url: str | None = None
         # None from a gate that runs alone.
         self.claim: Claim | None = None
+        # These outlast its leaders.
+        self.drained: frozenset[str] | None = None
         # Beats in which it has had no leader here, while another gate had one.
         self.absent_beats = 0
         # The coordinators have no such gate any more.

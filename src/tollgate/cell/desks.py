@@ -43,8 +43,8 @@ class Desks:
         self.vacate(desk)
         desk.leader, desk.epoch, desk.leader_url, desk.claim = leader, epoch, url, None
         for other in self:
-            if other.claim:
-                desk.tell(other.claim)
+            if other is not desk and other.drained is not None:
+                desk.tell(other.claim or Claim(gate=other.gate, drained=other.drained))
         for worker in self._workers.values():
             desk.show(worker)
         desk.tell(Synced())
@@ -63,14 +63,20 @@ class Desks:
             desk.show(worker)
 
     def claimed(self, desk: Desk, claim: Claim) -> None:
-        was_attentive, desk.claim = desk.is_attentive, claim
+        # An idle gate places its first build before it claims anything, so it must know these by then.
+        is_urgent = claim.drained != desk.drained or not desk.claim or claim.labels != desk.claim.labels
+        was_attentive, desk.claim, desk.drained = desk.is_attentive, claim, claim.drained
         if desk.is_attentive and not was_attentive:
             self._catch_up(desk)
         for other in self:
-            if other is not desk and other.is_attentive:
+            if other is not desk and (other.is_attentive or is_urgent):
+                self._untold.get(other, {}).pop(desk.gate, None)
                 other.tell(claim)
             elif other is not desk and other.leader:
                 self._untold.setdefault(other, {})[desk.gate] = claim
+        for gate, drained in claim.others_drains.items():
+            if (unheard := self.open(gate)).drained is None and not unheard.leader:
+                self.claimed(unheard, Claim(gate=gate, drained=drained))
 
     def beat(self) -> list[Forward]:
         """Returns the orders that stop builds of absent gates."""
@@ -84,7 +90,7 @@ class Desks:
                 self._catch_up(desk)
             if desk.absent_beats >= NEEDED_BEATS:
                 orders += self._take_back(desk)
-            if desk.absent_beats >= FORGOTTEN_BEATS:
+            if desk.absent_beats >= FORGOTTEN_BEATS and (desk.is_removed or not desk.drained):
                 self.claimed(desk, Claim(gate=desk.gate))
                 desk.absent_beats = 0
                 if desk is not self.default:

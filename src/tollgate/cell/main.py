@@ -18,7 +18,7 @@ from tollgate.cell.logs import LogStore
 from tollgate.cell.relays import Relays
 from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
 from tollgate.protocol.connection import BEATS_PER_LEASE, LINK_ERRORS
-from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
+from tollgate.protocol.messages import FOR_WORKERS, LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, gate_in, json_errors, json_response, serve
 from tollgate.runtime.tasks import race
@@ -122,7 +122,9 @@ async def _notice_removals(hub: Hub, session: aiohttp.ClientSession, beat_second
 
     async def status_at(url: str) -> int | None:
         with contextlib.suppress(*LINK_ERRORS):
-            async with session.get(f"{url}/healthz", timeout=aiohttp.ClientTimeout(beat_seconds)) as reply:
+            async with session.get(
+                f"{url}/healthz?{FOR_WORKERS}", timeout=aiohttp.ClientTimeout(beat_seconds)
+            ) as reply:
                 return reply.status
         return None
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import socket
 from collections.abc import Callable
 from functools import partial
@@ -53,15 +54,16 @@ def coordinator(config_file: Path, name: str, folder: Path) -> None:
 
     With [[gates]], it runs a process for each gate, and SIGHUP makes it read the configuration again.
     """
+    # It waits until there is a handler.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
     # Or importing numpy starts a thread for each core, and each spins for a tenth of a second.
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
-    from tollgate.coordinator.main import run_coordinator
-    from tollgate.installation.main import run_gates
+    from tollgate.installation.main import run_gates, run_lone_gate
 
     if (config := _prepare(config_file, "coordinators", name, folder)).gates:
         run_gates(config_file, config, name, folder)
     else:
-        run_role(name, run_coordinator(config, name, folder))
+        run_lone_gate(config_file, config, name, folder)
 
 
 @node_command

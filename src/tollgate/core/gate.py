@@ -456,9 +456,9 @@ class Gate:
                 if pause.change == r.MAIN or pause.change in state.members(other):
                     ledger.cancel(other, pause.reason)
 
-    def give_way(self, now: float, workers: int) -> None:
-        """Another gate is owed so many of this one's workers."""
-        for build in giving_way.most_speculative(self.state, workers):
+    def give_way(self, now: float, workers: int, among: set[int] | None = None) -> None:
+        """Another gate is owed so many of this one's workers. `among` are the builds that have any of use."""
+        for build in giving_way.most_speculative(self.state, workers, among):
             self._at(now).cancel(build, giving_way.WHY)
 
     def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:

@@ -8,7 +8,7 @@ from tollgate.core.state import State
 WHY = "another gate needs its share of the workers"
 
 
-def most_speculative(state: State, workers: int) -> list[Build]:
+def most_speculative(state: State, workers: int, among: set[int] | None = None) -> list[Build]:
     """Enough to free so many workers, from the back of the queue. The foremost always goes on."""
 
     def distance(build: Build) -> tuple[float, bool, int]:
@@ -17,8 +17,9 @@ def most_speculative(state: State, workers: int) -> list[Build]:
         return math.inf if build.purpose == "partner" else position, build.kind != "chain", build.id
 
     running = sorted((build for build in state.live() if build.state == "running"), key=distance)
+    spare = [build for build in running[1:] if among is None or build.id in among]
     chosen = []
-    while workers > 0 and len(running) > 1:
-        chosen.append(running.pop())
+    while workers > 0 and spare:
+        chosen.append(spare.pop())
         workers -= chosen[-1].unfinished
     return chosen

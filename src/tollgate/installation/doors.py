@@ -42,6 +42,8 @@ class Doors:
                 allow_redirects=False,
             )
         except aiohttp.ClientError:
+            if isinstance(damage := request.content.exception(), web.RequestPayloadError):
+                raise damage from None
             raise Unavailable(
                 f"gate {gate} is starting on this coordinator: if that lasts, see its log"
             ) from None

@@ -18,6 +18,7 @@ from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYT
 from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
+from tollgate.protocol.messages import FOR_WORKERS
 from tollgate.runtime.lateness import watch_freezes
 from tollgate.runtime.net import gate_in, has_hung_up, json_errors, json_response
 from tollgate.runtime.tokens import Tokens
@@ -51,6 +52,8 @@ class Front:
 
     async def _pass_on(self, request: web.Request) -> web.StreamResponse:
         gate, path = gate_in(request), request.rel_url.raw_path_qs
+        if FOR_WORKERS in request.query and gate in self.gates and self.gates[gate].ci:
+            raise NotFound(f"gate {gate} uses no workers")
         if request.path in (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions", "/healthz"):
             # Any gate signs people in for all, and tells a load balancer that this coordinator serves.
             gate = next((name for name, each in self.gates.items() if not each.repo.stopped), gate)

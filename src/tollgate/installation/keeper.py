@@ -37,6 +37,15 @@ class RunFolder:
         self.path.mkdir(mode=0o700, exist_ok=True)
         self._descriptor = os.open(self.path, os.O_PATH)
 
+    def mend(self) -> None:
+        """Someone may have cleared the coordinator's folder. The sockets keep their addresses."""
+        # The disk may be full.
+        with contextlib.suppress(OSError):
+            for each in (self.path.parent, self.path):
+                each.mkdir(mode=0o700, exist_ok=True)
+            os.dup2(fresh := os.open(self.path, os.O_PATH), self._descriptor, inheritable=False)
+            os.close(fresh)
+
     def socket(self, gate: str) -> str:
         """Short enough for a socket's address, wherever the folder is."""
         return f"/proc/self/fd/{self._descriptor}/{gate}.sock"
@@ -47,6 +56,7 @@ class _Child:
     pid: int
     config: Config
     kill_at: float | None = None
+    has_listened: bool = False
 
 
 @contextlib.contextmanager
@@ -77,12 +87,14 @@ class _Keeper:
         _die_with_parent()
         for number in (signal.SIGINT, signal.SIGHUP):
             signal.signal(number, lambda *_: None)
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         log_to_stderr()
         gc.freeze()
         wanted: Mapping[str, Config] = {}
         with contextlib.suppress(EOFError):
             while True:
                 wanted = orders.recv() if orders.poll(LOOK_SECONDS) else wanted
+                self._run.mend()
                 self._stop_all_but(wanted)
                 for gate, config in wanted.items():
                     if gate not in self._children and time.monotonic() >= self._may_start_at.get(gate, 0):
@@ -100,11 +112,16 @@ class _Keeper:
                 (self._run.path / f"{gate}.pid").unlink(missing_ok=True)
                 if child.kill_at is None:
                     log.warning("a gate's process ended", gate=gate, status=os.waitstatus_to_exitcode(status))
-            elif child.kill_at is None and child.config != wanted.get(gate):
+            elif child.kill_at is None and (child.config != wanted.get(gate) or self._lost_socket(child)):
                 child.kill_at = time.monotonic() + STOP_SECONDS
                 os.kill(child.pid, signal.SIGTERM)
             elif child.kill_at is not None and time.monotonic() >= child.kill_at:
                 os.kill(child.pid, signal.SIGKILL)
+
+    def _lost_socket(self, child: _Child) -> bool:
+        listens = Path(self._run.socket(child.config.gate)).exists()
+        child.has_listened |= listens
+        return child.has_listened and not listens
 
     def _serve(self, config: Config, orders: Connection) -> None:
         _die_with_parent()

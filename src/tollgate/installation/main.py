@@ -1,9 +1,11 @@
-"""The coordinator service of a configuration that has [[gates]]. SIGHUP makes it read that again."""
+"""The coordinator service. SIGHUP makes it read the [[gates]] of its configuration again."""
 
 import asyncio
 import contextlib
+import os
 import signal
-from collections.abc import Mapping
+import sys
+from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -11,6 +13,7 @@ import structlog
 
 from tollgate.base.config import Config, load_config
 from tollgate.base.errors import TollgateError
+from tollgate.coordinator.main import run_coordinator
 from tollgate.installation.doors import Doors
 from tollgate.installation.front import Front
 from tollgate.installation.keeper import RunFolder, keeper
@@ -23,48 +26,86 @@ from tollgate.runtime.tokens import Tokens
 log = structlog.get_logger()
 
 
+def run_lone_gate(config_file: Path, config: Config, name: str, folder: Path) -> None:
+    """Once the file has [[gates]], the program starts afresh, since they are forked before any thread."""
+    has_gates = False
+
+    async def serve_until_it_has_gates() -> None:
+        with _hangups() as file_changed:
+            await race(run_coordinator(config, name, folder), follow_the_file(file_changed))
+
+    async def follow_the_file(file_changed: asyncio.Event) -> None:
+        nonlocal has_gates
+        while not has_gates:
+            await file_changed.wait()
+            file_changed.clear()
+            new = _read_again(config_file, name, config.cluster.coordinators[name], folder) or config
+            if not (has_gates := bool(new.gates)) and new != config:
+                log.warning("without [[gates]], new settings need a restart")
+
+    run_role(name, serve_until_it_has_gates())
+    if has_gates:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+        options = ["--config", str(config_file), "--name", name, "--dir", str(folder)]
+        os.execv(sys.executable, [sys.executable, "-P", "-m", "tollgate", "coordinator", *options])
+
+
 def run_gates(config_file: Path, config: Config, name: str, folder: Path) -> None:
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
     run, url = RunFolder(folder), config.cluster.coordinators[name]
     front = Front(doors := Doors(run.socket), tokens, _by_name(config))
-    file_changed = asyncio.Event()
 
-    def read_again() -> Mapping[str, Config]:
-        try:
-            if (new := load_config(config_file)).cluster.coordinators.get(name) != url:
-                raise TollgateError(f"the address of {name} has changed, which needs a restart")
-            declare_role(folder, config_file, new)
-        except (TollgateError, OSError) as error:
-            log.error("keeping the last configuration", error=str(error))
-            return front.gates
-        return _by_name(new)
-
-    async def follow_the_file(line: Connection) -> None:
+    async def follow_the_file(line: Connection, file_changed: asyncio.Event) -> None:
         while True:
             line.send({gate: each for gate, each in front.gates.items() if not each.repo.stopped})
             log.info("running the gates", gates=list(front.gates))
             await file_changed.wait()
             file_changed.clear()
-            before, front.gates = front.gates, read_again()
+            before, new = front.gates, _read_again(config_file, name, url, folder)
+            front.gates = _by_name(new) if new else before
             for gate in before:
                 if before[gate] != front.gates.get(gate):
                     await doors.shut(gate)
 
     async def serve_gates(line: Connection) -> None:
-        asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, file_changed.set)
         # Listen first: a second copy of this coordinator stops here, before any gate touches its mirror.
         async with contextlib.aclosing(doors), serve(front.app, url, config.security, ends_with_caller=True):
-            await race(follow_the_file(line), _watch(line))
+            with _hangups() as file_changed:
+                await race(follow_the_file(line, file_changed), _watch(line, run))
 
     with keeper(name, folder, run) as line:
         run_role(name, serve_gates(line))
 
 
-async def _watch(line: Connection) -> None:
+@contextlib.contextmanager
+def _hangups() -> Iterator[asyncio.Event]:
+    loop, came = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_signal_handler(signal.SIGHUP, came.set)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
+    try:
+        yield came
+    finally:
+        loop.remove_signal_handler(signal.SIGHUP)
+        signal.signal(signal.SIGHUP, signal.SIG_IGN)
+
+
+def _read_again(config_file: Path, name: str, url: str, folder: Path) -> Config | None:
+    try:
+        if (new := load_config(config_file)).cluster.coordinators.get(name) != url:
+            raise TollgateError(f"the address of {name} has changed, which needs a restart")
+        declare_role(folder, config_file, new)
+    except (TollgateError, OSError) as error:
+        log.error("keeping the last configuration", error=str(error))
+        return None
+    return new
+
+
+async def _watch(line: Connection, run: RunFolder) -> None:
     # The keeper sends nothing, so there is only its end to read.
     while not line.poll():
         await asyncio.sleep(1)
+        run.mend()
     raise TollgateError("the process that keeps the gates running has ended")
 
 

@@ -338,7 +338,7 @@ class LocalCluster:
         with_jobs = [each.gate for each in self.config.every_gate if each.jobs and not each.repo.stopped]
 
         async def missing() -> str | None:
-            node = await self._missing_node()
+            node = await self._missing_node() or await self._take_over_refused()
             return (
                 node
                 if node or not with_jobs
@@ -385,11 +385,17 @@ class LocalCluster:
             await self._take_over(str(refusal))
             return "the other gate's queue"
 
-    async def _take_over(self, refusal: str) -> None:
+    async def _take_over_refused(self) -> str | None:
+        refused = await readiness.refused_gates(self.manifest) if self.takes_over else {}
+        for gate, refusal in refused.items():
+            await self._take_over(refusal, gate)
+        return "the other gate's queue" if refused else None
+
+    async def _take_over(self, refusal: str, gate: str | None = None) -> None:
         if not self.takes_over:
             command = shlex.join(["tollgate", "up", "--dir", str(self.folder), "--take-over"])
             raise BranchTaken(refusal.replace("tollgate take-over", command))
-        async with readiness.client_of(self.manifest, self.manifest.api) as client:
+        async with readiness.client_of(self.manifest, self.manifest.api, gate) as client:
             try:
                 with contextlib.suppress(Unavailable):
                     await client.call("POST", "/v1/take-over")

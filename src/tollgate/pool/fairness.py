@@ -36,7 +36,10 @@ class Fairness:
     def __init__(self, config: Config, epoch: int, roster: Roster) -> None:
         self._jobs, self._shards, self._roster = config.jobs, config.shards, roster
         self._patience = config.cluster.worker_lease_seconds
-        self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share)
+        labels = frozenset(label for job in config.jobs for label in job.labels)
+        self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share, labels=labels)
+        # By gate. They hold until a cell tells of others, and the leader's notes keep them in the store.
+        self.others_drains: dict[str, frozenset[str]] = {}
         # In workers.
         self._part = 0.0
         # Those that it holds on machines that are drained or out of service, and so in nobody's part.
@@ -54,16 +57,15 @@ class Fairness:
     @property
     def drained(self) -> set[str]:
         """By the other gates."""
-        return {machine for claim in self._others.values() for machine in claim.drained}
+        return set().union(*self.others_drains.values())
 
     @property
     def notices(self) -> Iterator[str]:
         most, live = math.ceil(self._part), self._roster.live
         if 0 < most <= min(self.claim.wanted.get(ANY_WORKER, 0), live - self._shards) and self._has_rivals:
             yield f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
-        for gate, claim in sorted(self._others.items()):
-            if claim.drained:
-                yield f"gate {gate} has drained {len(claim.drained)} machine(s), such as {min(claim.drained)}"
+        for gate, drained in sorted(self.others_drains.items()):
+            yield f"gate {gate} has drained {len(drained)} machine(s), such as {min(drained)}"
 
     @property
     def _has_rivals(self) -> bool:
@@ -72,7 +74,7 @@ class Fairness:
     def heard(self, cell: str, claim: Claim) -> None:
         self._heard.setdefault(claim.gate, {})[cell] = claim
         if claim != self._others.get(claim.gate):
-            self._roster.learn_labels(claim.wanted.keys() - {ANY_WORKER})
+            self._roster.learn_labels(claim.labels | (claim.wanted.keys() - {ANY_WORKER}))
             self._choose(claim.gate)
 
     def cut(self, cell: str) -> None:
@@ -82,8 +84,13 @@ class Fairness:
 
     def _choose(self, gate: str) -> None:
         claims = self._heard[gate].values()
-        self._others[gate] = max(claims, key=lambda claim: claim.version, default=Claim(gate=gate))
-        if not (self._others[gate].wanted or self._others[gate].drained):
+        latest = max(claims, key=lambda claim: (claim.version, len(claim.drained)), default=Claim(gate=gate))
+        self._others[gate] = latest
+        if latest.drained:
+            self.others_drains[gate] = latest.drained
+        elif claims:
+            self.others_drains.pop(gate, None)
+        if not latest.wanted:
             del self._others[gate]
         self._divide()
 
@@ -121,7 +128,10 @@ class Fairness:
     def left_by_others(self, stock: Stock, request: Request, held: int) -> Stock:
         """A build that its gate is not owed comes last, or it would start only to be cancelled."""
         since = self._need.since if self._need else math.inf
-        own_turn = (not self._is_owed(request, held), since, self.claim.gate)
+        # The others go by its last claim. If two each took the turn for their own, the wider build would lose.
+        told = self.claim.need if self._need else None
+        is_owed = self._is_owed(request, held) and (not told or told.is_owed)
+        own_turn = (not is_owed, since, self.claim.gate)
         for gate, claim in self._others.items():
             if (need := claim.need) and (not need.is_owed, need.since, gate) < own_turn:
                 for labels, count in need.groups:
@@ -154,7 +164,7 @@ class Fairness:
 
     # For the pool.
 
-    def revise(self, now: float, held: int, workers: int, drained: Set[str]) -> bool:
+    def revise(self, now: float, held: int, workers: int) -> bool:
         """`workers` are those that its builds hold or wait for. Returns whether `claim` has changed."""
         self._divide()
         # A wrong clock must not put this gate ahead of those that already wait.
@@ -162,18 +172,42 @@ class Fairness:
         self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
         usable = max(math.ceil(self._part) if self._can_place else 0, held - self._outside)
         wanted = self._by_label(max(0, min(workers - self._outside, usable)))
-        claim = replace(self.claim, wanted=wanted, need=self._need, drained=frozenset(drained))
+        heard = dict(self.others_drains)
+        return self._amend(replace(self.claim, wanted=wanted, need=self._need, others_drains=heard))
+
+    def drain(self, machines: Set[str]) -> bool:
+        """Returns whether `claim` has changed."""
+        return self._amend(replace(self.claim, drained=frozenset(machines)))
+
+    def _amend(self, claim: Claim) -> bool:
         if has_changed := claim != self.claim:
             self.claim = replace(claim, version=(claim.version[0], claim.version[1] + 1))
         return has_changed
 
-    def to_give_up(self, seconds: float, held: int) -> int:
-        """Time has passed. In a large pool builds end often enough that none has to be cancelled."""
+    def to_give_up(self, seconds: float, held: int) -> tuple[int, set[str] | None]:
+        """Time has passed. Returns how many workers, and among which, if that matters.
+
+        In a large pool builds end often enough that none has to be cancelled.
+        """
         needs = ((gate, claim.need) for gate, claim in self._others.items())
         waits = ((gate, need.since) for gate, need in needs if need and need.is_owed)
         self._owed_seconds = {wait: self._owed_seconds.get(wait, 0) + seconds for wait in waits}
         excess = math.ceil(held - self._outside - self._part)
-        if excess <= 0 or max(self._owed_seconds.values(), default=0) < self._patience:
-            return 0
-        self._owed_seconds.clear()
-        return excess
+        for (gate, _), waited in self._owed_seconds.items():
+            if waited >= self._patience and (need := self._others[gate].need):
+                count, among = (excess, None) if excess > 0 else self._in_the_way(need)
+                if count:
+                    self._owed_seconds = {}
+                    return count, among
+        return 0, None
+
+    def _in_the_way(self, need: Need) -> tuple[int, set[str] | None]:
+        """If the other gate's part lies idle on machines that its build must avoid, the two change places."""
+        roster = self._roster
+        for labels, count in need.groups:
+            able = roster.stock().able_to(as_abilities(labels))
+            if (free := able.outside(need.avoid)[1]) < count <= able.free:
+                busy = (roster.workers[name] for name in roster.busy)
+                fit = (each for each in busy if each.bay.counted_live and each.bay.rack in able.racks)
+                return count - free, {each.name for each in fit if each.machine.name not in need.avoid}
+        return 0, None

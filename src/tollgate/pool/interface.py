@@ -32,7 +32,7 @@ class PoolListener(Protocol):
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""
 
-    def give_way(self, workers: int) -> None:
+    def give_way(self, workers: int, among: set[int] | None = None) -> None:
         """Another gate is owed so many of this one's workers. Builds should be cancelled to free them."""
 
     def hang_limit(self, shard: int) -> HangLimit:

@@ -105,6 +105,10 @@ class Pool:
                 notices.append(f"so are {len(found) - MOST_NAMED} more: see `tollgate machines`")
         return notices
 
+    @property
+    def others_drains(self) -> dict[str, frozenset[str]]:
+        return self._fairness.others_drains if self._fairness else {}
+
     def summary(self) -> list[MachineSummary]:
         return self._roster.summary()
 
@@ -125,6 +129,8 @@ class Pool:
         """These finish what they hold, and get nothing new."""
         self._drained = machines
         self._roster.set_drained(machines | self._fairness.drained if self._fairness else machines)
+        if self._fairness and self._fairness.drain(machines):
+            self._send_claim(self._fairness.claim)
         self._woken.set()
 
     async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
@@ -137,6 +143,8 @@ class Pool:
         return LogChunk(text, offset + used, done)
 
     async def run(self) -> None:
+        # The other gates' drains have been read from the store by now.
+        self.set_drained(self._drained)
         await race(
             self._keep_time(),
             self._work(),
@@ -167,13 +175,21 @@ class Pool:
             if self._fairness:
                 self._fairness.cut(cell)
 
+    def _send_claim(self, claim: Claim) -> None:
+        for cell in self._cell_names:
+            self._cells.claim(cell, claim)
+
     def _share(self, fairness: Fairness, time_of_day: float) -> None:
-        if fairness.revise(time_of_day, self._scheduler.held, self._scheduler.wanted, self._drained):
-            for cell in self._cell_names:
-                self._cells.claim(cell, fairness.claim)
+        if fairness.revise(time_of_day, self._scheduler.held, self._scheduler.wanted):
+            self._send_claim(fairness.claim)
         # Until it has heard of them all, its part seems smaller than it is.
-        if self.knows_all_machines and (workers := fairness.to_give_up(TICK_SECONDS, self._scheduler.held)):
-            self._listener.give_way(workers)
+        if not self.knows_all_machines:
+            return
+        workers, among = fairness.to_give_up(TICK_SECONDS, self._scheduler.held)
+        if workers:
+            seats = self._reconciler.placements.by_worker
+            builds = None if among is None else {seats[name][0].build for name in among & seats.keys()}
+            self._listener.give_way(workers, builds)
 
     async def _keep_time(self) -> None:
         """Time is a count of ticks, so a stall of this process runs no worker's lease out."""

@@ -26,6 +26,8 @@ from tollgate.packs.ticket import Ticket
 MACHINE_PATH = "/v1/machine"
 # Up to 0.4.0, each worker has a link of its own.
 WORKER_PATH = "/v1/worker"
+# In the query of a cell that asks whether a gate exists. One that has moved to a CI then does not.
+FOR_WORKERS = "for-workers"
 LEADER_PATH = "/v1/leader"
 LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
 # A cell's status for a log of which it has nothing. An older leader reads that as empty.
@@ -187,6 +189,10 @@ class Claim(Message, frozen=True, kw_only=True):
     wanted: dict[str, int] = {}
     need: Need | None = None
     drained: frozenset[str] = frozenset()
+    # Those that its jobs ask for, even while it wants no worker.
+    labels: frozenset[str] = frozenset()
+    # What it last heard that each other gate has drained, for a cell that has not heard from that gate.
+    others_drains: dict[str, frozenset[str]] = {}
 
 
 class Ailing(Message, frozen=True):

@@ -59,6 +59,7 @@ from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.executor import Executor
+from tollgate.pool.pool import Pool
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
 
@@ -106,7 +107,7 @@ class Leader:
         )
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
-        self._webhooks = Sender(config, context.tokens, feed, lambda: identity.owner.gate)
+        self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
@@ -133,7 +134,8 @@ class Leader:
         if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
             self.pool.read_from(self.bridge.checks)
         clearance = self.bridge.clearance if self.bridge else None
-        self._notes = Notes(store, term, state, self.publisher, clearance)
+        others_drains = self.pool.others_drains if isinstance(self.pool, Pool) else {}
+        self._notes = Notes(store, term, state, self.publisher, clearance, others_drains)
 
     def _make_executor(self, context: CoordinatorContext, term: Term, archive: Archive) -> Executor:
         config, state, mirror = context.config, self.engine.state, context.mirror

@@ -67,8 +67,8 @@ class PoolReports:
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         self._engine.submit(Gate.build_aborted, build, why, machine)
 
-    def give_way(self, workers: int) -> None:
-        self._engine.submit(Gate.give_way, workers)
+    def give_way(self, workers: int, among: set[int] | None = None) -> None:
+        self._engine.submit(Gate.give_way, workers, among)
 
     def hang_limit(self, shard: int) -> HangLimit:
         return self._engine.view.hang_limit(shard)

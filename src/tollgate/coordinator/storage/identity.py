@@ -1,6 +1,8 @@
 """Which gate this is, and of which repository and branch. The store keeps that, and the fence a part."""
 
+import hashlib
 import secrets
+import time
 
 import msgspec
 from msgspec import Struct
@@ -21,6 +23,8 @@ class _Row(Struct, frozen=True):
     replaced_epoch: int = 0
     # As `repository_of` gives it. Empty in a store from before format 6, until it is next led.
     repository: str = ""
+    # What happens from then on is named after the repository and the branch too. See `name_at`.
+    named_since: float = 0.0
 
 
 def read_identity(row: bytes) -> tuple[str, str]:
@@ -70,12 +74,24 @@ class Identity:
 
     async def move_to(self, repository: str) -> None:
         if repository != self.repository:
-            await self._save(replace(self._row, repository=repository))
+            since = self._row.named_since or time.time()
+            await self._save(replace(self._row, repository=repository, named_since=since))
+
+    def name_at(self, at: float) -> str:
+        """Unlike `owner.gate`, which a copied repository's gate shares, as do all gates of format 1.
+
+        Older events keep the name under which an earlier release may have sent them.
+        """
+        if at < self._row.named_since:
+            return self.owner.gate
+        return hashlib.sha256(f"{self.owner.gate} {self.repository} {self.branch}".encode()).hexdigest()[:16]
 
     async def become_copy_of(self, gate: str, *, upgrading: bool = False, replaced_epoch: int = 0) -> None:
         owner = Owner(gate, secrets.token_hex(8))
         await self._save(
-            _Row(owner, upgrading or self.upgrading, self.branch, replaced_epoch, self.repository)
+            replace(
+                self._row, owner=owner, upgrading=upgrading or self.upgrading, replaced_epoch=replaced_epoch
+            )
         )
 
     async def end_upgrade(self) -> None:

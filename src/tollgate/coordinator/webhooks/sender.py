@@ -25,7 +25,7 @@ RETRY_SECONDS = 0.25
 
 
 class Sender:
-    def __init__(self, config: Config, tokens: Tokens, feed: Feed, gate_id: Callable[[], str]) -> None:
+    def __init__(self, config: Config, tokens: Tokens, feed: Feed, gate_id: Callable[[float], str]) -> None:
         self._config, self._feed, self._gate_id = config, feed, gate_id
         self._receivers = [Receiver(each, tokens) for each in config.webhooks]
 
@@ -88,7 +88,7 @@ class Sender:
     def _notice(self, item: Item, change: ChangeView | None) -> Notice:
         config = self._config
         return Notice(
-            id=f"{self._gate_id()}-{item.event}-{item.pause.id if item.pause else item.change}",
+            id=f"{self._gate_id(item.at)}-{item.event}-{item.pause.id if item.pause else item.change}",
             event=item.event,
             at=item.at,
             gate=config.gate,

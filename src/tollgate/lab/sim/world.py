@@ -127,8 +127,8 @@ class Leader:
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         self.gate.build_aborted(self._clock(), build, why, machine)
 
-    def give_way(self, workers: int) -> None:
-        self.gate.give_way(self._clock(), workers)
+    def give_way(self, workers: int, among: set[int] | None = None) -> None:
+        self.gate.give_way(self._clock(), workers, among)
 
     def hang_limit(self, shard: int) -> HangLimit:
         return self.gate.hang_limit(shard)
