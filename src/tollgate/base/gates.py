@@ -8,6 +8,8 @@ from msgspec import Struct
 DEFAULT_GATE = "default"
 GATE_NAME = "[A-Za-z0-9][A-Za-z0-9_.-]*"
 GATE_ROUTE = f"/gates/{{gate:{GATE_NAME}}}"
+# In the query of a cell that asks whether a gate exists. One that has moved to a CI then does not.
+FOR_WORKERS = "for-workers"
 
 
 def gate_path(gate: str) -> str:

@@ -11,14 +11,14 @@ from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, Gauge, Pro
 
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound
-from tollgate.base.gates import DEFAULT_GATE, GATE_ROUTE
+from tollgate.base.gates import DEFAULT_GATE, FOR_WORKERS, GATE_ROUTE
 from tollgate.cell.desk import Desk
 from tollgate.cell.hub import Hub
 from tollgate.cell.logs import LogStore
 from tollgate.cell.relays import Relays
 from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
 from tollgate.protocol.connection import BEATS_PER_LEASE, LINK_ERRORS
-from tollgate.protocol.messages import FOR_WORKERS, LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
+from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, gate_in, json_errors, json_response, serve
 from tollgate.runtime.tasks import race

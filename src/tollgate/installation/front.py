@@ -12,13 +12,12 @@ from tollgate.api.gates import Gates, GateState, GateSummary
 from tollgate.api.schemas import SIGN_IN_PATH
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
-from tollgate.base.gates import GATE_ROUTE, repository_of
+from tollgate.base.gates import FOR_WORKERS, GATE_ROUTE, repository_of
 from tollgate.coordinator.http.forwarding import ANSWER_SECONDS
 from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
 from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
-from tollgate.protocol.messages import FOR_WORKERS
 from tollgate.runtime.lateness import watch_freezes
 from tollgate.runtime.net import gate_in, has_hung_up, json_errors, json_response
 from tollgate.runtime.tokens import Tokens

@@ -128,7 +128,7 @@ class Fairness:
     def left_by_others(self, stock: Stock, request: Request, held: int) -> Stock:
         """A build that its gate is not owed comes last, or it would start only to be cancelled."""
         since = self._need.since if self._need else math.inf
-        # The others go by its last claim. If two each took the turn for their own, the wider build would lose.
+        # The others go by its last claim. If two gates took the same turn, the wider build would lose.
         told = self.claim.need if self._need else None
         is_owed = self._is_owed(request, held) and (not told or told.is_owed)
         own_turn = (not is_owed, since, self.claim.gate)

@@ -26,8 +26,6 @@ from tollgate.packs.ticket import Ticket
 MACHINE_PATH = "/v1/machine"
 # Up to 0.4.0, each worker has a link of its own.
 WORKER_PATH = "/v1/worker"
-# In the query of a cell that asks whether a gate exists. One that has moved to a CI then does not.
-FOR_WORKERS = "for-workers"
 LEADER_PATH = "/v1/leader"
 LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
 # A cell's status for a log of which it has nothing. An older leader reads that as empty.
