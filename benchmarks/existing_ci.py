@@ -42,6 +42,18 @@ def kill_leader(team: GiteaTeam) -> None:
     team.gate.cli("up")
 
 
+def verdict(team: GiteaTeam, id: int) -> dict:
+    """A proof takes 20 runs of the CI, so each new build of the change renews the deadline."""
+
+    def progress() -> tuple[str, int]:
+        story = team.api.get(f"/v1/changes/{id}/story")
+        return story["change"]["state"], len(story["builds"])
+
+    while (seen := progress())[0] == "queued":
+        until(lambda seen=seen: progress() != seen)
+    return team.api.change(id)
+
+
 def play(team: GiteaTeam, buildbot: Buildbot, names: list[str], passes: Path) -> dict[str, object]:
     git, pulls = team.project.git, [team.open(name) for name in names]
     began, count = time.monotonic(), len(pulls)
@@ -57,7 +69,7 @@ def play(team: GiteaTeam, buildbot: Buildbot, names: list[str], passes: Path) ->
         if number == count // 2 + max(1, count // 20):
             buildbot.start()
     ids = [pull.changes()[-1]["id"] for pull in pulls]
-    endings = [team.api.verdict(id) for id in ids]
+    endings = [verdict(team, id) for id in ids]
     seconds = time.monotonic() - began
     team.gate.check_promises()
     until(lambda: not git("ls-remote", "origin", "refs/heads/tollgate-ci/*"))

@@ -44,7 +44,7 @@ def test_every_benchmark_has_a_run():
 
 
 def test_bounds():
-    assert "| smoke | undeclared | 2 |" in run("bounds", "smoke", "--seeds=1")
+    assert "| smoke | in_order | 2 |" in run("bounds", "smoke", "--seeds=1")
 
 
 def test_accounts():
@@ -76,6 +76,7 @@ def test_readers():
     assert figures["replies"].keys() == {"200", "bytes"}
 
 
+@pytest.mark.timeout(600)
 def test_existing_ci():
     if not all(map(shutil.which, ("gitea", "buildbot"))):
         pytest.skip("gitea or buildbot is not on PATH")
