@@ -184,3 +184,20 @@ def test_up_takes_over_for_each_gate_that_is_refused(gate, tmp_path):
     gate.cli("up", "--take-over")
     assert not api_of(gate, "rel").status().get("other_gate")
     assert api_of(gate, "rel").endings(1) == ["merged"]
+
+
+def test_a_hint_names_the_default_gate_if_the_command_did(gate):
+    gate.up(settings=RELEASE)
+    said = gate.cli("pause", "--reason", "a freeze", "--gate", "default", TOLLGATE_GATE="rel").stdout
+    assert f"`tollgate resume {gate.api.status()['pause_id']} --gate default`" in said
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a gate learns of a drain only from a cell, or a gate that heard of it"
+)
+def test_a_new_gate_knows_the_drain_of_one_that_was_stopped_along_with_every_cell(gate):
+    gate.up()
+    gate.cli("drain", "machine-1")
+    gate.cli("down")
+    edit(gate, "[repo]\n", f"{RELEASE}[repo]\nstopped = true\n")
+    assert "gate default has drained" in str(api_of(gate, "rel").status()["notices"])

@@ -187,6 +187,17 @@ def test_gates_change_places_if_the_part_of_one_lies_on_a_machine_that_it_must_a
     assert other.started[1][0].machine != barred
 
 
+@pytest.mark.xfail(strict=True, reason="a gate's foremost build never gives way")
+def test_a_retry_gets_the_only_machine_that_it_may_use_from_a_foremost_build():
+    world = SharedWorld((1, 3), (1, 3), machines=((), ()))
+    busy, other = world.leaders
+    busy.want(1)
+    world.wait(1)
+    other.want(1, avoid=tuple({"m0", "m1"} - {busy.started[1][0].machine}))
+    world.wait(3 * LEASE)
+    assert other.running
+
+
 def test_an_idle_gate_hears_little_of_a_busy_one():
     world = SharedWorld((1, 1), (1, 1))
     busy, idle = world.leaders

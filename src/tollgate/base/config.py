@@ -496,6 +496,10 @@ class Config(Section, frozen=True, kw_only=True):
         return DEFAULT_GATE
 
     @property
+    def name_among_several(self) -> str | None:
+        return self.gate if self.tenant else None
+
+    @property
     def default_branch(self) -> str:
         """That of the default gate."""
         return self.repo.branch

@@ -26,8 +26,11 @@ def gate_at(url: str) -> str:
 
 
 def gate_flag(gate: str | None) -> str:
-    """For a command in a hint. Each gate counts its own ids, so without this it would hit another change."""
-    return "" if gate in (None, DEFAULT_GATE) else f" --gate {gate}"
+    """For a command in a hint. Each gate counts its own ids, so without this it would hit another change.
+
+    Pass None for a gate that runs alone. Among several, even the default one needs it to beat TOLLGATE_GATE.
+    """
+    return f" --gate {gate}" if gate else ""
 
 
 def repository_of(url: str) -> str:

@@ -10,7 +10,6 @@ from urllib.parse import quote
 import click
 
 from tollgate.base.errors import TollgateError
-from tollgate.base.gates import gate_flag
 from tollgate.cli.connection import Gate, gate_command
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.cli.wording import pause_times
@@ -50,7 +49,7 @@ async def pause(gate: Gate, reason: str, start: float | None, until: float | Non
             if span := pause_times(own):
                 say(f"Pause {own['id']} lasts {span}.")
             verb = "End" if own.get("in_force", True) else "Cancel"
-            say(f"{verb} this pause with `tollgate resume {own['id']}{gate_flag(gate.name)}`.")
+            say(f"{verb} this pause with `tollgate resume {own['id']}{gate.flag}`.")
 
 
 @click.command()

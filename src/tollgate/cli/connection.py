@@ -14,7 +14,7 @@ import click
 
 from tollgate.api.client import ApiError, Client, NoAnswer
 from tollgate.base.errors import TollgateError
-from tollgate.base.gates import GATE_NAME, gate_at, gate_flag, gate_path, without_gate
+from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_at, gate_flag, gate_path, without_gate
 from tollgate.cli.options import gate_option, json_option
 from tollgate.cli.sessions import saved_session
 from tollgate.runtime.tokens import Tokens
@@ -42,6 +42,7 @@ class Gate(NamedTuple):
     # A local cluster's directory.
     folder: Path | None
     as_json: bool
+    was_named: bool = False
 
     def client(self, patience: float = 10) -> Client:
         return Client(self.urls, self.token, self.tls_ca, patience, dates_requests=True)
@@ -50,17 +51,21 @@ class Gate(NamedTuple):
     def name(self) -> str:
         return gate_at(self.urls[0])
 
+    @property
+    def flag(self) -> str:
+        return gate_flag(self.name if self.was_named or self.name != DEFAULT_GATE else None)
+
     def named(self, name: str | None) -> "Gate":
         """Another gate of the same installation."""
         if name is None:
             return self
         if not re.fullmatch(GATE_NAME, name):
             raise TollgateError(f"{name!r} is no gate's name: `tollgate status --gate default` lists them")
-        return self._replace(urls=[without_gate(url) + gate_path(name) for url in self.urls])
+        return self._replace(urls=[without_gate(url) + gate_path(name) for url in self.urls], was_named=True)
 
     def command(self, words: str) -> str:
         """One that reaches this gate, for a hint."""
-        words += gate_flag(self.name)
+        words += self.flag
         return f"`tollgate {words}{f' --dir {shlex.quote(str(self.folder))}' if self.folder else ''}`"
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:

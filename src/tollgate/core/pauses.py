@@ -58,7 +58,7 @@ MAIN_IN_DOUBT: tuple[PauseKind, ...] = ("origin", "main_unread", "rereading_main
 
 class Pauses:
     def __init__(self, config: Config, state: State) -> None:
-        self._state, self._gate_flag = state, gate_flag(config.gate)
+        self._state, self._gate_flag = state, gate_flag(config.name_among_several)
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self._shards = config.shards
         # Those that whole builds can use at once.

@@ -95,7 +95,7 @@ class Views:
     def status(self) -> Status:
         other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
         other_gate = other_gate and other_gate.replace(
-            "take-over`", f"take-over{gate_flag(self._config.gate)}`"
+            "take-over`", f"take-over{gate_flag(self._config.name_among_several)}`"
         )
         state, fix = self._engine.state, likely_fix(self._engine.state)
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
@@ -128,7 +128,7 @@ class Views:
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
             runs_all_tests=self._config.runs_all_tests,
-            gate=self._config.gate if self._config.tenant else None,
+            gate=self._config.name_among_several,
             api=self._config.cluster.coordinators,
         )
 
