@@ -18,6 +18,7 @@ from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
 from tollgate.core.verdicts.ladder_planner import LadderPlanner
 from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.tally import unstuck
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
 # One pass writes about this many records, so that it never holds up the leader's loop.
@@ -247,7 +248,7 @@ class Planner:
 
     def _before_ladder(self, order: Order, base: Base) -> Needs:
         is_worth_a_try = len(order.failures) < PROMPT_TRIES or any(b.state == "passed" for b in order.tries)
-        builds = int(is_worth_a_try and not any(each.live for each in order.tries))
+        builds = int(is_worth_a_try and not unstuck(order.tries, order.tries))
         # A control tells early whether main is red.
         is_wanted = (
             order.failures and order.suspect.parent == self._state.root_id and not order.passed_controls

@@ -10,6 +10,7 @@ second one is still going on. Only the results of whole builds count, each from 
 A printed name or a silence is no result. See journal/one-rule.md.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
@@ -55,7 +56,9 @@ class Order:
     def _fit_to_cite(self, failed: list[Build]) -> list[Build]:
         """One that a flake stopped before its usual test would mislead, so a few more are tried."""
         own = [each for each in self.state.builds_of(self.suspect) if each.kind != "main" and each.failure]
-        return failed_alike(failed, own) or failed * (len(failed) >= TRIES_FOR_ITS_TEST)
+        named = Counter(test for each in own for test in each.named_at if test not in self.state.flaky_tests)
+        repeated = [each for each in failed if any(named[test] > 1 for test in each.named_at)]
+        return failed_alike(failed, own) or repeated or failed * (len(failed) >= TRIES_FOR_ITS_TEST)
 
     def last_control(self, deciding: Build) -> Build | None:
         later = (each for each in self.passed_controls if self._ended_after(each, deciding))

@@ -21,7 +21,7 @@ FAILURES, TIMEOUTS, PASSES = 8, 6, 6
 MORE_FAILURES = 4
 # Of each side, for a test that is known to fail half of all runs, or after ladders have come to nothing.
 UNSTEADY = 12
-MOST_FAILURES = 2 * UNSTEADY
+MOST_FAILURES = MOST_PASSES = 2 * UNSTEADY
 # A service that has just begun to come and go shows only in the very last runs of good trees.
 RECENT_RUNS = 12
 # The share of those that failed counts so many passes more.
@@ -53,7 +53,7 @@ def lacking(order: Order) -> tuple[int, int]:
     hangs = 2 * sum(each.reason == "timeout" for each in failures) > len(failures)
     doubts = _doubts(order)
     to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubts, MOST_FAILURES)
-    to_pass = min(max(least, PASSES) + doubts, UNSTEADY)
+    to_pass = min(max(least, PASSES) + doubts, MOST_PASSES)
     # Those of a void ladder may have met one bad spell together.
     failed = sum(not each.is_of_ladder for each in failures)
     return max(0, to_fail - failed), max(0, to_pass - len(order.passed_controls))

@@ -13,10 +13,10 @@ from tollgate.core.verdicts.ladder import Evidence
 from tollgate.core.verdicts.tally import unstuck
 from tollgate.core.verdicts.trial import uneven
 
-# From one rung to the next, as a share of a run or of the ladder's longest, whichever is longer.
+# From one rung to the next, as a share of a run or of a failure's time, whichever is longer.
 STEP = 0.1
 LEAST_STEP_SECONDS = 0.2
-# Until some build has passed, a run is taken to last so many times the ladder's longest.
+# Until some build has passed, a run is taken to last so many times as long as a failure.
 BLIND_FACTOR = 4
 AT_FIRST = 5
 # A build may straggle or be lost.
@@ -35,9 +35,11 @@ class Starts(NamedTuple):
 def starts(evidence: Evidence, now: float) -> Starts:
     if not evidence.hopeful_controls:
         return Starts()
-    longest = max((each.seconds for each in (*evidence.order.failures, *evidence.controls)), default=0)
+    fails_after = min((each.seconds for each in evidence.order.failures), default=0)
     is_blind = not evidence.run
-    step = max(STEP * max(evidence.run, BLIND_FACTOR * longest if is_blind else longest), LEAST_STEP_SECONDS)
+    step = max(
+        STEP * max(evidence.run, BLIND_FACTOR * fails_after if is_blind else fails_after), LEAST_STEP_SECONDS
+    )
     if not evidence.rungs:
         # Whole ones are dear, and two may be enough to find the shard.
         return Starts(AT_FIRST if evidence.failing_shard else SPARES, 0, now + step)

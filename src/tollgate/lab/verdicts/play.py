@@ -128,6 +128,8 @@ class Play:
         self._carry_out(ready.records, ready.effects)
         if self.state.changes[self._suspect].state == "failed":
             self._ending = "failed"
+        elif (head := self.state.front) and head.change == self._suspect and self.state.passed(head):
+            self._ending = "cleared"
 
     def _carry_out(self, records: list[r.Record], effects: list[Effect]) -> None:
         self.records += records
@@ -266,5 +268,3 @@ class Play:
         )
         self._gate.shard_ended(self.now, build.id, result)
         self._has_news |= outcome != "passed" or not build.live
-        if build.change == self._suspect and self.state.passed(self.state.candidates[build.candidate]):
-            self._ending = "cleared"
