@@ -413,7 +413,10 @@ class Simulation:
 
     def _drain(self) -> None:
         world, last_progress = self.world, self.world.time
-        for _ in range(CALM_ROUNDS):
+        rounds = Counter[int]()
+        # The proofs of several hangs in a row outlast any one bound, so each ending has its own.
+        while rounds[len(world.state.queue)] < CALM_ROUNDS:
+            rounds[len(world.state.queue)] += 1
             index = len(world.log)
             self._act_as_admin()
             for event in (self._merge, self._place, self._finish_runs, self._serve_origin):
