@@ -28,3 +28,24 @@ Short ladders, witnesses, shared sentries and stand-ins are deleted. Their recor
 - Rounds that took a share of what was lacking ended in a trickle of single builds. A change that fails half of its runs held the queue for nine runs. Rounds now have one size.
 
 ## Measured
+
+These are wrong verdicts in a million good suspects of a small pool, from `python -m benchmarks.wrong_verdicts --rule small`, with the upper bound at 95% in brackets. Each has 800 to 4,400 suspects.
+They were taken before the bound on passed controls rose from 12 to 24, which removed the likeliest path that was left.
+
+| Trouble | 0.5.0, busy queue | Now | 0.5.0, quiet queue | Now | Now, quiet, if jobs hang |
+| --- | --- | --- | --- | --- | --- |
+| A flapping service | 1,400 | 0 (1,070) | 24,000 | 278 (1,318) | 526 (2,497) |
+| The same, if the change gets to it 10 minutes sooner | 28,000 | 1,364 (2,691) | Up to 86,000 | 2,973 (4,921) | 3,636 (8,321) |
+| A test that fails half of all runs | 1,800 | 248 (384) | 40,000 | 1,063 (2,418) | 1,819 (2,205) |
+| One sick machine of three | 3,500 | 349 (484) | 52,000 | 159 (191) | 1,141 (1,348) |
+
+With hangs, 0.5.0 gave 22,000 to 35,000. The model stops after twelve hours, when up to 3% of the failing suspects and a quarter of the hanging ones were undecided. One outage failed none of 67,700 suspects.
+
+| Wait, in minutes | 0.5.0 | Now |
+| --- | --- | --- |
+| p99 of `tollgate sim field --undeclared`, seeds 7001 to 7003 | About 110, or 81 with short runs, on other seeds | 167, 119 and 170 |
+| p99 of `real-going`, seed 7001, on an early draft | 103, by an outside trial | 155 |
+| p99 of a day in a pool of four builds whose job names no tests | Under 130 | 208 |
+| A job that names a failure and then hangs | Under 83 | 140 |
+
+An outside trial that only dropped short ladders measured 110 for `real-going`. It kept a printed name in any tree as the first failure, which the rule does not allow.
