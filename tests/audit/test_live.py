@@ -80,3 +80,13 @@ async def test_a_push_that_is_forced_off_during_the_audit_is_no_breach(story):
         story, lambda: story.move_main(story.commit({"x": "y"})), lambda: story.set_main(earlier)
     )
     assert "overwritten" not in [each.check for each in audit(seen)[1].breaches]
+
+
+async def test_a_record_whose_end_is_held_back_is_not_audited(story):
+    class HeldBack(Record):
+        async def get(self, path: str, after: int, limit: int) -> dict:
+            return await super().get(path, after, limit) | {"held_back": True}
+
+    origin = story.git.folder
+    with pytest.raises(TollgateError, match="until the origin has"):
+        await read_live(HeldBack(story, list, list), str(origin), "main", origin.parent / "scratch")

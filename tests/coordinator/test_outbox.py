@@ -29,8 +29,9 @@ async def states_shown(site, change):
         (await site.ask(lambda service: service.story(change.id))).change,
         *(await site.ask(lambda service: service.changes(ended=None))).changes,
     ]
-    events = (await site.ask(lambda service: service.events(0, 1000))).events
-    endings = [each for each in events if each["type"] in ("withdrawn", "rejected", "arrived")]
+    page = await site.ask(lambda service: service.events(0, 1000))
+    endings = [each for each in page.events if each["type"] in ("withdrawn", "rejected", "arrived")]
+    assert page.held_back == (views[0].state == "queued")
     ended = await site.ask(lambda service: service.changes(ended=True))
     builds = (await site.ask(lambda service: service.story(change.id))).builds
     assert endings or "withdrawn" not in " ".join(build.note for build in builds)

@@ -492,6 +492,8 @@ class EventPage(Struct, kw_only=True):
     events: list[dict[str, Any]]
     # Pass it as `after` for the next page.
     next: int
+    # The record goes on, but with an ending that the origin has yet to take.
+    held_back: bool = False
 
 
 class Error(Struct):

@@ -74,11 +74,15 @@ class Evidence:
     runs_all_tests: bool = False
 
 
-async def read_events(client: Client, after: int) -> AsyncIterator[list[Event]]:
-    """All of the record that there is past index `after`, in pages."""
-    while page := (await client.get("/v1/events", after=after, limit=PAGE))["events"]:
-        yield page
-        after = page[-1]["index"]
+async def read_events(client: Client, after: int, *, whole: bool = False) -> AsyncIterator[list[Event]]:
+    """All that is shown of the record past index `after`, in pages. With `whole`, nothing may be hidden."""
+    while (page := await client.get("/v1/events", after=after, limit=PAGE))["events"]:
+        yield page["events"]
+        after = page["events"][-1]["index"]
+    if whole and page.get("held_back"):
+        raise TollgateError(
+            "the gate holds back the end of its record until the origin has taken an ending: run it again"
+        )
 
 
 async def read_live(
@@ -88,7 +92,8 @@ async def read_live(
     ref = f"refs/heads/{branch}"
     access = sign_in(_located(origin), credentials)
     heads = Git.create(scratch / "empty", access).lines("ls-remote", "--heads", "--", access.url, ref)
-    events = await _untrimmed(client, [event async for page in read_events(client, 0) for event in page])
+    pages = read_events(client, 0, whole=True)
+    events = await _untrimmed(client, [event async for page in pages for event in page])
     git = copy_origin(origin, scratch, credentials)
     await _require_one_history(client, events)
     main = tip(git, branch)

@@ -199,8 +199,9 @@ class Queries:
             ended = {n: each["change"] for n, each in enumerate(events) if each["type"] in ENDINGS}
             await self._guard.until_endings_saved(ended.values())
             unsaved = self._engine.state.unsaved
-            events = events[: next((n for n, id in ended.items() if id in unsaved), None)]
-            return EventPage(events=events, next=events[-1]["index"] if events else after)
+            shown = events[: next((n for n, id in ended.items() if id in unsaved), None)]
+            last = shown[-1]["index"] if shown else after
+            return EventPage(events=shown, next=last, held_back=len(shown) < len(events))
 
     async def trends(self) -> Trends:
         async with self._guard.confirmed():
