@@ -12,4 +12,4 @@
 
 **Cost.** One more read in each term.
 
-**Still open.** A store that has never seen the refusal, or that is on an old or empty disk, still answers until the origin is back. Refusing all of those would end answers and withdrawals after any failover during an outage of the origin.
+A store that has never seen the refusal, or that is on an old or empty disk, needed [another fix](new-uncompared-store-answers.md).

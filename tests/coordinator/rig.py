@@ -314,6 +314,7 @@ class Site:
         self.disk: Path | None = None
         # Whether the next leader was running, as a standby, while the origin still had its fence.
         self.was_standby = False
+        self._standby: tuple[str, WatchedMirror] | None = None
         # Requests that a leader had not answered when it was replaced.
         self.unanswered: list[asyncio.Task[Any]] = []
 
@@ -325,15 +326,12 @@ class Site:
         """Ends the last lease, and starts a leader on an empty disk, but for `self.disk` if that is set."""
         if self._term:
             await self.store.resign(self._term)
-        name, checkpoints = f"coordinator-{next(self._numbers)}", Checkpoints()
+        (name, mirror), self._standby = self._standby or await self._start_coordinator(), None
+        checkpoints = Checkpoints()
         checkpoints.traps += traps
         store = self.store = await open_store(self.config)
         self._stack.push_async_callback(store.close)
-        mirror = WatchedMirror(self.folder / name, self.config.repo)
         mirror.checkpoints, merger = checkpoints, Merger(mirror)
-        mirror.has_seen_fence = self.was_standby
-        await mirror.open()
-        self._stack.push_async_callback(mirror.close)
         self._stack.push_async_callback(merger.close)
         term = self._term = await store.campaign(name, "http://unused", above_epoch)
         tokens, watched = Tokens(self.folder / "tokens"), WatchedStore(store, checkpoints)
@@ -356,6 +354,19 @@ class Site:
         self.current = Coordinator(leader, term, checkpoints, asyncio.create_task(leader.run()))
         self._stack.push_async_callback(self.current.kill)
         return self.current
+
+    async def start_standby(self) -> None:
+        """The next leader fetches now."""
+        self._standby = await self._start_coordinator()
+        await Mirror.refresh(self._standby[1])
+
+    async def _start_coordinator(self) -> tuple[str, WatchedMirror]:
+        name = f"coordinator-{next(self._numbers)}"
+        mirror = WatchedMirror(self.folder / name, self.config.repo)
+        mirror.has_seen_fence = self.was_standby
+        await mirror.open()
+        self._stack.push_async_callback(mirror.close)
+        return name, mirror
 
     async def use_store(self, path: Path) -> None:
         await self.current.kill()

@@ -84,7 +84,6 @@ async def test_a_catch_up_stores_all_of_the_orders_or_none(site, monkeypatch):
     assert checkpoints.in_order("before store caught_up", "after store drained")
 
 
-@pytest.mark.xfail(strict=True, reason="a leader that can't reach the origin trusts its store")
 async def test_a_store_on_an_old_disk_gives_no_answers_while_the_origin_is_away(site):
     change, backup = await one_queued_in_a_backup(site)
     await site.ask(lambda service: service.withdraw(change.id))

@@ -144,21 +144,20 @@ async def test_a_second_gate_for_a_branch_is_refused_until_it_takes_over(site, o
 
 
 async def test_a_take_over_keeps_a_pause_that_is_in_force_in_the_new_gate(site, other):
-    old = await site.elect()
+    old = await site.elect(above_epoch=10)
     await site.verdict((await site.approve(site.host.change("A"))).id)
     await site.ask(lambda service: service.pause("over"))
     await resume(site)
     await old.kill()
-    away = site.host.path.rename(site.folder / "away")
+    other.configure("repo", dry_run=True)
     await other.elect()
-    await other.ask(lambda service: service.changes())
-    with pytest.raises(Unavailable, match="in force"):
-        await other.current.service.pause("a freeze")
-    away.rename(site.host.path)
+    await other.ask(lambda service: service.pause("a freeze"))
+    other.configure("repo", dry_run=False)
+    await other.elect()
     await until_refused(other)
     await take_over(other)
     await other.change(1)
-    assert await other.paused() == "a freeze"
+    assert (await resume(other)).paused == "a freeze"
 
 
 async def test_a_gate_that_is_taken_over_while_it_runs_stops_and_does_not_take_the_branch_back(site, other):

@@ -155,6 +155,7 @@ async def test_an_origin_that_is_away_across_a_failover_costs_no_approval_and_no
     changes = [await site.approve(site.host.change(name)) for name in "AB"]
     await until(lambda: len(site.farm.running) == 3)
     await old.kill()
+    await site.start_standby()
     away = site.host.path.rename(site.folder / "away")
     await site.elect()
     site.farm.held = False

@@ -68,6 +68,7 @@ async def test_an_ending_is_not_shown_while_the_origin_lacks_it(site, ending):
     site.host.hook("pre-receive", "exit 0")
     await site.verdict(change.id)
     # Once shown, it stays so, even for a leader that can't ask the origin.
+    await site.start_standby()
     site.host.path.rename(site.folder / "away")
     await site.elect()
     assert await states_shown(site, change) == ([ending] * 5, 1, 1)

@@ -214,6 +214,7 @@ async def test_a_withdrawal_is_not_acknowledged_while_the_origin_is_down(site, m
     site.farm.held = True
     change = await site.approve(site.host.change("A"))
     await take_backup(site)
+    await site.start_standby()
     away = site.host.path.rename(site.folder / "away")
     for new_leader in (leader == "a new one", leader == "a new one, after the first try"):
         if new_leader:

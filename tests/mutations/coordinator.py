@@ -193,7 +193,7 @@ LISTED = {
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
         (
             "only a restored copy replaces its original",
-            "(is_replaced or await self._is_restored()) and holder.gate",
+            "(is_replaced or await self._read_mark()) and holder.gate",
             "holder.gate",
         ),
         ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),

@@ -7,6 +7,7 @@ import itertools
 from pathlib import Path
 from typing import NoReturn
 
+import structlog
 from aiohttp import web
 from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 
@@ -26,6 +27,9 @@ from tollgate.runtime.net import client_session, gate_in, serve, serve_locally
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
+from tollgate.store.interface import StoreReplaced
+
+log = structlog.get_logger()
 
 # It collects at every so many looks. It does at each while objects pile up, as when a snapshot is read.
 LOOKS_A_SECOND, COLLECT_EVERY, MOST_YOUNG_COLLECTIONS = 10, 5, 2
@@ -61,12 +65,11 @@ async def run_coordinator(config: Config, name: str, folder: Path, socket_file: 
         await mirror.open()
         stack.push_async_callback(mirror.close)
         stack.push_async_callback(merger.close)
-        await race(
-            election.run(),
-            disk.run(),
-            LeaseHelper(config, election.last_renewal).run(),
-            _collect_garbage(election),
-        )
+        lease_helper = LeaseHelper(config, election.last_renewal)
+        try:
+            await race(election.run(), disk.run(), lease_helper.run(), _collect_garbage(election))
+        except StoreReplaced:
+            log.warning("the store was restored, so this gate's process starts again")
 
 
 async def _no_other_gate(request: web.Request) -> NoReturn:

@@ -24,7 +24,7 @@ from tollgate.store.backend import (
     just_after,
     spans_to_delete,
 )
-from tollgate.store.interface import Deposed, StoreUnavailable, StoreUnreadable, Term
+from tollgate.store.interface import Deposed, StoreReplaced, StoreUnavailable, StoreUnreadable, Term
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 from tollgate.store.stride import Stride
 
@@ -186,7 +186,8 @@ class FencedStore:
             layout.require_readable(row)
         # What this process remembers of the log would be wrong for another store.
         if self._identity not in (None, row):
-            raise StoreUnavailable("the store was restored or emptied: restart this coordinator")
+            error = StoreReplaced if row else StoreUnavailable
+            raise error("the store was restored or emptied: restart this coordinator")
         self._identity = row
 
     def _new_lease(self) -> bytes:

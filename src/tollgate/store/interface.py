@@ -16,6 +16,10 @@ class StoreUnreadable(StoreUnavailable):
     """It answers, but what it holds can't be used."""
 
 
+class StoreReplaced(StoreUnavailable):
+    """Another store has taken the place of the one that this process knows."""
+
+
 class Deposed(Unavailable):
     """The term is over, and the write changed nothing."""
 
@@ -83,5 +87,5 @@ class RestoreMark(msgspec.Struct, frozen=True):
     took_over: bool = False
     # The gate was set to a dry run at the restore, so the origin may not know of every id that it gave.
     dry_run: bool = False
-    # An admin has said that the gate which holds the branch is gone.
-    may_replace: bool = False
+    # The copy of the gate that held the branch when an admin said that its holder is gone.
+    may_replace: str | None = None

@@ -36,5 +36,5 @@ NEXT: dict[BranchState, set[BranchState]] = {
 UNCOMPARED = {_B.COMPARING, _B.BEHIND, _B.REFUSED}
 # The state is known not to be older than the origin, or is asked as a backup.
 ANSWERING = {_B.HOLDING, _B.RETAKING, _B.LOOKING}
-# Nothing suggests that it is older. That is enough to answer from while the origin can't be reached.
+# Nothing suggests that it is older. `Takeover.may_answer` says when that is enough in an outage.
 NOT_IN_DOUBT = {_B.COMPARING, _B.TAKING}

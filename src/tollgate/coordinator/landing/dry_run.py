@@ -92,6 +92,10 @@ class DryRunTakeover(Takeover):
 
     _pins: DryRunPins
 
+    def _agrees_with_last_fetch(self) -> bool:
+        """The origin knows nothing of a dry run."""
+        return True
+
     async def until_known_to_be_no_backup(self) -> None:
         while self._branch is not BranchState.HOLDING:
             await self._changed.wait()

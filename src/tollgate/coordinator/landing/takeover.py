@@ -3,6 +3,7 @@
 It runs at the start of a term, after a landing with no answer, and when the fence was deleted or set back.
 """
 
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
@@ -26,7 +27,7 @@ from tollgate.core.gate import Gate
 from tollgate.core.model import Landing
 from tollgate.git.commits import LandedChange
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.fence import Fence, Owner
+from tollgate.git.origin.fence import Fence, Owner, read_fence
 from tollgate.git.origin.landings import Landings, landings_since
 from tollgate.git.origin.origin import Fenced, FenceLost, LandingCommit, Origin
 from tollgate.git.origin.pins import Pin
@@ -78,6 +79,9 @@ class Takeover:
         self._push_troubles: dict[str, str] = {}
         # Whose fence this leader may replace, besides its own.
         self._replacing: Owner | None = None
+        # The holder that this leader was last refused for. A take-over replaces no other.
+        self._refused_for: Owner | None = None
+        self._looks_current = False
         # Why even a take-over is refused.
         self._obstacle: str | None = None
         self._other_repository: str | None = None
@@ -96,6 +100,8 @@ class Takeover:
 
     @property
     def may_answer(self) -> bool:
+        if self._branch is BranchState.COMPARING and not self._looks_current:
+            return False
         if self._branch in NOT_IN_DOUBT:
             return bool(self._engine.view.pauses.find("origin"))
         return self._branch in ANSWERING
@@ -125,9 +131,21 @@ class Takeover:
             await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url))
+        self._looks_current = self._agrees_with_last_fetch()
+
+    def _agrees_with_last_fetch(self) -> bool:
+        """Only a fetch by this process counts, since its mirror may have gone back with the store."""
+        mirror = self._mirror
+        with contextlib.suppress(Unavailable):
+            if mirror.has_seen_fence and (commit := mirror.ref(mirror.fence_ref) or mirror.last_fence):
+                fence = read_fence(mirror.objects, mirror.fence_ref, commit).fence
+                return fence.owner == self._identity.owner and not self._is_ahead(fence, ())
+        return False
 
     def origin_failed(self, error: Unavailable) -> None:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
+        # By the time that the origin is back, a gate that the admin did not mean may hold the branch.
+        self._asked_to_take_over &= self._refused_for is not None
         self._must_move_fence |= not isinstance(error, Lagging)
         if isinstance(error, FenceLost):
             self._fence_was_lost = True
@@ -254,25 +272,25 @@ class Takeover:
             self._refuse_for(self._lineage.other_gate() if next_change_of(fence, pins) > 1 else None)
         elif holder != own or self._is_ahead(fence, pins) or await self._read_mark():
             self._refuse_for(await self._lineage.fork(fence, pins))
-        # Someone may have put back a fence from before this copy took its place.
+        # This copy has yet to move the fence that it was compared with, or someone has put that one back.
         is_replaced = 0 < fence.mark.epoch <= self._identity.replaced_epoch
-        if holder != own and not ((is_replaced or await self._is_restored()) and holder.gate == own.gate):
-            await self._succeed()
+        if holder != own and not ((is_replaced or await self._read_mark()) and holder.gate == own.gate):
+            await self._succeed(holder)
             await self._identity.become_copy_of(holder.gate)
         elif await self._is_unasked_copy(fence, pins):
-            await self._succeed()
+            await self._succeed(holder)
         self._replacing = holder
 
     async def _check_repository(self, fence: Fence) -> None:
         is_named = gate_at(self._term.url) != DEFAULT_GATE
         self._other_repository = self._lineage.other_repository(fence, is_named=is_named)
         if self._other_repository:
-            await self._succeed()
+            await self._succeed(fence.owner if fence.mark.epoch else None)
         await self._identity.move_to(repository_of(self._repo.url))
 
     async def _is_unasked_copy(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         mark = await self._read_mark()
-        if mark.may_replace if mark else fence.owner != self._identity.owner:
+        if mark.may_replace == fence.owner.copy if mark else fence.owner != self._identity.owner:
             return False
         return is_elsewhere(self._origin.home, fence.home, is_older=bool(mark) or self._is_ahead(fence, pins))
 
@@ -287,16 +305,18 @@ class Takeover:
 
     async def _succeed_format_1(self) -> None:
         self._refuse_for(self._lineage.other_gate())
-        await self._succeed()
+        await self._succeed(None)
 
-    async def _succeed(self) -> None:
-        """To take over from a gate is to become a restored copy of it."""
+    async def _succeed(self, holder: Owner | None) -> None:
+        """To take over from a gate is to become a restored copy of it. Its refs may name no holder."""
+        if holder:
+            self._asked_to_take_over &= self._refused_for in (None, holder)
+            self._refused_for = holder
         if not self._asked_to_take_over:
             self._refuse(None)
         await self._engine.stored()
-        await self._note_restored(
-            RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids), may_replace=True
-        )
+        mark = RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids)
+        await self._note_restored(mark, replacing=holder)
 
     async def _is_restored(self) -> bool:
         """Whether the store lacks records that it has yet to get back from the origin."""
@@ -307,9 +327,12 @@ class Takeover:
             return None
         return RestoreMark(self._last_index) if row == b"1" else msgspec.json.decode(row, type=RestoreMark)
 
-    async def _note_restored(self, mark: RestoreMark | None = None, *, may_replace: bool = False) -> None:
+    async def _note_restored(
+        self, mark: RestoreMark | None = None, *, replacing: Owner | None = None
+    ) -> None:
         mark = await self._read_mark() or mark or RestoreMark(self._last_index)
-        mark = msgspec.structs.replace(mark, may_replace=may_replace or mark.may_replace)
+        if replacing:
+            mark = msgspec.structs.replace(mark, may_replace=replacing.copy)
         # If this write succeeds, no later leader explains what the origin has: the store lacks records.
         await self._store.put(self._term, {RESTORED_KEY: msgspec.json.encode(mark)})
         self._move_to(BranchState.BEHIND)

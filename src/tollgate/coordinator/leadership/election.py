@@ -25,7 +25,7 @@ from tollgate.coordinator.merging.rehearsal import keep_rehearsing
 from tollgate.coordinator.storage.follower import Follower
 from tollgate.runtime.notifier import Notifier
 from tollgate.runtime.tasks import race
-from tollgate.store.interface import StoreUnavailable, Term
+from tollgate.store.interface import StoreReplaced, StoreUnavailable, Term
 from tollgate.store.lease import keep_lease
 
 log = structlog.get_logger()
@@ -114,6 +114,9 @@ class Election:
                     return term
                 self.why_leaderless = ELECTING
             except StoreUnavailable as error:
+                # One of several gates may have missed being stopped. Its keeper starts it afresh.
+                if isinstance(error, StoreReplaced) and self._context.config.tenant:
+                    raise
                 self.why_leaderless = str(error)
                 self._announce(None, None)
             await asyncio.sleep(WATCH_SECONDS * (self._follower.rest_factor if self.other else 1))

@@ -16,6 +16,7 @@ from tollgate.core.pause_wording import pause_in_words
 from tollgate.runtime.turns import thin_out
 
 CONFIRM_SECONDS = 5.0
+CATCHING_UP = "the new leader is catching up with the origin, and must compare its store with that first"
 
 
 @dataclass
@@ -33,7 +34,7 @@ class AnswerGuard:
         if caught_up and not self._takeover.may_answer:
             if self._takeover.branch is BranchState.REFUSED:
                 raise Unavailable(self._takeover.refusal)
-            async with self._promptly("the new leader is catching up with the origin"):
+            async with self._promptly(CATCHING_UP):
                 await self._takeover.until_may_answer()
         refusal = None
         try:
