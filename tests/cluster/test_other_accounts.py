@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from tests.cluster.harness import ENVIRONMENT, Gate
+from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.base.errors import TollgateError
 from tollgate.runtime.folders import close_folder
 from tollgate.runtime.git_auth import shown_url
@@ -70,3 +71,18 @@ def test_a_folder_that_all_accounts_share_is_refused_and_left_as_it_is(tmp_path)
     with pytest.raises(TollgateError, match="use a folder in it"):
         close_folder(tmp_path)
     assert tmp_path.stat().st_mode & 0o7777 == 0o1777
+
+
+@needs_root
+def test_a_tmpfs_is_closed_unless_others_use_it(tmp_path, monkeypatch):
+    with small_disk(tmp_path / "disk") as disk:
+        (file := disk / "file").touch()
+        with monkeypatch.context() as patch, pytest.raises(TollgateError, match="use a folder in it"):
+            patch.setattr(tempfile, "tempdir", str(disk))
+            close_folder(disk)
+        os.chown(file, STRANGER, -1)
+        with pytest.raises(TollgateError, match="use a folder in it"):
+            close_folder(disk)
+        os.chown(file, os.geteuid(), -1)
+        close_folder(disk)
+        assert disk.stat().st_mode & 0o7777 == 0o700
