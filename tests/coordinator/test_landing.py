@@ -81,6 +81,50 @@ async def test_nor_is_one_that_is_withdrawn_just_before_the_forge_clears_it(site
     await site.check()
 
 
+async def passed_in_a_pause(site):
+    leader = await site.elect()
+    pause = (await site.ask(lambda service: service.pause("a freeze"))).pause_id
+    changes, state = [await site.approve(site.host.change(name)) for name in "AB"], leader.leader.engine.state
+    await until(lambda: any(state.passed(state.candidates[id]) for id in state.changes[1].candidates))
+    return leader, pause, changes
+
+
+@pytest.mark.parametrize("silent", ["forge", "content"])
+async def test_requests_are_confirmed_while_a_landing_waits_for_another_server(site, monkeypatch, silent):
+    asked, answered = asyncio.Event(), asyncio.Event()
+
+    async def slowly(*_):
+        asked.set()
+        await answered.wait()
+        return silent == "forge"
+
+    leader, pause, (first, second) = await passed_in_a_pause(site)
+    if silent == "forge":
+        leader.leader._lander._may_land = slowly
+    else:
+        monkeypatch.setattr(AddedContent, "first_unconfirmed", slowly)
+    for request in (
+        lambda: leader.service.resume(pause=pause),
+        lambda: leader.service.drain("machine-0", drained=True),
+        lambda: leader.service.withdraw(second.id),
+    ):
+        asked.clear()
+        await request()
+        await until(asked.is_set)
+    answered.set()
+    assert (await site.verdict(first.id)).state == "merged"
+    await site.check()
+
+
+async def test_a_resume_is_confirmed_though_the_push_that_it_lets_go_is_slow(site):
+    leader, pause, (first, _) = await passed_in_a_pause(site)
+    trap = leader.trap("before push main", alone=True)
+    await leader.service.resume(pause=pause)
+    await until(lambda: trap.sprung)
+    trap.go_on.set()
+    assert (await site.verdict(first.id)).state == "merged"
+
+
 async def test_a_withdrawal_is_refused_while_the_outcome_of_a_push_stays_unknown(site, monkeypatch):
     monkeypatch.setattr(commands, "LANDING_SECONDS", 0.1)
     change, _ = await about_to_push(site)

@@ -202,7 +202,6 @@ def test_a_withdrawal_is_taken_while_the_forge_is_being_asked(github_team):
     team.gate.release()
     until(lambda: team.server.largest_batch)
     with ThreadPoolExecutor() as threads:
-        # Its answer waits for a push, which comes after the forge's yes.
         reply = threads.submit(team.api.ask, "DELETE", f"/v1/changes/{pull.id}")
         until(lambda: team.api.change(pull.id)["phase"] != "landing")
         team.server.holds_readings = False

@@ -180,7 +180,7 @@ LISTED = (
         "coordinator/landing/lander.py",
         "tests/cluster/test_checkouts.py",
         "a landing confirms its sources",
-        "await race(self._added.first_unconfirmed(list(pairwise(trees))), called_off())",
+        "await self._ask_others(landing, self._added.first_unconfirmed(list(pairwise(trees))))",
         "None",
     ),
     (

@@ -150,7 +150,7 @@ LISTED = (
         "coordinator/landing/lander.py",
         "a landing that was called off while the forge was asked is not pushed",
         "        return landing == self._state.landing\n\n    async def _steps",
-        "        return may_land\n\n    async def _steps",
+        "        return may_land is not False\n\n    async def _steps",
         "tests/coordinator/test_landing.py",
     ),
     (

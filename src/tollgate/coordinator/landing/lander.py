@@ -3,9 +3,10 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from functools import partial
 from itertools import pairwise
+from typing import Any, TypeVar
 
 import structlog
 
@@ -37,9 +38,13 @@ REFUSED_SECONDS = 10.0
 STUCK_SECONDS = 4.0
 CONFIRM_SECONDS = 30.0
 ARRIVALS_SECONDS = 0.2
+# A landing that waits for another server holds up a request for at most this long.
+GIVE_WAY_SECONDS = 1.0
+
+T = TypeVar("T")
 
 # Asked just before each push to main. After a no, it holds the changes back until it would say yes.
-LandingCheck = Callable[[Sequence[Change]], Awaitable[bool]]
+LandingCheck = Callable[[Sequence[Change]], Coroutine[Any, Any, bool]]
 
 
 class Lander:
@@ -69,6 +74,8 @@ class Lander:
         self._to_push: Landing | None = None
         self._is_landing = False
         self._is_asking_others = False
+        # Whether requests had the last turn that a landing wanted. They must not starve it.
+        self._gave_way = False
         self._intended_index = 0
         # A landing counts as a read, since it succeeds only on the main that the gate knows.
         self._reads = self._last_heeded_read = 0
@@ -84,6 +91,10 @@ class Lander:
         """A cut that drops packets gives no error until git's long timeout."""
         usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.gap_seconds
         return not self._is_asking_others and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
+
+    @property
+    def _holds_up_a_request(self) -> bool:
+        return self._pins.outbox.has_unconfirmed_request and self._pins.needs_push
 
     def push(self, landing: Landing) -> None:
         self._to_push, self._intended_index = landing, self._state.index
@@ -145,9 +156,15 @@ class Lander:
                 await self._push()
 
     async def _push(self) -> bool:
-        """Returns whether it was a landing. That is decided only when the pace allows a push."""
+        """Returns whether a landing was due. That is decided only when the pace allows a push."""
         async with self._mirror.pace.turn():
             await self._renew_intent()
+            self._gave_way = bool(self._state.landing) and self._holds_up_a_request and not self._gave_way
+            if self._gave_way:
+                # A landing's push may be large, or wait for the host's hooks.
+                await self._pins.clean_up()
+                self._due.set()
+                return True
             landing, self._to_push = self._to_push, None
             if landing and landing == self._state.landing:
                 self._is_landing = True
@@ -155,6 +172,8 @@ class Lander:
                     await self._land(landing)
                 finally:
                     self._is_landing = False
+                if self._holds_up_a_request:
+                    self._due.set()
                 return True
             if not self._state.landing:
                 await self._pins.clean_up()
@@ -285,27 +304,29 @@ class Lander:
         failed = (state.builds[each.build] for sequel in landing.sequels for each in sequel.rejections)
         return any(state.passed(state.candidates[each.candidate]) for each in failed)
 
-    @contextlib.contextmanager
-    def _asking_others(self) -> Iterator[None]:
-        """Nothing has been pushed yet, so a request may call the landing off meanwhile."""
+    async def _ask_others(self, landing: Landing, question: Coroutine[Any, Any, T]) -> T | None:
+        """Nothing has been pushed yet, so a request may call the landing off. Then there is no answer."""
         self._is_asking_others, self._is_landing = True, False
         try:
-            yield
+            return await race(question, self._until_called_off(landing))
         finally:
             self._is_asking_others, self._is_landing = False, True
             self._turn_began = time.monotonic()
+
+    async def _until_called_off(self, landing: Landing) -> None:
+        while landing == self._state.landing:
+            try:
+                async with asyncio.timeout(GIVE_WAY_SECONDS):
+                    await self.outcome_known.wait()
+            except TimeoutError:
+                if self._holds_up_a_request:
+                    self.call_off_landing()
 
     async def _has_its_content(self, landing: Landing) -> bool:
         """Unless its servers confirm what a tree adds, the tree is built again to find the fault."""
         builds = {step.tree: self._state.builds[step.build] for step in reversed(landing.all_steps)}
         trees = [self._state.root.tree or "", *(step.tree for step in landing.all_steps)]
-
-        async def called_off() -> None:
-            while landing == self._state.landing:
-                await self.outcome_known.wait()
-
-        with self._asking_others():
-            dropped = await race(self._added.first_unconfirmed(list(pairwise(trees))), called_off())
+        dropped = await self._ask_others(landing, self._added.first_unconfirmed(list(pairwise(trees))))
         if dropped and landing == self._state.landing:
             tree, why = dropped
             self._added.forget(tree)
@@ -317,8 +338,7 @@ class Lander:
         if not self._may_land:
             return True
         changes = [self._state.changes[id] for step in landing.all_steps for id in step.changes]
-        with self._asking_others():
-            may_land = await self._may_land(changes)
+        may_land = await self._ask_others(landing, self._may_land(changes))
         if landing == self._state.landing and not may_land:
             self._engine.submit(Gate.not_landed, "the forge did not clear every pull request in it")
             self._settled(reread=False)

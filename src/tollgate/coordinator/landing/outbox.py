@@ -57,7 +57,7 @@ class Outbox:
         self._is_whole = False
         self._must_look = asyncio.Event()
         self._saved = Notifier()
-        self._waiting = 0
+        self._waiting = self._requests = 0
         self._most_endings = ENDINGS_A_PUSH
         # Set when an answer has waited in vain. No read waits until a push has got through again.
         self._overdue = False
@@ -79,6 +79,10 @@ class Outbox:
     @property
     def is_awaited(self) -> bool:
         return self._waiting > 0
+
+    @property
+    def has_unconfirmed_request(self) -> bool:
+        return self._requests > 0
 
     @property
     def notice(self) -> str | None:
@@ -220,7 +224,7 @@ class Outbox:
         if id in self._saved_withdrawals:
             return
         self._again.add(id)
-        if not await self._wait_for_origin(lambda: id in self._saved_withdrawals):
+        if not await self._confirm(lambda: id in self._saved_withdrawals):
             raise Unavailable(
                 f"the store has the withdrawal of change {id}, but the origin has not taken it yet, so"
                 " restoring an older backup could queue the change again: repeat this request"
@@ -231,7 +235,7 @@ class Outbox:
         index = self._state.orders_index
         if self._saved_orders.index >= index:
             return True
-        return await self._wait_for_origin(lambda: self._saved_orders.index >= index)
+        return await self._confirm(lambda: self._saved_orders.index >= index)
 
     async def require_orders(self) -> None:
         if not await self.until_orders_saved():
@@ -239,6 +243,13 @@ class Outbox:
                 "this order is in force, but the origin has not taken it yet, so restoring an older backup"
                 " would lose it: repeat this request"
             )
+
+    async def _confirm(self, is_saved: Callable[[], bool]) -> bool:
+        self._requests += 1
+        try:
+            return await self._wait_for_origin(is_saved)
+        finally:
+            self._requests -= 1
 
     async def _wait_for_origin(self, is_saved: Callable[[], bool]) -> bool:
         try:
