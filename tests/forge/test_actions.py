@@ -18,7 +18,8 @@ from tests.cluster.harness import ROOT, run, tollgate, until
 from tests.forge.gitea_actions import LABEL, Runner
 from tests.forge.test_ci_checks import gitea  # noqa: F401
 
-MAKEFILE = f"test test-uncached:\n\t@echo RAN $@\n\t@{sys.executable} -IS test_it.py\n"
+# It names its target in a file, since act may drop the output of a step that fails.
+MAKEFILE = f"test test-uncached:\n\t@printf $@ >$$HOME/made\n\t@{sys.executable} -IS test_it.py\n"
 
 
 def example(language, mark):
@@ -64,9 +65,9 @@ class Actions:
         offline = ["--no-cache-server", "--action-offline-mode"]
         command = [self._act, "push", "-W", "../ci.yml", "-e", "../event.json", *on_this_host, *offline]
         done = run(command, home / "work", None, HOME=str(home), ACT_DISABLE_VERSION_CHECK="1")
-        target = re.search(r"RAN ([\w-]+)", done.stdout)
-        assert target, done
-        self.made.add((ref.split("/")[3], target[1]))
+        target = home / "made"
+        assert target.exists(), done
+        self.made.add((ref.split("/")[3], target.read_text()))
         return "failure" if done.returncode else "success"
 
 

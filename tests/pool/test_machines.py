@@ -1,5 +1,6 @@
 """A machine's nodes share one link, and each of its processes may die or freeze alone."""
 
+import asyncio
 import signal
 
 import psutil
@@ -15,6 +16,11 @@ async def machine(rig, count=2, cells=1):
     await rig.up(cells=cells, machines=0, shards=1)
     rig.start_machine("m0", count)
     await until(lambda: rig.pool.live == count)
+    # The scan can take seconds, and a leader whose loop stands still loses its cell and its offers.
+    return await asyncio.to_thread(link_and_nodes, rig)
+
+
+def link_and_nodes(rig):
     ports = {URL(url).port for url in rig.cells.values()}
     children = psutil.Process(rig.processes["m0"].pid).children()
     (link,) = (
