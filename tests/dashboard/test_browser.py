@@ -245,7 +245,7 @@ def test_a_build_on_a_teams_own_ci_links_to_its_checks(gate, page, tmp_path):
     build = until(lambda: api.change(change)["current_build"])
     commit = until(lambda: api.get(f"/v1/builds/{build}")["ci"])["commit"]
     report = {"commit": commit, "name": "<b>test", "state": "running", "url": "https://ci.example/1"}
-    api.ask("POST", "/v1/checks", report, gate.cluster.token("ci"))
+    api.ask("POST", "/v1/checks", report | {"run": "1"}, gate.cluster.token("ci"))
     page.goto(f"{api.urls[0]}/#/builds/{build}?token={viewer_token(gate)}")
     expect(page.get_by_role("link", name="<b>test")).to_have_attribute("href", report["url"])
     expect(page.locator("body")).to_contain_text("<b>test (running), lint (expected)")
