@@ -3,7 +3,8 @@
     python -m tests.upgrade.make_fixture N PATH/TO/ITS/VENV/bin/tollgate
 
 Install the release in that environment first: commit 693b42d for format 1, 332c2bb for 2, cfcd056 for 3,
-and 04d1c98, the first with that format, for 4. The gate is killed between a landing's push and its reply.
+04d1c98, the first with that format, for 4, and 4227487f for 5.
+The gate is killed between a landing's push and its reply.
 """
 
 import json
@@ -46,6 +47,7 @@ class OldGate:
         self, stored_format: int, program: str, folder: Path, store: str, job: str = JOB, workers: int = 6
     ) -> None:
         self.program, self.folder, self.kept = program, folder, folder / "kept"
+        self.stored_format = stored_format
         self.kept.mkdir()
         self.project = Project(folder)
         (settings := self.kept / "settings.toml").write_text(SETTINGS.format(method=METHODS[store], job=job))
@@ -92,14 +94,18 @@ class OldGate:
     def pause_until_snapshot(self, reason: str) -> None:
         """So many records bring on the archive, and with it a snapshot."""
         seen, latest = events(self.api)[-1]["index"], []
+
+        def write_records(_: int) -> None:
+            self.api.ask("POST", "/v1/pause", {"reason": reason})
+            # From format 5 on, a repeated pause writes nothing.
+            for machine in self.api.get("/v1/machines")["machines"] if self.stored_format >= 5 else ():
+                for method in ("PUT", "DELETE"):
+                    self.api.ask(method, f"/v1/machines/{machine['name']}/drain")
+
         while not any(each["type"] == "archived" for each in latest):
             # Many at once, since each may wait for a push.
             with ThreadPoolExecutor(50) as threads:
-                list(
-                    threads.map(
-                        lambda body: self.api.ask("POST", "/v1/pause", body), [{"reason": reason}] * 200
-                    )
-                )
+                list(threads.map(write_records, range(200)))
             latest = self.api.get(f"/v1/events?after={seen}")["events"]
             seen = latest[-1]["index"]
 
