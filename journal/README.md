@@ -20,7 +20,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [one-rule](one-rule.md): The rule that every verdict meets, and the proof that must end
 - [ladder](ladder.md): A proof that overlaps its runs, in large pools
 - [cost-of-a-proof](cost-of-a-proof.md): What ladders share, their slowest cases, and the smallest pool that has them
-- [short-runs](short-runs.md): A proof by runs of the one failed test, in any pool
+- [short-runs](short-runs.md): A proof by runs of the one failed test, and why it was removed
 - [small-pools](small-pools.md): Hangs and short runs in a small pool
 - [stuck-tests](stuck-tests.md): An earlier sign of a hang, and ladders under outages
 - [wrong-verdicts](wrong-verdicts.md): How often each proof fails a good change
@@ -79,6 +79,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [restores](restores.md): What a restore may believe
 - [checking-old-data](checking-old-data.md): How we know that 0.4.0's data means what it meant
 - [format-5](format-5.md): What 0.5.0 stores, and how older data opens
+- [format-6](format-6.md): What 0.6.0 stores, and why old records keep their rules
 - [thresholds](thresholds.md): Keeping an edited number from changing what an old log replays to
 - [endings](endings.md): Keeping every verdict on the origin
 - [mirror](mirror.md): The coordinator's copy of the repository
@@ -108,7 +109,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [pack-streams](pack-streams.md): Getting trees to hundreds of machines
 - [checkouts](checkouts.md): Reusing a checkout safely
 - [verified-checkouts](verified-checkouts.md): Verifying the files that git wrote
-- [shared-checkouts](shared-checkouts.md): One checkout for a machine, and why it is not the default
+- [shared-checkouts](shared-checkouts.md): One checkout for a machine, and why it was removed
 - [file-times](file-times.md): Giving a reused checkout a clone's times
 - [like-a-clone](like-a-clone.md): Comparing a checkout with a real clone
 - [lfs-and-submodules](lfs-and-submodules.md): Fetching LFS content and submodules

@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says who found a bug, how it showed, what caused it, how it was fixed, which test shows it, and what the fix cost. [Known issues](../../docs/known-issues.md) lists those that are still open.
-The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-run testers made. Those that begin with K were known from the project's own records.
+The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, model-run testers made. Those that begin with K were known from the project's own records.
 
 ## Numbered bugs of 0.3.0
 
@@ -364,3 +364,115 @@ The numbers come from lists of the bugs of 0.3.0 and 0.4.0 that outside, model-r
 - [new-futures-restart-cancelled-controls](new-futures-restart-cancelled-controls.md): Another future restarted controls that had just been cancelled
 - [new-planning-spins](new-planning-spins.md): Planning went round without end
 - [new-tree-given-up-too-soon](new-tree-given-up-too-soon.md): Builds were lost when their tree could not be made at once
+
+## Numbered bugs of 0.5.0
+
+- [141-hints-convict](141-hints-convict.md): A short ladder failed a good change with no whole control
+- [142-silence-convicts](142-silence-convicts.md): A quiet rebuild and one outage failed a good change
+- [143-tolerated-name-convicts](143-tolerated-name-convicts.md): A tolerated test and one outage failed a good change
+- [144-one-shard-proves-a-machine](144-one-shard-proves-a-machine.md): Full disks failed every good change as unbuildable
+- [145-witnesses](145-witnesses.md): Witnesses and stand-ins let one outage fail a good change
+- [146-small-pools-weak-proof](146-small-pools-weak-proof.md): A small pool's proof was far weaker against chance
+- [147-lucky-pass-lands](147-lucky-pass-lands.md): A change that mostly fails was run until it passed
+- [148-rebase-forgets-failed-tests](148-rebase-forgets-failed-tests.md): A rebased change landed without the test that it had failed
+- [149-new-test-meets-outage](149-new-test-meets-outage.md): An outage fails a good change whose new test alone needs the service
+- [150-outage-says-fails-alone](150-outage-says-fails-alone.md): An outage made a verdict say "fails alone too"
+- [151-proofs-without-end](151-proofs-without-end.md): A short ladder held the queue for 60 runs and more
+- [152-ladders-await-names](152-ladders-await-names.md): Names and silences voided ladder after ladder
+- [156-no-second-machine](156-no-second-machine.md): A timeout waited for a machine that the pool could not give
+- [159-retry-gets-no-longer-limit](159-retry-gets-no-longer-limit.md): A retry after a timeout did not get the longer limit
+- [160-red-main-grows-state](160-red-main-grows-state.md): The state grew without bound while main was red
+- [162-shared-checkout-passes-broken-change](162-shared-checkout-passes-broken-change.md): A shared checkout passed a broken change
+- [163-shared-checkout-cannot-rename](163-shared-checkout-cannot-rename.md): A job could not rename a folder of a shared checkout
+- [164-shared-checkout-hides-scripts](164-shared-checkout-hides-scripts.md): A shared checkout hid the job's scripts from its worker
+- [165-shared-checkout-and-old-workers](165-shared-checkout-and-old-workers.md): A shared checkout and one old machine stopped the queue
+- [166-whole-run-replays-short-run](166-whole-run-replays-short-run.md): A whole run replayed a short run's pass
+- [167-plugin-in-inner-pytest](167-plugin-in-inner-pytest.md): The pytest plugin printed into a test's own pytest
+- [168-status-0-after-a-signal](168-status-0-after-a-signal.md): A job that answered SIGTERM with status 0 passed
+- [169-second-start-skips-tests](169-second-start-skips-tests.md): A second start skipped the tests that the first had taken
+- [170-pass-on-anothers-leftovers](170-pass-on-anothers-leftovers.md): A change passed on what a failed one had left
+- [171-lock-in-the-home](171-lock-in-the-home.md): A lock in the home kept nobody out
+- [172-replays-and-their-likeness](172-replays-and-their-likeness.md): A printed line turned main red, and a hidden replay passed a control
+- [173-unrelated-full-disk](173-unrelated-full-disk.md): An unrelated disk excused every failure
+- [174-job-stops-its-worker](174-job-stops-its-worker.md): A job that sent its worker SIGTERM was retried without end
+- [175-short-run-with-no-test](175-short-run-with-no-test.md): A short run of Go passed with no test
+- [176-nameless-workflow-lands-early](176-nameless-workflow-lands-early.md): A Gitea workflow with no name landed a change while one of its jobs still ran
+- [177-late-failure-voids-nothing](177-late-failure-voids-nothing.md): A build landed after the CI had reported its failure
+- [178-late-failure-unheard](178-late-failure-unheard.md): A late failure went unheard after a restart, or without webhooks
+- [179-missing-content-lands-on-ci](179-missing-content-lands-on-ci.md): On a team's own CI, a change landed without its LFS content
+- [180-unrun-check-fails-good-change](180-unrun-check-fails-good-change.md): A check that was skipped, or that only waited for a runner, failed a good change
+- [181-controls-built-another-way](181-controls-built-another-way.md): An outage of the CI's cache failed every good change
+- [182-other-workflow-holds-pass](182-other-workflow-holds-pass.md): A skipped job of another Gitea workflow kept every build from passing
+- [183-pass-by-one-of-two-runs](183-pass-by-one-of-two-runs.md): A build passed on the first of two runs, or on a rerun
+- [184-control-selects-no-test](184-control-selects-no-test.md): A CI that selects tests ran none in a control
+- [185-jenkins-passes-at-checkout](185-jenkins-passes-at-checkout.md): Jenkins's plugin for Gitea passed a build at its checkout
+- [186-buildbot-on-github](186-buildbot-on-github.md): Buildbot's reporter for GitHub landed nothing
+- [187-passed-build-waits](187-passed-build-waits.md): A passed build waited for its timeout
+- [188-actions-need-first-coordinator](188-actions-need-first-coordinator.md): On Gitea Actions, losing the first coordinator stopped all merging
+- [189-cancel-in-another-repository](189-cancel-in-another-repository.md): A `/cancel` in one repository withdrew another's pull request
+- [190-gate-loses-its-forge](190-gate-loses-its-forge.md): A second gate silently had no forge
+- [191-cancelled-then-squashed](191-cancelled-then-squashed.md): A cancelled pull request's commits landed after a squash by hand
+- [192-marked-as-merged](192-marked-as-merged.md): A mark of "manually merged" cleared a refused commit
+- [193-cancel-in-deleted-review](193-cancel-in-deleted-review.md): A `/cancel` in a review that was deleted at once was missed
+- [194-marked-secrets-reach-the-log](194-marked-secrets-reach-the-log.md): Secrets that the manual says are masked reached the log
+- [195-secret-from-a-file](195-secret-from-a-file.md): A secret from a file reached the log, and so the pull request
+- [196-cloud-logins](196-cloud-logins.md): A job read the account's logins for clouds and clusters
+- [197-other-accounts](197-other-accounts.md): Any local account read the source and the logs, and pushed to the server of `up`
+- [198-chosen-username](198-chosen-username.md): Someone who chose another's address as their user name could withdraw that person's changes
+- [199-far-date-on-main](199-far-date-on-main.md): A far-dated commit on main stopped every pull request on Gitea
+- [200-linked-cache](200-linked-cache.md): Two repositories' jobs shared a cache that lay behind two links
+- [201-second-gate-selects-no-tests](201-second-gate-selects-no-tests.md): The manual's job ran no test on a second gate
+- [202-gate-name-reused](202-gate-name-reused.md): A reused name landed approvals in another repository
+- [203-paused-gate-holds-the-pool](203-paused-gate-holds-the-pool.md): A paused gate kept the idle pool from the others
+- [204-other-gates-checkout-fills-disk](204-other-gates-checkout-fills-disk.md): Another gate's idle checkout failed a good change
+- [205-first-gate-sighup](205-first-gate-sighup.md): SIGHUP for the first `[[gates]]` table killed every coordinator
+- [206-share-on-barred-machine](206-share-on-barred-machine.md): A gate's part lay idle on the machine that its retry avoids
+- [207-drain-other-gates](207-drain-other-gates.md): Other gates started builds on a drained machine
+- [208-labels-and-a-move-to-ci](208-labels-and-a-move-to-ci.md): Gates held workers that another gate needed
+- [209-procedures-under-gates](209-procedures-under-gates.md): Two procedures failed under `[[gates]]`
+- [210-front-and-its-gates](210-front-and-its-gates.md): The front said that a gate was starting when it was not
+- [211-webhook-ids-of-old-gates](211-webhook-ids-of-old-gates.md): Gates shared webhook ids
+- [212-large-push-sent-for-ever](212-large-push-sent-for-ever.md): A push that timed out was sent again unchanged, with no pause shown
+- [213-freeze-ignores-corrected-clock](213-freeze-ignores-corrected-clock.md): A change landed in a freeze after the leader's clock was corrected
+- [214-roll-back-after-ladder](214-roll-back-after-ladder.md): The roll-back to 0.4.0 never caught up once a ladder's build had decided a change
+- [215-late-request-through-proxy](215-late-request-through-proxy.md): A request that came late queued a withdrawn commit again, or ended a later freeze
+- [216-restore-loses-pause-or-failure](216-restore-loses-pause-or-failure.md): A restore lost a confirmed pause, or forgot a failure on a widened diff
+- [217-store-and-refs-go-back](217-store-and-refs-go-back.md): A withdrawn change landed after the store and the gate's refs went back together
+- [218-withdrawn-change-after-fail-back](218-withdrawn-change-after-fail-back.md): A withdrawn change was on main after the git host failed back
+- [219-retry-after-unseen-forced-push](219-retry-after-unseen-forced-push.md): `retry` lands a secret that came and went while no leader ran
+- [220-reworded-squash-loses-deletion](220-reworded-squash-loses-deletion.md): The child of a reworded squash merged without its deletion
+- [221-backup-replaces-live-gate](221-backup-replaces-live-gate.md): A backup that was started for a look took the branch from the live gate
+- [222-two-admins-share-a-pause](222-two-admins-share-a-pause.md): Two admins shared one pause, and the first to resume ended it for both
+- [223-refusal-names-innocent-change](223-refusal-names-innocent-change.md): A host's refusal was laid at an innocent change
+- [224-turn-to-push-held-or-missed](224-turn-to-push-held-or-missed.md): Under a pace, a trial of the host starved approvals, and a frozen standby stopped all pushes
+- [225-audit-spans-restore](225-audit-spans-restore.md): An audit that spanned a restore reported breaches that had not happened
+- [226-pace-around-faults](226-pace-around-faults.md): A thawed leader pushed outside the pace, and trials left refs on the origin
+- [227-lost-reply-and-large-parent](227-lost-reply-and-large-parent.md): A failed change read as queued after a lost reply, and `retry` left out a large parent
+
+## Found while making 0.6.0
+
+- [k-a66-one-404](k-a66-one-404.md): Three lookups believed a single 404
+- [k-b14-unseen-edits](k-b14-unseen-edits.md): On Gitea, two kinds of edit in an outage caused no question
+- [new-a-tmpfs-was-refused-as-a-folder](new-a-tmpfs-was-refused-as-a-folder.md): A worker refused a tmpfs of its own as its folder
+- [new-audit-of-a-held-back-record](new-audit-of-a-held-back-record.md): The audit reported a breach while a push got no reply
+- [new-dead-reader-hides-commits](new-dead-reader-hides-commits.md): A reader that had died made commits count as missing
+- [new-frozen-through-a-restore](new-frozen-through-a-restore.md): A coordinator that was frozen through one gate's restore never served that gate again
+- [new-hint-names-no-default-gate](new-hint-names-no-default-gate.md): The gate's own hint ended another gate's freeze
+- [new-hook-outage-fails-good-changes](new-hook-outage-fails-good-changes.md): With a team's CI, the outage of a hook failed every good change
+- [new-key-writes-a-comment](new-key-writes-a-comment.md): An approval's key was posted unescaped by the gate's account
+- [new-many-tests-look-unsteady](new-many-tests-look-unsteady.md): A break of several tests was taken for an unsteady test
+- [new-namesake-withdraws](new-namesake-withdraws.md): A signed-in person withdrew a namesake's change
+- [new-old-review-after-a-restore](new-old-review-after-a-restore.md): After a take-over or a restore, a review that had not counted landed its pull request
+- [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
+- [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good
+- [new-replaced-copy-takes-branch-back](new-replaced-copy-takes-branch-back.md): A replaced gate took the branch back when its link healed
+- [new-replaced-gate-answers](new-replaced-gate-answers.md): A replaced gate answered from its stale store while the origin was away
+- [new-restore-revives-ci-build](new-restore-revives-ci-build.md): A restore brought an ended build of a CI back to life
+- [new-resume-waited-for-a-landing](new-resume-waited-for-a-landing.md): A resume failed while the landing that it let go was waiting
+- [new-roll-back-loses-only-pause](new-roll-back-loses-only-pause.md): A roll-back lost the only pause in force
+- [new-roll-back-unsets-variables](new-roll-back-unsets-variables.md): After a roll-back, a job tested nothing
+- [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace
+- [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop
+- [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue
+- [new-uncompared-store-answers](new-uncompared-store-answers.md): A leader answered from a store that it had never compared with the origin
+- [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store

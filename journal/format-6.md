@@ -1,0 +1,36 @@
+# Stored format 6
+
+## The problem
+
+The fixes of 0.6.0 change what a verdict and a landing need, and replay applies some of those rules. Data of formats 1 to 5 must open whole, and a coordinator of 0.5.0 must not lead on records that it would misread.
+
+## Options
+
+None of these was timed. They were weighed by what can go wrong.
+
+| Option | Finding | |
+| --- | --- | --- |
+| Stay at format 5 | Release 0.5.0 can't decode `ci_repeated` or the pause `cant_build`, and would land a tree that the new rule holds back. | Not built |
+| Apply the new rules to old records | An old landing on one pass, or an old verdict with a witness, would no longer replay. | Not built |
+| **One new number, and fields whose defaults mean what the old records meant** | As in [format 5](format-5.md), old records replay as they are. Each term's `elected` record carries the thresholds that it decided by. | Chosen |
+
+## What was added
+
+| For | Records, rows and fields |
+| --- | --- |
+| [One rule for verdicts](one-rule.md) | `Thresholds.whole_results`, `Rejected.whole_results`, `Setup.by_results` and `Probe.is_bare` |
+| Passes that must match failures | `Thresholds.outvoted_from` and `Thresholds.forgiven_failures` |
+| Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, and archive rows under `owed/` |
+| A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
+| Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
+| Restores | `RestoreMark.may_replace`, `State.restored_at`, and the row `was-live` |
+| Several gates | `repository` and `named_since` in the row `identity`, and `others_drains` in `notes` |
+| Objections on a forge | `earliest` in a pull request's row |
+
+The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).
+Each coordinator's folder has `last-seen.json`, which may be lost.
+
+## What is left
+
+`tests/upgrade/format-5` holds live queues and backups that 0.5.0 wrote, on SQLite and etcd. Their maker first failed, since a repeated pause writes no record in that release, and it now drains and undrains a machine to bring on a snapshot.
+No fixture yet stops 0.5.0 amid a short ladder or a ladder with witnesses.
