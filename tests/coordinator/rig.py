@@ -33,6 +33,7 @@ from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.runtime.disk_watch import DiskWatch
+from tollgate.runtime.net import client_session
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens, create_tokens
 from tollgate.store.connect import open_store
@@ -339,7 +340,7 @@ class Site:
             self.config,
             self.disk or self.folder / name,
             tokens,
-            None,
+            await self._stack.enter_async_context(client_session()),
             watched,
             mirror,
             merger,

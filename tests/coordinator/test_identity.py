@@ -18,6 +18,7 @@ from tollgate.coordinator.restore.homes import is_elsewhere
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.git.origin.fence import Fence, Home
 from tollgate.git.origin.origin import Fenced
+from tollgate.local.ports import reserve_url
 
 
 async def until_refused(site):
@@ -218,7 +219,7 @@ async def test_a_copy_that_is_started_elsewhere_takes_the_branch_only_when_asked
     backup = await take_backup(site)
     await other.elect()
     await restore_into(other, backup, marked=marked)
-    other.configure("cluster", coordinators={"copy": "http://127.0.0.1:1"})
+    other.configure("cluster", coordinators={"copy": reserve_url()})
     await other.elect()
     await until_refused(other)
     assert (await site.verdict((await site.approve(site.host.change("B"))).id)).state == "merged"
