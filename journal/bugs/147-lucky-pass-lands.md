@@ -13,3 +13,5 @@ Two drafts failed. Counting only ended builds let a change that hangs in seven r
 **Test.** `test_one_pass_does_not_land_a_tree_that_has_failed_again_and_again`, `test_under_the_default_policy_one_pass_does_not_excuse_one_new_failure`, and `tests/policy/test_unsteady_changes.py`.
 
 **Cost.** A flake can cost one more build. A change that fails half of its runs held a simulated queue for seven runs. One whose first build passes still lands.
+
+The tester's case gives 80 changes 250 seconds, and the longer proofs need 349 on a loaded machine. A copy with only that limit raised holds.
