@@ -93,3 +93,10 @@ def test_a_crowd_of_connections_is_taken_in_a_few_turns_of_the_loop():
         return turns
 
     assert uvloop.run(turns_to_serve(120)) < 30
+
+
+async def test_a_header_has_room_for_a_token_with_hundreds_of_groups(url):
+    reader, writer = await asyncio.open_connection(URL(url).host, URL(url).port)
+    with contextlib.closing(writer):
+        writer.write(HEAD + b"Authorization: Bearer " + b"a" * 20_000 + b"\r\nContent-Length: 0\r\n\r\n")
+        assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"

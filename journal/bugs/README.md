@@ -448,6 +448,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [225-audit-spans-restore](225-audit-spans-restore.md): An audit that spanned a restore reported breaches that had not happened
 - [226-pace-around-faults](226-pace-around-faults.md): A thawed leader pushed outside the pace, and trials left refs on the origin
 - [227-lost-reply-and-large-parent](227-lost-reply-and-large-parent.md): A failed change read as queued after a lost reply, and `retry` left out a large parent
+- [231-webhook-repeats-after-200](231-webhook-repeats-after-200.md): A webhook that got 200 with a slow body was repeated for ever
+- [232-providers-habits](232-providers-habits.md): Sign-in failed with the habits of common providers
 
 ## Found while making 0.6.0
 
@@ -475,4 +477,5 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop
 - [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue
 - [new-uncompared-store-answers](new-uncompared-store-answers.md): A leader answered from a store that it had never compared with the origin
+- [new-webhook-address-not-as-written](new-webhook-address-not-as-written.md): A webhook's address was not used as written
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store

@@ -40,7 +40,10 @@ async def idp(tmp_path, monkeypatch):
             "/token": {"id_token": idp.granted, "access_token": "opaque"},
             "/userinfo": idp.userinfo,
         }
-        return web.json_response(answers[request.path])
+        if request.path == "/token":
+            idp.named_client = ("Authorization" in request.headers, "client_id" in await request.post())
+        found = answers[request.path]
+        return web.Response(status=401) if found is None else web.json_response(found)
 
     monkeypatch.setattr(provider, "LEAST_REFRESH_SECONDS", 0)
     create_tokens(tmp_path)
@@ -189,3 +192,23 @@ async def test_groups_may_come_from_the_userinfo_of_the_same_person(idp):
 async def test_a_provider_without_tls_must_be_on_this_machine(idp):
     with pytest.raises(ValueError, match="use https"):
         coordinator(idp, issuer="http://localhost.example.com")
+
+
+@pytest.mark.parametrize("has_secret", [False, True])
+async def test_the_client_is_named_once(idp, has_secret):
+    (idp.folder / provider.SECRET_FILE).write_text("secret\n" * has_secret)
+    await sign_in(idp, coordinator(idp))
+    assert idp.named_client == (has_secret, not has_secret)
+
+
+async def test_a_userinfo_that_refuses_stops_only_a_sign_in_that_lacks_its_groups(idp):
+    idp.userinfo = None
+    assert (await sign_in(idp, coordinator(idp), email=None)).right == "approver"
+    with pytest.raises(Unavailable, match="status 401"):
+        await sign_in(idp, coordinator(idp), groups=None)
+
+
+async def test_a_person_in_too_many_groups_is_told_so(idp):
+    token = id_token(idp, groups=None, _claim_names={"groups": "src1"})
+    with pytest.raises(Forbidden, match="too many"):
+        await coordinator(idp).identify(token, *READ)

@@ -25,6 +25,8 @@ REQUEST_SECONDS = 20.0
 LEAST_BODY_BYTES = 1024
 # uvloop takes one connection a turn from each listener. With one, a crowd would wait long for a busy server.
 LISTENERS = 32
+# An ID token may list hundreds of groups.
+MOST_HEADER_BYTES = 2**15
 
 
 def is_loopback(host: str) -> bool:
@@ -80,6 +82,7 @@ async def serve(
         shutdown_timeout=1,
         keepalive_timeout=REQUEST_SECONDS,
         handler_cancellation=ends_with_caller,
+        max_field_size=MOST_HEADER_BYTES,
     )
     await runner.setup()
     try:
@@ -98,7 +101,7 @@ async def serve(
 @contextlib.asynccontextmanager
 async def serve_locally(app: web.Application, socket_file: str) -> AsyncIterator[None]:
     """For a server behind another, which guards it against slow callers."""
-    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1)
+    runner = web.AppRunner(app, access_log=None, shutdown_timeout=1, max_field_size=MOST_HEADER_BYTES)
     await runner.setup()
     try:
         await web.UnixSite(runner, socket_file, backlog=4096).start()

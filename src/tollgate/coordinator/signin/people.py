@@ -81,6 +81,11 @@ class People:
     def _facts(self, claims: Claims) -> Claims:
         """What a session holds. Of a person's groups, which may be hundreds, it has those that count here."""
         told = claims.get(self._settings.groups_claim)
+        if told is None and self._settings.groups_claim in (claims.get("_claim_names") or ()):
+            raise Forbidden(
+                "the provider left your groups out, since you are in too many:"
+                " ask the gate's admin to have it send only the gate's groups, or roles"
+            )
         own = told if isinstance(told, list) else [told]
         return {
             "sub": claims["sub"],

@@ -134,6 +134,8 @@ class Provider:
         methods = told.token_endpoint_auth_methods_supported or ["client_secret_basic"]
         if secret and "client_secret_basic" in methods:
             login = aiohttp.encode_basic_auth(quote_plus(client), quote_plus(secret))
+            # Some providers take it for a second login. See RFC 6749, section 4.1.3.
+            del form["client_id"]
         elif secret:
             form["client_secret"] = secret
         grant = await self._ask(told.token_endpoint, _Grant, form, login)
@@ -142,7 +144,13 @@ class Provider:
         if claims.get("nonce") != _challenge(verifier):
             raise Unauthorized("that code belongs to another sign-in: begin again")
         if told.userinfo_endpoint and not {self._settings.groups_claim, *_ADDRESS} <= claims.keys():
-            more = await self._ask(told.userinfo_endpoint, Claims, None, f"Bearer {grant.access_token}")
+            try:
+                more = await self._ask(told.userinfo_endpoint, Claims, None, f"Bearer {grant.access_token}")
+            except Unavailable:
+                # Some providers refuse their own access token there, and only the groups are needed.
+                if self._settings.groups_claim in claims:
+                    return claims
+                raise
             if more.get("sub") == claims["sub"]:
                 # Each source vouches only for the address that it gives.
                 source = claims if claims.keys() >= _ADDRESS or "email" not in more else more

@@ -3,8 +3,10 @@
 import asyncio
 import hashlib
 import hmac
+import string
 import time
 from collections.abc import Sequence
+from urllib.parse import quote, urlsplit
 
 import aiohttp
 import msgspec
@@ -22,7 +24,6 @@ log = structlog.get_logger()
 
 ANSWER_SECONDS = 10.0
 FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS, LONGEST_ASKED_SECONDS = 0.25, 15.0, 600.0
-MOST_ANSWER_BYTES = 2**16
 
 
 class _NotTaken(TollgateError):
@@ -62,17 +63,17 @@ class Receiver:
 
     async def _post(self, session: aiohttp.ClientSession, body: bytes) -> None:
         """No error quotes the library or the answer, since either may hold the secret address."""
-        url = URL(self.settings.url)
+        url, login = _as_written(self.settings.url), _login(URL(self.settings.url))
         try:
             headers = {"Content-Type": "application/json", "Tollgate-Signature": self._signature(body)}
             async with (
                 asyncio.timeout(ANSWER_SECONDS),
                 session.post(
-                    url, data=body, headers=headers, proxy=proxy_for(url), allow_redirects=False
+                    url, data=body, headers=headers | login, proxy=proxy_for(url), allow_redirects=False
                 ) as answer,
             ):
-                # So that the connection can be used again.
-                await answer.content.read(MOST_ANSWER_BYTES)
+                # Its body is not read, since that may be slow or damaged.
+                status, retry_after = answer.status, answer.headers.get("Retry-After", "")
         except TollgateError as error:
             raise _NotTaken(str(error)) from None
         except TimeoutError:
@@ -81,5 +82,17 @@ class Receiver:
             raise _NotTaken(f"can't connect: {error.os_error}") from None
         except aiohttp.ClientError as error:
             raise _NotTaken(f"the exchange broke off ({type(error).__name__})") from None
-        if not 200 <= answer.status < 300:
-            raise _NotTaken(f"it answers with status {answer.status}", answer.headers.get("Retry-After", ""))
+        if not 200 <= status < 300:
+            raise _NotTaken(f"it answers with status {status}", retry_after)
+
+
+def _as_written(address: str) -> URL:
+    """Without its login. `URL` alone would undo escapes, which a signed address must keep."""
+    target = urlsplit(address)._replace(scheme="", netloc="", fragment="").geturl()
+    return URL(f"{URL(address).origin()}{quote(target, safe=string.punctuation)}", encoded=True)
+
+
+def _login(url: URL) -> dict[str, str]:
+    if not (url.user or url.password):
+        return {}
+    return {"Authorization": aiohttp.encode_basic_auth(url.user or "", url.password or "")}
