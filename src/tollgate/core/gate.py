@@ -7,6 +7,7 @@ acting on its effects or answering anyone. If they can't be stored, throw the ga
 import contextlib
 import math
 from collections.abc import Iterator, Sequence
+from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.diffs import bases
 from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
+from tollgate.core.fallback import Fallback, StandIn
 from tollgate.core.landings import finish_records, record_push, to_land_apart
 from tollgate.core.ledger import Ledger
 from tollgate.core.limits import MOST_KEYS
@@ -60,6 +62,8 @@ class Ready(Struct):
     wake_at: float | None
     # What the policy raised, for the log. It has been made anew.
     policy_error: Exception | None = None
+    # Why the plain policy has just taken over, for the log.
+    fallback: str | None = None
 
 
 class _PolicyRaised(Exception):
@@ -71,7 +75,7 @@ class Gate:
     """Lasts for one term. It begins by adopting what `state` says is under way.
 
     If `state.landing` is set, find out first whether that push happened. Then report main.
-    The policy `while_red` takes the other's place while main is red.
+    The policy `while_red` takes the other's place while main is red, and `plain` does in a `Fallback`.
     """
 
     def __init__(
@@ -83,10 +87,12 @@ class Gate:
         epoch: int,
         leader: str,
         while_red: MakePolicy = Idle,
+        plain: MakePolicy | None = None,
     ) -> None:
         self.state = state
         self.pauses = Pauses(config, state)
         self._config, self._make_policy, self._while_red = config, make_policy, while_red
+        self._stand_in, self._fallback = plain and partial(StandIn, plain), Fallback(state)
         self._job_digest = config.job_digest
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
@@ -486,6 +492,7 @@ class Gate:
         pause_due = timed_pauses.follow_clock(ledger, time_of_day or now)
         self._note_records()
         self._keep_urgent_changes_first()
+        fallback = self._review_fallback()
         wakes, error = [ledger.dispatch_due(), pause_due], None
         if ledger.cancel_doomed():
             # No policy sees a void chain build that is live.
@@ -496,6 +503,7 @@ class Gate:
                 wakes += self._plan()
             except _PolicyRaised as raised:
                 error, self._policy_is_stale = raised.error, True
+                self._fallback.policy_raised()
                 wakes.append(now + 1)
             self._search_for_partners()
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
@@ -509,7 +517,7 @@ class Gate:
         kind = pause.kind if (pause := pauses.current) else None
         if kind != state.announced_pause:
             ledger.write(r.PauseChanged(now, pauses.reason, kind))
-        ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error)
+        ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error, fallback)
         if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
             ready.wake_at = now
         return ready
@@ -551,6 +559,16 @@ class Gate:
                 self.write(r.Promoted(self._ledger.now, changes, urgent=False))
                 self._note_records()
             self._urgency_may_have_lapsed = False
+
+    def _review_fallback(self) -> str | None:
+        """Returns its reason, if it begins now."""
+        fallback, before = self._fallback, self._fallback.reason
+        if self._stand_in:
+            # A pause leaves the wait only once its end is on record.
+            is_paused = bool(self.pauses.current or self.state.announced_pause)
+            fallback.review(self._ledger.now, self.planner.capacity, is_paused=is_paused)
+        self._policy_is_stale |= fallback.reason != before
+        return None if before else fallback.reason
 
     def _plan(self) -> list[float | None]:
         state, planner = self.state, self.planner
@@ -611,6 +629,8 @@ class Gate:
         self._note_records()
         self._unobserved.clear()
         make_policy = self._while_red if is_searching else self._make_policy
+        if self._stand_in and self._fallback.reason:
+            make_policy = self._stand_in
         with self._in_policy():
             self.policy = make_policy(self._config, state, self.policy.memory)
         self._policy_is_stale, self._is_searching = False, is_searching

@@ -56,6 +56,7 @@ from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
 from tollgate.git.mirror.mirror import Main
 from tollgate.packs.publish.publisher import Publisher
+from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.executor import Executor
@@ -71,7 +72,9 @@ class Leader:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         feed = Feed(store, term, state, now)
-        gate = Gate(config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch)
+        gate = Gate(
+            config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch, Classic
+        )
         self.engine = engine = Engine(store, term, gate, last_index, now)
         self.publisher = Publisher(
             mirror, context.folder, context.tokens, term.epoch, config.checkout, git_credentials(config)

@@ -111,6 +111,8 @@ class Engine:
             ready = self._gate.step(now, self.now.time_of_day())
         if ready.policy_error:
             log.error("the policy raised, and is made anew", exc_info=ready.policy_error)
+        if ready.fallback:
+            log.warning("the policy `classic` takes over until the first change ends", why=ready.fallback)
         self._records += ready.records
         self._effects += ready.effects
         self._woken = False

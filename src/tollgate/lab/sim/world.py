@@ -32,7 +32,9 @@ from tollgate.lab.sim.origin import Fence, Origin
 from tollgate.lab.sim.referee import Referee, Terms
 from tollgate.lab.sim.workers import Node, Workers
 from tollgate.packs.ticket import Ticket
+from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
+from tollgate.policy.registry import POLICIES
 from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import Order
 
@@ -211,7 +213,9 @@ class World:
             config.repo.dry_run,
         )
         name = f"c{self._epoch}"
-        gate = Gate(config, self.recover(), self._make_policy, self.now, self._epoch, name, FixSearch)
+        # A policy that is on trial gets no help.
+        plain = Classic if self._make_policy in POLICIES.values() else None
+        gate = Gate(config, self.recover(), self._make_policy, self.now, self._epoch, name, FixSearch, plain)
         self.leader = Leader(config, gate, self.workers, lambda: self.now)
         self.workers.unheard = dict(self.workers.nodes)
 
