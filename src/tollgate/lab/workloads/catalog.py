@@ -239,6 +239,17 @@ RECIPES: dict[str, AnyRecipe] = {
         header=_REAL.header | {"keep_going": True, "order": "shuffled", "startup": 0.05, "processes": 3},
         drawn_as="real-going",
     ),
+    "real-many": replace(
+        _REAL,
+        about="many breaks and pairs that each fail several tests, in a shuffled job that stops at the first",
+        traffic=((2.5, 350),),
+        broken=0.036,
+        pairs=0.024,
+        strangers=1,
+        build_errors=0,
+        breadth=4,
+        header=_REAL.header | {"order": "shuffled", "startup": 0.06, "suite_tests": 1500},
+    ),
     "mixed": MixedRecipe("another company's day for each seed: every rate and trait is drawn"),
     "hard": HardRecipe("peak with three misfortunes, which each seed draws"),
     "spot": EverydayRecipe(

@@ -210,7 +210,12 @@ class Blame:
         if not hunt.has_taught_sign:
             hunt.has_taught_sign = True
             count(traits.broken_signs, hunt.anchor.sign)
-            id = self._line.columns[max(finding.culprits, key=finding.culprits.__getitem__)].change.id
+            culprit = self._line.columns[max(finding.culprits, key=finding.culprits.__getitem__)]
+            traced = (
+                each for each in self._against[culprit.column] if each.finding.culprits[culprit.column] >= 0.9
+            )
+            traits.further_signs.add(any(each.anchor.sign != hunt.anchor.sign for each in traced))
+            id = culprit.change.id
             seconds, stops = traits.shows.get(id, (math.inf, 0.0))
             seconds = round(min(seconds, hunt.anchor.seconds), 2)
             remember_by(traits.shows, id, (seconds, min(1.0, stops + finding.pattern.stops)))

@@ -13,7 +13,7 @@ from tollgate.policy.scouted.traits import Traits
 UNNAMED, MANY, ABORTED = "", "(any of many tests)", "(it could not be run)"
 # Defects show at any time if the logarithms of their moments spread this widely.
 SHUFFLED_FROM = 0.33
-SCATTERED_FROM = 0.25
+SCATTERED_FROM, VARIED_FROM = 0.25, 0.45
 # Given so many passes, a build straggles past their length, this margin and so many median deviations.
 FEWEST_PASSES, STRAGGLER_MARGIN, STRAGGLER_DEVIATIONS = 8, 0.03, 2.5
 # The ages, in runs, at which it is worked out what has yet to show.
@@ -47,6 +47,12 @@ class Job:
         self.names_scatter = traits.sweeping.value > SCATTERED_FROM
         # Most defects name no test, so one is hard to tell from another.
         self.is_blind = traits.broken_signs.get(UNNAMED, 0) > self._broke / 2
+        # Each shard stops at whichever failed test comes first, so one defect goes by several names.
+        self.names_vary = (
+            self.shuffled > 0.5
+            and not (self.names_all or self.is_blind)
+            and traits.further_signs.value > VARIED_FROM
+        )
         # By step of age: that a change is yet to show a break, to stop a given shard, and to be withdrawn.
         moments, stops = ([each[part] for each in traits.shows.values()] for part in (0, 1))
         self.unseen = self._later(moments, [1.0] * len(moments), 1, self.breaks)

@@ -12,11 +12,13 @@ from tollgate.policy.scouted.traits import Traits, count, remember
 MOST_DEPARTED = 256
 # A scout of at most so many changes that names so many tests for each break has met a sweeping one.
 FEW_CHANGES, MANY_TESTS = 32, 4
+MOST_NAMES = 2000
 
 
 class Learner:
     def __init__(self, state: StateView, line: Line, traits: Traits) -> None:
         self._state, self._line, self._traits = state, line, traits
+        self._named: list[str] = []
         # The last build on a main that has been replaced from outside, and may have been red.
         self._doubted_until = 0 if state.main and state.root.depth else state.next_build - 1
 
@@ -52,11 +54,16 @@ class Learner:
 
     def _scout_failed(self, build: Build) -> None:
         candidate, entries = self._state.candidates[build.candidate], self._line.entries
+        names = set(build.named_at)
+        if not self._traits.names_all:
+            # With one name from each shard, a few breaks look like a sweeping one. But their names recur.
+            names = names.difference(self._named)
+            self._named = [*self._named, *sorted(names)][-MOST_NAMES:]
         if build.why != WHY[FIRST] and candidate.depth - build.base_depth > FEW_CHANGES:
             return
         held = (entries.get(each.change or 0) for each in self._state.lineage(candidate, build.base_depth))
         breaks = sum(max(each.chance, self._traits.breaks.value) for each in held if each)
-        is_sweeping = len(build.named_at) >= MANY_TESTS * max(1, round(breaks))
+        is_sweeping = len(names) >= MANY_TESTS * max(1, round(breaks))
         if is_sweeping or (build.state == "failed" and not build.only):
             self._traits.sweeping.add(is_sweeping)
 

@@ -74,10 +74,14 @@ class Likelihood:
 
     @cached_property
     def _progress(self) -> tuple[Floats, Floats]:
-        """By shard and row: the logarithm of how long it has run, and the share of its tests still to run."""
+        """By shard and row: the logarithm of how long it has run, and that a shuffled test is yet to show."""
         reach = np.ascontiguousarray(self.evidence.reach.T)
         reach = np.where(np.isnan(reach), self.heard_until - self.evidence.began, reach)
-        return np.log(np.maximum(reach, INSTANT)), np.interp(reach / self.job.run, (STARTUP, 1), (1, 0))
+        left = np.interp(reach / self.job.run, (STARTUP, 1), (1, 0))
+        if self.job.names_vary:
+            # A defect's first test comes at any time, and each of the others at any time after that.
+            left *= 1 - np.log(np.maximum(left, MISSED))
+        return np.log(np.maximum(reach, INSTANT)), left
 
     def silences(self, anchor: Failure, pattern: Pattern, rows: Indexes) -> Floats:
         """For each build: the chance that the defect, if it is there, has not shown."""
@@ -98,7 +102,8 @@ class Likelihood:
         anywhere = quiet.max(axis=0) if anchor.sign in (HUNG, UNNAMED) else quiet.sum(axis=0) / len(quiet)
         unseen = job.moving * anywhere + (1 - job.moving) * quiet[anchor.shard]
         # A defect may fail several tests, and whichever comes first then stops the shard before the others.
-        may_be_hidden = job.shuffled > 0.5 and anchor.sign not in (HUNG, UNNAMED)
+        # If tests keep their shards, `reach` allows for that.
+        may_be_hidden = min(job.shuffled, job.moving) > 0.5 and anchor.sign not in (HUNG, UNNAMED)
         return np.where(self._was_stopped[rows], 1, unseen) if may_be_hidden else np.asarray(unseen)
 
     @cached_property

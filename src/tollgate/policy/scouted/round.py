@@ -31,6 +31,8 @@ class Round:
 
     @cached_property
     def survey_masks(self) -> float:
+        if self.job.names_vary:
+            return self.tuning.varied_survey_masks
         return self.tuning.blind_survey_masks if self.job.is_blind else self.tuning.survey_masks
 
     @cached_property

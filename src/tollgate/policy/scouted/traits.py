@@ -42,6 +42,8 @@ class Traits(Struct):
     taught: int = 0
     # Of failed builds of a few changes: those that name many tests.
     sweeping: Share = field(default_factory=lambda: Share(0, 4, 100))
+    # Of the signs that were traced to a change: those that were not its first.
+    further_signs: Share = field(default_factory=lambda: Share(0, 2, 100))
     # Of changes.
     breaks: Share = field(default_factory=lambda: Share(4, 100, 600))
     withdrawals: Share = field(default_factory=lambda: Share(1, 100, 1000))

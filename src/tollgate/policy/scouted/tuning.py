@@ -17,6 +17,8 @@ class Tuning:
     survey_masks: float = 1.0
     # Without test names, a survey that meets a mask also misleads blame.
     blind_survey_masks: float = 0.6
+    # Where a defect goes by several names, each counts as a mask, and stops its shard only late.
+    varied_survey_masks: float = 2.0
     only_look_masks: float = 0.15
     # For a first look and a survey: how long changes are gathered, and the largest batch.
     gather: tuple[float, float] = (0.05, 0.1)

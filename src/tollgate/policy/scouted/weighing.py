@@ -189,7 +189,9 @@ class Weighing:
         top = max(float(logs.max()), float(general.max()))
         guesses, general = np.exp(logs - top) * conditions.priors, np.exp(general - top)
         finding.by_itself = _by_column(columns, guesses.sum(axis=1) / (guesses.sum() + general.sum()))
-        guesses[:, 0] *= [boost(column) for column in columns.tolist()]
+        # Where names vary, another hunt may have found this very defect, with or without a partner.
+        boosted = slice(None if self._likelihood.job.names_vary else 1)
+        guesses[:, boosted] *= [[boost(column)] for column in columns.tolist()]
         total = guesses.sum() + general.sum()
         guesses, general = guesses / total, general / total
         finding.real, finding.general = 1 - float(general[0]), float(general[1:].sum())
