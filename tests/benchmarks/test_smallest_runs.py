@@ -148,6 +148,10 @@ def test_pools(tmp_path):
     assert run("benchmarks.pools", "compare", str(days), str(days)).count("(1.00)") == 3
 
 
+def test_sweep():
+    assert "0 of 1 days were bad" in run("benchmarks.sweep", "--seeds", "2", "2", "--jobs=1")
+
+
 def test_tails():
     assert "minutes of the tail" in run("benchmarks.tails", "smoke", "--seeds=1", "--jobs=1")
 
