@@ -4,15 +4,19 @@
 
 **How it showed.** A job built into `$TMPDIR/out`, and a change passed on a module that never landed. Such leftovers also filled the disk.
 
-**Cause.** All jobs had the worker's temporary folder.
+**Cause.** All jobs have the worker's temporary folder.
 
-**Fix.** Each job gets an empty `TMPDIR` inside it, which is deleted afterwards (`shell/temporary.py`). A worker keeps to one short path, since Go's cache of results goes by the variable, and a socket's path is limited. A `flock` directly in that folder used to keep other jobs out, so such a job runs alone.
+**It is open. The fix was undone.** Each job got an empty `TMPDIR` inside that folder, which was deleted afterwards, and a job that called `flock` directly in it ran alone. It is kept as `experiments/own-tmpdir.patch`. Another independent, model-run tester showed three wrong verdicts that 0.5.0 does not give:
 
-**Test.** `tests/worker/test_temporary.py`.
+- Jobs that took turns by `lockf`, `mkdir` or a `flock` in a subfolder of `tempfile.gettempdir()` all held the lock at once, and a broken change landed.
+- A job that mounts its own `/tmp`, as the manual's recipe for a container does, had a `TMPDIR` that did not exist.
+- The path was 17 bytes longer, so a socket in pytest's `tmp_path` no longer fitted.
 
-**Cost.** A cache in `TMPDIR` no longer lasts, and other kinds of lock there keep nobody out.
+The first has no repair: `mkdir $TMPDIR/x` may be a lock, which other jobs must see, or output, which they must not. Running every job alone that writes there would take nearly every job. The old bug is the lesser one, since it needs a job that also goes wrong when it is run twice in a shell. The new ones struck correct jobs.
 
-**Left.** The same still happens in `~/.cache`, which has a strict xfail, and at a fixed path in `/tmp`. These were weighed by reasoning, and none was built:
+**Test.** `tests/worker/test_temporary.py` has strict xfails for the bug, and tests that locks and the variable are as in a shell.
+
+**Other designs.** The same happens in `~/.cache`. These were weighed by reasoning, and none was built:
 
 | Design | What is wrong with it |
 | --- | --- |

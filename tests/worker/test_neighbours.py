@@ -242,7 +242,6 @@ def record_lock(name):
 LOCKS = {
     "flock of a new file": "flock ~/new true",
     "flock of an old file": "flock -s ~/locks/db true",
-    "flock in the temporary folder": "flock $TMPDIR/db true",
     "flock of a folder": "flock ~/locks true",
     "flock in a hidden folder": "flock ~/.app/db true",
     "record lock": record_lock("~/db"),

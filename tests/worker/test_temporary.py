@@ -1,4 +1,4 @@
-"""What one job leaves outside its checkout does not reach the next."""
+"""What one job leaves outside its checkout should not reach the next, but its locks must."""
 
 import tempfile
 
@@ -8,12 +8,12 @@ from tests.worker.jobs import start
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 
-SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="jobs share their caches")
+SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="jobs share these folders")
 
 
+@SHARED
 @pytest.mark.parametrize(
-    ("place", "is_isolated"),
-    [("$TMPDIR", True), ("$TMPDIR", False), pytest.param("~/.cache", True, marks=SHARED)],
+    ("place", "is_isolated"), [("$TMPDIR", True), ("$TMPDIR", False), ("~/.cache", True)]
 )
 async def test_a_job_finds_nothing_that_a_failed_one_left(tmp_path, monkeypatch, place, is_isolated):
     for name in ("tmp", "home"):
@@ -26,3 +26,16 @@ async def test_a_job_finds_nothing_that_a_failed_one_left(tmp_path, monkeypatch,
     assert (await job, output) == (Verdict(False), b"built\n")
     assert await start(tmp_path, f"mkdir {place}/out", isolation)[0] == Verdict(True)
     assert not list(tmp_path.rglob("out"))
+
+
+async def test_a_lock_in_the_temporary_folder_keeps_a_job_out(tmp_path):
+    with tempfile.TemporaryDirectory() as lock:
+        job, output = start(tmp_path, f"mkdir $TMPDIR/$(basename {lock})")
+        assert await job == Verdict(False)
+        assert b"File exists" in output
+
+
+async def test_a_job_gets_no_tmpdir_that_its_container_would_lack(tmp_path, monkeypatch):
+    monkeypatch.delenv("TMPDIR")
+    job, output = start(tmp_path, "echo ${TMPDIR-unset}")
+    assert (await job, output) == (Verdict(True), b"unset\n")

@@ -99,7 +99,6 @@ class AddressWatch:
         # The job is being stopped, and may use any account to clear up.
         self.is_ending = False
         self._claims, self._tracer = claims, tracer
-        self._temporary: Path | None = None
         self._home: HomeWatch | None = None
         # When to look again at each that the job has called, soonest first.
         self._called: dict[Address, float] = {}
@@ -129,8 +128,8 @@ class AddressWatch:
         self._mark()
         return self._thread.submit(launch).result()
 
-    def watch_home(self, places: list[str], shared: list[str], temporary: str, init: int) -> None:
-        self._home, self._temporary = HomeWatch(places, shared, init), Path(temporary)
+    def watch_home(self, places: list[str], shared: list[str], init: int) -> None:
+        self._home = HomeWatch(places, shared, init)
 
     def begin(self) -> None:
         """The job's own command comes next."""
@@ -236,12 +235,8 @@ class AddressWatch:
             why = "the job switches to another account, which needs a way into the checkout"
             self.taken = None if self.is_ending else (OTHER_ACCOUNTS, why)
         elif number == _CALLS.flock:
-            file = thread / f"fd/{descriptor}"
-            # A lock for all jobs has a fixed name. Tools keep their own in folders that they make.
-            if self._home and (path := file.readlink()).parent == self._temporary and not file.is_dir():
-                self._need_machine_for(path)
-            elif self._home:
-                self._need_machine_for(self._home.locked(file))
+            if self._home:
+                self._need_machine_for(self._home.locked(thread / f"fd/{descriptor}"))
         elif address := _read_address(thread, *(arguments[3:] if number == _CALLS.sendto else arguments[:2])):
             if number == _CALLS.bind:
                 self._bind(address, thread / f"fd/{descriptor}")

@@ -87,7 +87,7 @@ class JobProcess:
         order = {
             "launcher": launch.launcher,
             "steps": launch.steps,
-            "own": [launch.own_home, launch.not_copied, env["TMPDIR"]] if job.locks_in_home else [],
+            "own": [launch.own_home, launch.not_copied] if job.locks_in_home else [],
             "is_closed": launch.is_closed,
             "cwd": str(launch.checkout),
             "check": check,

@@ -23,7 +23,7 @@ from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
-from tollgate.worker.shell import focus, reaper, temporary
+from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import SHORT_RUN, STILL_REPLAYS, Replays, switches
@@ -217,26 +217,20 @@ class ShellRunner(Runner):
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
         other_accounts = str(OTHER_ACCOUNTS) in self._precautions
-        async with (
-            temporary.temporary_folder(self.workspace.folder) as own_folder,
-            self.sandbox.launch(self._checkout, shared, other_accounts=other_accounts) as launch,
-        ):
-            return await self._run_job(launch, own_folder, log, watch, stop)
+        async with self.sandbox.launch(self._checkout, shared, other_accounts=other_accounts) as launch:
+            return await self._run_job(launch, log, watch, stop)
 
-    async def _run_job(
-        self, launch: Launch, own_folder: Path, log: LogSink, watch: FailureWatch, stop: asyncio.Event
-    ) -> bool:
+    async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         job = self._job
         assert job, "a job runs in its turn"
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
-        environment |= temporary.variables(own_folder)
         if watch.preset:
             environment = watch.preset.adapt(environment, launch.checkout)
         files = ToolFiles(launch, environment, self.sandbox.user)
         first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
         # The sandbox may hide the worker's temporary folder.
-        first = f'test -d "$TMPDIR" || mkdir -p "$TMPDIR"\n{first}'
+        first = f'test -d "${{TMPDIR:-/}}" || mkdir -p "$TMPDIR"\n{first}'
         if self._kind == "main":
             command, is_short = self.assignment.job.command, self._is_short
             first = (
