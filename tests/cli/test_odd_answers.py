@@ -6,18 +6,33 @@ import pytest
 from aiohttp import web
 from click.testing import CliRunner
 
+from tollgate.cli.connection import Gate
 from tollgate.cli.main import main
 
 QUEUED = {"id": 1, "state": "queued", "covers": ["a" * 40], "title": "Add a"}
+UNSAVED = (503, {"error": "this order is in force, but the origin has not taken it yet"})
 MERGED = QUEUED | {"state": "merged", "verdict": "Change 1 merged"}
 
 
 @pytest.fixture
-async def ask():
+def posted():
+    return []
+
+
+@pytest.fixture
+def impatient(monkeypatch, tmp_path):
+    monkeypatch.setattr(Gate.client, "__defaults__", (0,))
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+
+
+@pytest.fixture
+async def ask(posted):
     """`answers` has a list for each path. They are given in turn, and then the last is repeated."""
     script = {}
 
     async def answer(request):
+        if request.can_read_body:
+            posted.append(await request.json())
         left = script[request.path]
         status, body = left.pop(0) if len(left) > 1 else left[0]
         return (
@@ -95,3 +110,20 @@ async def test_the_hint_for_several_pauses_ends_those_of_no_other_gate(ask):
     answers = {"/gates/rel/v1/changes": [(200, {})], "/gates/rel/v1/status": [(200, status)]}
     result = await ask("resume --gate rel", answers)
     assert "`tollgate resume ID --gate rel`, or `tollgate resume --all --gate rel`" in result.output
+
+
+async def test_a_pause_is_repeated_with_its_key_until_it_is_confirmed(ask, posted, impatient):
+    answers = {"/v1/pause": [UNSAVED, UNSAVED, UNSAVED, (200, {"paused": "deploy"})]}
+    reasons = ["deploy", "other", "deploy", "deploy", "deploy"]
+    assert [(await ask(f"pause --reason {why}", answers)).exit_code for why in reasons] == [1, 1, 1, 0, 0]
+    assert [each["key"] == posted[0]["key"] for each in posted] == [True, False, True, True, False]
+
+
+async def test_resuming_all_asks_for_each_though_none_is_confirmed(ask, posted, impatient):
+    status = {"pauses": [{"id": id, "kind": "admin", "reason": "why"} for id in (1, 2, 3)]}
+    answers = {"/v1/changes": [(200, {})], "/v1/status": [(200, status)], "/v1/resume": [UNSAVED]}
+    result = await ask("resume --all", answers)
+    assert {each["pause"] for each in posted} == {1, 2, 3}
+    assert result.exit_code == 1 and result.output.count("this order is in force") == 1
+    answers["/v1/resume"] = [UNSAVED, (503, {"error": "no leader"})]
+    assert "pause 2, 3: no leader" in (await ask("resume --all", answers)).output

@@ -1,7 +1,7 @@
 """An admin's controls over merging and machines."""
 
+import asyncio
 import re
-import secrets
 from collections.abc import Mapping
 from datetime import datetime
 from typing import Any
@@ -9,9 +9,11 @@ from urllib.parse import quote
 
 import click
 
-from tollgate.base.errors import TollgateError
+from tollgate.api.client import Client
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.cli.connection import Gate, gate_command
 from tollgate.cli.output import print_json, print_table, say
+from tollgate.cli.unconfirmed import key_for
 from tollgate.cli.wording import pause_times
 from tollgate.core import id_lists
 
@@ -31,14 +33,15 @@ def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float
 async def pause(gate: Gate, reason: str, start: float | None, until: float | None) -> None:
     """Stop landing and failing changes. Approvals are still taken, and builds still run.
 
-    Each run makes a pause of its own, with an id for `resume`. A TIME is in ISO 8601, such as
-    2030-12-24T18:00Z. Without a zone, it is this machine's local time.
+    Each run makes a pause of its own, with an id for `resume`, unless it repeats a run on this machine that
+    was not confirmed. A TIME is in ISO 8601, such as 2030-12-24T18:00Z. Without a zone, it is local time.
     """
     # An earlier release refuses these fields.
     times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}
     async with gate.client() as client:
         body = {"reason": reason, **times}
-        reply = await client.request("POST", "/v1/pause", body | {"key": secrets.token_hex(8)})
+        with key_for((sorted(gate.urls), "pause", body)) as key:
+            reply = await client.request("POST", "/v1/pause", body | {"key": key})
         if reply.status == 400 and "`key`" in reply.error:
             # An admin must be able to pause in the middle of an upgrade.
             reply = await client.request("POST", "/v1/pause", body)
@@ -76,11 +79,28 @@ async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
             each["id"] == id and not each.get("in_force", True) for each in status.get("pauses", ())
         )
         # Each request names its pause, so that a copy which arrives late ends no other.
-        for body in _resumes(gate, status, id, confirm, every=every):
-            status = await client.call("POST", "/v1/resume", body)
+        bodies = _resumes(gate, status, id, confirm, every=every)
+        for sent, body in enumerate(bodies, 1):
+            try:
+                status = await client.call("POST", "/v1/resume", body)
+            except Unavailable as doubt:
+                await _resume_despite(doubt, client, bodies[sent:])
+                raise
     if is_planned and not gate.as_json:
         say(f"Pause {id} is cancelled.")
     _print_merging(gate, status)
+
+
+async def _resume_despite(doubt: Unavailable, client: Client, bodies: list[dict[str, object]]) -> None:
+    """A resume may be in force without being confirmed. Raises if `doubt` is not the whole story."""
+    requests = (client.call("POST", "/v1/resume", body) for body in bodies)
+    troubles: dict[str, list[str]] = {}
+    for body, answer in zip(bodies, await asyncio.gather(*requests, return_exceptions=True), strict=True):
+        if isinstance(answer, BaseException) and str(answer) != str(doubt):
+            troubles.setdefault(str(answer), []).append(str(body["pause"]))
+    if troubles:
+        others = (f"For pause {', '.join(ids)}: {trouble}" for trouble, ids in troubles.items())
+        raise Unavailable(". ".join([str(doubt), *others]))
 
 
 def _resumes(
