@@ -27,7 +27,7 @@ from tollgate.store.fenced import FencedStore
 from tollgate.store.guard.gateway import OWN, Gateway
 from tollgate.store.guard.peers import Status
 from tollgate.store.guard.process import find_etcd
-from tollgate.store.interface import StoreUnavailable, Term
+from tollgate.store.interface import StoreUnavailable, StoreUnreadable, Term
 
 
 @pytest.fixture
@@ -61,6 +61,15 @@ async def test_an_answer_from_before_an_earlier_one_is_not_believed():
     backend = EtcdBackend(Scripted(), NAMES)
     for expected in (b"new", b"new", b"of a new cluster"):
         assert await backend.scan(b"a", b"z", 1) == [(b"key", expected)]
+
+
+async def test_members_that_all_differ_count_as_a_damaged_store_which_a_restore_may_replace():
+    class Damaged:
+        async def ask(self, name, *_):
+            return RangeReply(Header(9, cluster_id=1), [Pair(b"key", name.encode())])
+
+    with pytest.raises(StoreUnreadable, match="restore a backup"):
+        await EtcdBackend(Damaged(), NAMES).scan(b"a", b"z", 1)
 
 
 @pytest.mark.parametrize("bad", ["a", "b"])

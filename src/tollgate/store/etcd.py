@@ -15,7 +15,7 @@ from tollgate.base.config import Security
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
 from tollgate.store.backend import EVERY_KEY, Row, Write, every_page, just_after
-from tollgate.store.interface import StoreUnavailable
+from tollgate.store.interface import StoreUnavailable, StoreUnreadable
 from tollgate.store.layout import BARRIER
 
 T = TypeVar("T")
@@ -231,7 +231,7 @@ class EtcdBackend:
                     await self._outvote(odd)
                 return found
             answers[name] = found
-        raise StoreUnavailable("no two members of the store have the same data: restore a backup")
+        raise StoreUnreadable("no two members of the store have the same data: restore a backup")
 
     async def _outvote(self, name: str) -> None:
         self._send_back([name])
