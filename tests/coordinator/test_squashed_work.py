@@ -232,6 +232,29 @@ async def test_a_child_that_undoes_part_of_a_squash_with_no_trailers_is_refused(
         await site.approve(host.commit(parent, {"src/A.txt": None, "notes": "it is gone"}))
 
 
+@pytest.mark.parametrize("merged", ["the old main", "the new main"])
+async def test_so_is_one_that_has_merged_a_main_without_that_squash(site, host, merged):
+    await landed(site, host.change("B"))
+    parent, before = host.change("A", host.first), host.main
+    updated = with_main(host, parent)
+    await landed(site, parent)
+    await site.current.kill()
+    if merged == "the new main":
+        host.set_main(before := host.commit(before, {"other": "work"}))
+        updated = with_main(host, parent)
+    host.set_main(host.commit(before, {"src/A.txt": "A\n"}, "A better title\n"))
+    await site.elect()
+    await landed(site, host.change("C", host.main))
+    await switch(site, "squash")
+    with pytest.raises(Conflict, match="a merge would drop some of the edits"):
+        await site.approve(host.commit(updated, {"src/A.txt": None, "notes": "it is gone"}))
+    updated = with_main(host, updated)
+    sibling = with_main(host, host.change("D", parent))
+    await landed(site, host.commit(updated, {"src/A.txt": None}))
+    await landed(site, sibling)
+    assert names(site) == "BCD"
+
+
 async def test_so_is_one_that_was_queued_before_that_squash_came_and_no_other(site, host):
     await landed(site, parent := host.change("A"))
     host.set_main(host.first)

@@ -44,17 +44,29 @@ class LostSquashes:
         self, commit: str, fork: str, parent: Change, main: Main, onto: Merged | None
     ) -> bool:
         """Whether it merges otherwise than it would right after its parent's commit `fork`."""
-        mirror, merger = self._mirror, self._merger
-        base = await merger.fork_of(commit, main.history)
-        old = [each for each in (fork, parent.merged_as) if each and mirror.has(each)]
-        if await mirror.ancestry.holds(main.commit, base) and await mirror.ancestry.between(
-            [base], old, limit=1
-        ):
-            # It has merged the new main, so what was approved shows what it does to that.
-            return False
+        merger = self._merger
         merger.require_made(onto := onto or merger.start_from(main.history))
+        if await self._has_merged_new_form(commit, fork, parent, main):
+            # What was approved then shows what it does to that.
+            return False
         if not isinstance(direct := await merger.merge(onto, commit, main.history), Merged):
             return False
         if isinstance(in_turn := await merger.merge(onto, fork, main.history), Merged):
             in_turn = await merger.merge(in_turn, commit, main.history)
         return not isinstance(in_turn, Merged) or in_turn.tree != direct.tree
+
+    async def _has_merged_new_form(self, commit: str, fork: str, parent: Change, main: Main) -> bool:
+        """Whether it has merged a commit of main that has its parent's work."""
+        mirror, merger = self._mirror, self._merger
+        base = await merger.fork_of(commit, main.history)
+        if not await mirror.ancestry.holds(main.commit, base):
+            return False
+        if isinstance(
+            tree := await merger.by_attributes_of(merger.start_from(main.history), base, fork), str
+        ):
+            return tree == mirror.objects.tree_of(base)
+        # Its author has resolved that conflict. Only the lost squash shows that the base is not older.
+        squash = parent.merged_as
+        return bool(
+            squash and mirror.has(squash) and await mirror.ancestry.between([base], [fork, squash], limit=1)
+        )
