@@ -1,5 +1,6 @@
 """A node that fails at its work says so and gives way. One that is only slow does not."""
 
+import contextlib
 import json
 import os
 import secrets
@@ -7,6 +8,7 @@ import shutil
 import signal
 import socket
 import time
+from http.client import HTTPConnection
 from pathlib import Path
 
 import psutil
@@ -241,3 +243,20 @@ def test_a_request_that_waited_in_a_frozen_standby_undoes_no_later_order(gate, p
         gate.cluster.send([standby], signal.SIGCONT)
         assert connection.recv(100).split()[1] == b"503"
     assert (api.status()["paused"], api.status()["queued"]) == ("later", 0)
+
+
+def test_an_order_that_changes_nothing_still_outdates_its_opposite(gate):
+    api = gate.up()
+
+    def resume(seen):
+        headers = {"Authorization": f"Bearer {api.token}", "Tollgate-Seen": str(seen)}
+        with contextlib.closing(HTTPConnection("127.0.0.1", URL(api.urls[0]).port)) as connection:
+            connection.request("POST", "/v1/resume", "{}", headers)
+            return (reply := connection.getresponse()).status, json.load(reply).get("index")
+
+    seen = 0
+    for _ in range(3):
+        assert api.ask("POST", "/v1/pause", {"reason": "a freeze"})[0] == 200
+        status, seen = resume(seen)
+        assert (status, api.status()["paused"]) == (428, "a freeze")
+    assert resume(seen)[0] == 200

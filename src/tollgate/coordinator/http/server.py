@@ -80,6 +80,7 @@ class Api:
                 leader.late_requests.require_timely(
                     route.path, possible_age(request), number_in(request, SEEN_HEADER)
                 )
+                leader.late_requests.note_request(route.path)
             reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
             status, reply = (201, reply.body) if isinstance(reply, Created) else (200, reply)
             return Reply(status, msgspec.json.encode(reply))
