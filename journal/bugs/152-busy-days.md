@@ -21,7 +21,7 @@ These are p99 waits in minutes, from one play each. Each row adds to the one abo
 | Hunts share culprits of pairs | 306 | 226 |
 | Surveys reach further | 257 | 207 |
 
-Those rows had the rules on from the start. An outside trial measured 450 and 354 for release 0.4.0. The floor is 72.
+Those rows had the rules on from the start. As shipped, with the rules learnt and other fixes to proofs, those days give 253 and 224, and the unseen seed 4 gives 219. An outside trial measured 450 and 354 on seeds 1 and 2 for release 0.4.0. The floor is 72.
 
 **What failed.** Keeping the names, and nothing else, left more good changes suspected. Later silences without keeping the names were worse than no change: 266 and 300 against 175 and 217, on the first 350 approvals. Applying the rules to every shuffled job raised the median of a day of `real-shuffled` from 90 to 98. So did learning from any second hunt of a culprit, since one name often has two hunts.
 
