@@ -11,7 +11,7 @@ MASK = b"***"
 MOST_HELD_BYTES, LONGEST_LABEL_BYTES = 2**16, 100
 # Between two lines of a key there may be headers, and whatever a tool puts before each line.
 LONGEST_GAP_BYTES = 400
-_COLOURS = rb"(?:\x1b\[[\d;]*+[mK]){0,8}+"
+_COLOURS = rb"(?>(?:\x1b\[[\d;]*+[mK]){0,8})"
 # A colour code or a written line break ends with a letter, which is no part of the next word.
 _START_OF_WORD = rb"(?:\[[\d;]++m|\x1b(?:\[[mK]|\(B)|\\[nrt]|\b)"
 _LABEL = re.compile(

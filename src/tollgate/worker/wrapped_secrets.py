@@ -8,7 +8,7 @@ from tollgate.worker.printed_secrets import MOST_HELD_BYTES
 
 _DIGITS = f"{string.ascii_letters}{string.digits}+/".encode()
 # A line break may be written out, and a tool may put marks before each line, such as pytest's `E`.
-_GAP = re.compile(rb"(?:\\[rn]|(?<!\w)E |\x1b\[[\d;]*+(?:m(?:E )?|\Z)|[^A-Za-z0-9+/]){1,40}+")
+_GAP = re.compile(rb"(?>(?:\\[rn]|(?<!\w)E |\x1b\[[\d;]*+(?:m(?:E )?|\Z)|[^A-Za-z0-9+/]){1,40})")
 _BLOCK = re.compile(rb"(?<![A-Za-z0-9+/])(?:[A-Za-z0-9+/]{56,}+%s)+[A-Za-z0-9+/]*+" % _GAP.pattern)
 
 
