@@ -18,6 +18,7 @@ from tollgate.store.etcd import (
     OUTVOTED_PATH,
     EtcdBackend,
     Header,
+    MemberError,
     Pair,
     RangeReply,
     Step,
@@ -178,12 +179,14 @@ async def test_a_member_with_a_full_disk_leaves_the_other_two_in_peace(trio, tmp
     monkeypatch.setenv("TOLLGATE_ETCD", str(cramped))
 
     async def elections():
-        return int((await tell_etcd(trio, "a", "/v3/maintenance/status", {}))["raftTerm"])
+        # During an election, etcd gives no answer.
+        with contextlib.suppress(MemberError):
+            return int((await tell_etcd(trio, "a", "/v3/maintenance/status", {}))["raftTerm"])
 
     await trio.kill("c")
     trio.wipe("c")
     trio.start("c")
     await trio.says("c", "etcd ended")
-    before = await elections()
+    before = await eventually(elections)
     await asyncio.sleep(10)
-    assert 0 < await elections() - before <= 5
+    assert 0 < await eventually(elections) - before <= 5
