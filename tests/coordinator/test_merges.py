@@ -187,6 +187,23 @@ async def test_a_change_undoes_a_commit_that_it_shares_with_one_ahead(site, comp
     assert site.host.git("ls-tree", "--name-only", "main:src").split() == ["A.txt", "lines.txt"]
 
 
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_or_one_that_was_forced_off_main_and_that_one_ahead_brings_back(site, method):
+    site.configure("repo", merge_method=method)
+    host = site.host
+    host.set_main(draft := host.change("draft"))
+    state = (await site.elect()).leader.engine.state
+    await site.ask(lambda service: service.pause("until both are queued"))
+    undoing = await site.approve(host.commit(draft, {"src/draft.txt": None, "src/B.txt": "B"}))
+    host.set_main(host.first)
+    await until(lambda: state.main == host.first)
+    bringing = await site.approve(host.change("A", draft))
+    await site.ask(lambda service: service.promote(bringing.id, urgent=False))
+    await site.ask(lambda service: service.resume())
+    assert (await site.verdict(undoing.id)).state == "merged"
+    assert host.git("ls-tree", "--name-only", "main:src").split() == ["A.txt", "B.txt", "lines.txt"]
+
+
 async def test_scouts_on_one_base_share_its_merges_and_a_batch_of_controls_shares_a_pack(site, monkeypatch):
     site.configure("queue", window_floor=1, window_start=1, window_ceiling=1)
     leader, site.farm.held = (await site.elect()).leader, True

@@ -282,6 +282,7 @@ class Assembler:
         self, onto: Merged, candidate: Candidate, change: Change
     ) -> tuple[str | None, set[str] | None, str | None]:
         """The merger's `main` and `shared`, and why the change must not be merged."""
+        await self._merger.require(change.commit)
         main = self.require_main()
         if candidate.void:
             # It may lack what has landed since, so main is no ancestor of it.
@@ -318,8 +319,10 @@ class Assembler:
 
     def _shared(self, candidate: Candidate, change: Change) -> set[str]:
         """The change's commits that the changes ahead of it in this candidate have brought already."""
-        changes = self._state.changes
-        holders = {id for commit in change.covers for id in self._state.holders.get(commit, ())}
+        changes, parents_of = self._state.changes, self._mirror.objects.parents_of
+        # Those that it forked from may have been forced off main since, and brought back by another change.
+        commits = set(change.covers).union(*map(parents_of, (change.commit, *change.covers)))
+        holders = {id for commit in commits for id in self._state.holders.get(commit, ())}
         earlier = {id for id in holders if changes[id].place < change.place}
         return {commit for id in self._ahead(candidate, earlier) for commit in changes[id].covers}
 
