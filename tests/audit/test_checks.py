@@ -185,6 +185,18 @@ def builds_on_a_base_that_is_older_than_it_says(story):
     story.build(story.approve(), base=story.first, landed_since=1)
 
 
+@caught_by("conflict")
+def fails_a_child_as_if_main_had_lost_its_parent(story):
+    parent = story.approve({"readme": "second"})
+    story.last("approved")["approval"]["covers"] = [story.commits[parent]]
+    story.merge(parent)
+    story.merge(story.approve({"readme": "third"}, on=parent))
+    child = story.approve(on=parent)
+    story.last("approved")["approval"]["covers"] = [story.commits[child], story.commits[parent]]
+    story.reject(child, story.conflict(child))
+    story.last("rejected")["note"] = "a merge would drop some of the edits"
+
+
 @caught_by("control")
 def fails_a_change_with_no_control(story):
     story.reject(a := story.approve(), story.build(a, outcome="failed"), control=None, note="")

@@ -133,7 +133,8 @@ class MergeChecks:
         """Whether main has lost its parent's landing, and it merges otherwise than right after that."""
         for each in self._history.changes.values():
             covers = each.approval.get("covers", ()) if each.merged_as and each.approval else ()
-            if fork := next((id for id in covers if id in approved and id != commit), None):
+            fork = next((id for id in covers if id in approved and id != commit), None)
+            if fork and each.merged_as and not self._plain.holds(main, each.merged_as):
                 direct, first = self._grafted.merge_each([(main, commit), (main, fork)])
                 onto = first and self._plain.commit_tree(first, [main, fork])
                 if not onto or self._grafted.merge_each([(onto, commit)]) != [direct]:
