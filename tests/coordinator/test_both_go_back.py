@@ -1,16 +1,22 @@
 """The store goes back, and the origin has lost, or never had, what would show that."""
 
 import asyncio
+from unittest import mock
 
 import pytest
+from aiohttp import web
 
 from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
 from tests.coordinator.rig import until
 from tests.git.replica import fail_over, snapshot
+from tollgate.base.config import Security
+from tollgate.coordinator.restore import peer_sightings
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.storage import engine
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Span
+from tollgate.local.ports import reserve_url
+from tollgate.runtime.net import client_session, json_response, serve
 
 NO_TRACE = pytest.mark.xfail(strict=True, reason="nothing is left that could show what was lost")
 FOLDERS = ["the leader's", "a standby's", pytest.param("none", marks=NO_TRACE)]
@@ -48,6 +54,51 @@ async def test_refs_from_the_very_time_of_the_backup_are_known_to_be_old(site, f
     state = (await lead_until_caught_up(site)).leader.engine.state
     assert state.untraced == {change.id} and state.next_change > later.id
     assert (await resume(site, confirm=str(change.id))).paused == "a freeze"
+
+
+@pytest.mark.parametrize("peer", ["knows better", "is down", "knows no more"])
+async def test_a_leader_that_was_down_since_the_backup_asks_its_peers(site, monkeypatch, peer):
+    change, backup = await one_queued_in_a_backup(site)
+    copy, seen, url = snapshot(site.host), LastSeen(site.disk), reserve_url()
+    if peer != "knows no more":
+        await site.ask(lambda service: service.withdraw(change.id))
+    await keep_folder(site, "none")
+    await restore_into(site, backup, marked=True)
+    fail_over(site.host, copy)
+
+    async def answer(request):
+        return json_response(seen.read(request.query["gate"]), 503 if peer == "is down" else 200)
+
+    (app := web.Application()).router.add_get(peer_sightings.SIGHTING_PATH, answer)
+    if peer == "is down":
+        monkeypatch.setattr(peer_sightings, "START_SECONDS", 0.2)
+    async with serve(app, url, Security()), client_session(None) as session:
+        # The rig's leader has no session and no peers.
+        tokens = mock.Mock(header=lambda _: {})
+        monkeypatch.setattr(
+            "tollgate.coordinator.leadership.leader.sightings_at",
+            lambda *given: peer_sightings.sightings_at(session, tokens, [url], given[-1]),
+        )
+        state = (await lead_until_caught_up(site)).leader.engine.state
+    assert state.untraced == (set() if peer == "knows no more" else {change.id})
+
+
+async def test_a_silent_peer_costs_a_restore_only_a_confirmation(site, monkeypatch):
+    merged, backup = await one_queued_in_a_backup(site)
+    site.farm.held = False
+    await site.verdict(merged.id)
+    site.farm.held = True
+    withdrawn, queued = [await site.approve(site.host.change(name)) for name in "WB"]
+    await site.ask(lambda service: service.withdraw(withdrawn.id))
+    await site.ask(lambda service: service.pause("a freeze"))
+    silent = mock.AsyncMock(return_value=[None])
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.sightings_at", silent)
+    assert (await catch_up_from(site, backup)).leader.engine.state.untraced == {queued.id}
+    assert (await resume(site, confirm=str(queued.id))).paused == "a freeze"
+    await resume(site)
+    site.farm.held = False
+    states = [(await site.verdict(each.id)).state for each in (merged, withdrawn, queued)]
+    assert (states, site.titles()) == (["merged", "withdrawn", "merged"], ["A", "B"])
 
 
 async def test_a_queue_with_no_refs_is_confirmed_before_it_lands(site):

@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from tests.coordinator.backups import resume
 from tests.coordinator.rig import Trap, lost_reply, until
 from tests.git.rig import FENCE, PINS
 from tollgate.coordinator.landing import lander
@@ -102,8 +103,9 @@ async def test_an_old_leader_does_not_land_when_its_successors_fence_is_deleted(
 
 
 @pytest.mark.parametrize("method", ["merge", "squash"])
-async def test_a_landing_in_doubt_is_found_on_main_once_its_fence_is_deleted(site, method):
-    site.was_standby = True
+@pytest.mark.parametrize("was_standby", [True, False])
+async def test_a_landing_in_doubt_is_found_on_main_once_its_fence_is_deleted(site, method, was_standby):
+    site.was_standby = was_standby
     site.configure("repo", merge_method=method)
     host = site.host
     old = await site.elect(trap := Trap("after push main"))
@@ -112,6 +114,8 @@ async def test_a_landing_in_doubt_is_found_on_main_once_its_fence_is_deleted(sit
     await old.kill()
     host.delete_refs("refs/tollgate")
     await site.elect()
+    if not was_standby:
+        await resume(site)
     landed = await site.verdict((await parent).id)
     assert landed.merged_as == host.main and landed.build
     # Without the squash history, this child would conflict with its parent's line.

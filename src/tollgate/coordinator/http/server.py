@@ -22,6 +22,8 @@ from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.merge_trial import MERGE_TRIAL_PATH, try_merge
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
+from tollgate.coordinator.restore.last_seen import LastSeen
+from tollgate.coordinator.restore.peer_sightings import SIGHTING_PATH
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
@@ -47,6 +49,7 @@ class Api:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
         self.app.router.add_get(REACH_PATH, self._reach)
         self.app.router.add_post(REACH_PATH, self._reach)
+        self.app.router.add_get(SIGHTING_PATH, self._sighting)
         self.app.router.add_post(TRIAL_PATH, self._push_trial)
         self.app.router.add_post(MERGE_TRIAL_PATH, self._merge_trial)
         self.app.router.add_get("/healthz", self._health)
@@ -111,6 +114,10 @@ class Api:
         await self._require_fit(request)
         await self._context.mirror.fetch(msgspec.json.decode(await request.read() or b"[]", type=list[str]))
         return json_response({})
+
+    async def _sighting(self, request: web.Request) -> web.Response:
+        self._context.tokens.require(request.headers.get("Authorization"), "cluster")
+        return json_response(LastSeen(self._context.folder).read(request.query.get("gate", "")))
 
     async def _push_trial(self, request: web.Request) -> web.Response:
         term = self._election.other

@@ -230,11 +230,14 @@ class Takeover:
         self._move_to(BranchState.CATCHING_UP if await self._is_restored() else BranchState.TAKING)
 
     async def _first_trace(self, fence: Fence, pins: Sequence[Pin], mark: RestoreMark) -> Trace:
+        has_heard_all = mark.took_over or await self._notes.last_seen.learn_from_peers(
+            self._identity.owner.gate
+        )
         landings = await self._landings()
         if not await self._origin.has_fence():
             return Trace(fence, pins, landings, refs="gone")
         went_back = await self._lineage.are_older_than(self._sighting, fence, pins)
-        if went_back or await self._lineage.is_stale(fence, pins, mark, landings):
+        if went_back or not has_heard_all or await self._lineage.is_stale(fence, pins, mark, landings):
             return Trace(fence, pins, landings, refs="stale")
         return Trace(fence, pins)
 

@@ -6,6 +6,7 @@ request ─> GateService ─> Engine (gate, store) ─┬─> Assembler ─> Exe
 
 import asyncio
 from collections.abc import Sequence
+from functools import partial
 from typing import assert_never
 
 from tollgate.ci.control_parents import ControlParents
@@ -23,6 +24,7 @@ from tollgate.coordinator.landing.branch_state import ANSWERING, BranchState
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.context import CoordinatorContext
+from tollgate.coordinator.leadership.making_way import peers_of
 from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.pool_reports import PoolReports
@@ -31,6 +33,7 @@ from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.homes import home_of
+from tollgate.coordinator.restore.peer_sightings import sightings_at
 from tollgate.coordinator.service.approvals import Approvals
 from tollgate.coordinator.service.commands import Commands
 from tollgate.coordinator.service.for_forge import CommitsForForge, RowsForForge, ServiceForForge
@@ -85,7 +88,10 @@ class Leader:
         self.origin = origin = mode.origin(mirror, lambda: identity.owner, home_of(config))
         archive = Archive(store, state)
         self._kept = kept = mode.kept(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
-        self._identity, self._restore_notes = identity, mode.notes(context.folder)
+        ask_peers = partial(
+            sightings_at, context.session, context.tokens, peers_of(context, term.name).values()
+        )
+        self._identity, self._restore_notes = identity, mode.notes(context.folder, ask_peers)
         self.pool = self._make_executor(context, term, archive)
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import NoReturn
 
@@ -14,7 +14,7 @@ from tollgate.coordinator.restore.orders import orders_of
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Orders
-from tollgate.store.interface import Store, StoreUnavailable
+from tollgate.store.interface import RESTORED_KEY, Store, StoreUnavailable
 
 log = structlog.get_logger()
 
@@ -31,11 +31,15 @@ class Sighting(Struct, frozen=True):
     orders: Orders = Orders(0)
 
 
+# By the gate's id. None stands for a coordinator that gives no answer.
+AskPeers = Callable[[str], Awaitable[list[Sighting | None]]]
+
+
 class LastSeen:
     """Trouble with the file is only logged: a restore then goes by the store and the origin alone."""
 
-    def __init__(self, folder: Path) -> None:
-        self._path = folder / FILE
+    def __init__(self, folder: Path, ask_peers: AskPeers | None = None) -> None:
+        self._path, self._ask_peers = folder / FILE, ask_peers
         self._noted: object = None
         self._unstored: Sighting | None = None
 
@@ -54,22 +58,35 @@ class LastSeen:
             self._unstored = Sighting(gate, index, state.next_change, state.last_endings, orders_of(state))
             self._write_if(stored)
 
+    async def learn_from_peers(self, gate: str) -> bool:
+        """Returns whether `read` now gives the latest sighting of all coordinators."""
+        answers = await self._ask_peers(gate) if self._ask_peers else []
+        for sighting in filter(None, answers):
+            if sighting.gate == gate:
+                self._write(sighting)
+        return all(each and each.index <= self.read(gate).index for each in answers)
+
     async def follow(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
         """For a standby."""
         while True:
             await asyncio.sleep(FOLLOW_SECONDS)
             if (state := copy()) and self._has_news(state):
                 with contextlib.suppress(StoreUnavailable):
-                    if (row := (await store.get([IDENTITY_KEY]))[0]) and state is copy():
+                    row, restored = await store.get([IDENTITY_KEY, RESTORED_KEY])
+                    # The leader of a restored store has yet to ask for the sighting from before.
+                    if row and not restored and state is copy():
                         self.note(read_identity(row)[0], state, state.event_index(state.index))
 
     def _has_news(self, state: State) -> bool:
         return state.known_below is None and _essence(state) != self._noted
 
     def _write_if(self, stored: int) -> None:
-        if not (sighting := self._unstored) or sighting.index > stored:
-            return
-        self._unstored, partial = None, self._path.with_suffix(".new")
+        if (sighting := self._unstored) and sighting.index <= stored:
+            self._unstored = None
+            self._write(sighting)
+
+    def _write(self, sighting: Sighting) -> None:
+        partial = self._path.with_suffix(".new")
         if sighting.index > self.read(sighting.gate).index:
             try:
                 partial.write_bytes(msgspec.json.encode(sighting))

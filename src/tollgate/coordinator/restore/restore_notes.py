@@ -16,7 +16,7 @@ from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.restore.endings import ending_of
-from tollgate.coordinator.restore.last_seen import LastSeen
+from tollgate.coordinator.restore.last_seen import AskPeers, LastSeen
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_snapshot, replay
 from tollgate.core.model import Ending
@@ -41,9 +41,9 @@ class _Note(Struct, omit_defaults=True):
 class RestoreNotes:
     """Trouble with the file is only logged: without it, a restore asks an admin about the changes."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, ask_peers: AskPeers | None = None) -> None:
         self._path = folder / FILE
-        self.last_seen = LastSeen(folder)
+        self.last_seen = LastSeen(folder, ask_peers)
 
     def add(self, gate: str, state: State, records: Iterable[Record]) -> None:
         if not (notes := [note for each in records if (note := self._note_of(gate, state, each))]):
