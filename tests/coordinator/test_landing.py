@@ -331,6 +331,16 @@ async def test_a_push_that_is_too_large_to_be_answered_gets_smaller_and_status_s
     await site.check()
 
 
+async def test_a_stale_lock_on_main_names_no_change(site):
+    pauses = (await site.elect()).leader.engine.view.pauses
+    (lock := site.host.path / "refs/heads/main.lock").touch()
+    change = await site.approve(site.host.change("A"))
+    await until(lambda: pauses._refusals >= 4)
+    assert "refused a landing" in pauses.find("push_refused").detail
+    lock.unlink()
+    assert (await site.verdict(change.id)).state == "merged"
+
+
 async def test_a_refusal_names_its_change_once_the_host_has_passed_a_trial(site):
     await site.elect()
     has_key = "[ $ref = refs/heads/main ] && git cat-file -e $new:src/key.txt"

@@ -19,6 +19,9 @@ LEFTOVER_SECONDS = 60.0
 async def try_after_refusals(engine: Engine, host: HostCheck) -> NoReturn:
     while True:
         await asyncio.sleep(LOOK_SECONDS)
+        # A trial is made to fail as its refs are locked, so it would pass whatever else fails there.
+        if (pause := engine.view.pauses.find("push_refused")) and "cannot lock ref" in pause.detail:
+            continue
         if refused := engine.view.pauses.untried_refusal:
             try:
                 with engine.faults.contained("the trial of the host"):
