@@ -131,3 +131,12 @@ def test_a_restores_hint_confirms_the_changes_of_no_other_gate(load):
     (state := State()).untraced = {3}
     words = Pauses(load(RELEASE).every_gate[1], state).in_words(Pause("restored"))
     assert "`tollgate resume --confirm IDS --gate rel`" in words
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each gate takes the whole limit")
+def test_gates_that_inherit_one_ci_stay_within_its_limit_together(tmp_path):
+    jobs = BASE[BASE.index("[[jobs]]") : BASE.index("[cluster]")]
+    text = BASE.partition("[gitea]")[0].replace(jobs, '[ci]\nchecks = ["test"]\nmax_builds = 2\n')
+    (tmp_path / "file").write_text(text + RELEASE)
+    config = load_config(tmp_path / "file")
+    assert sum(config.for_gate(name).ci.max_builds for name in ("default", "rel")) <= 2

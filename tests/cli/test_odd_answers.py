@@ -1,17 +1,22 @@
 """Commands against a server that gives answers which are rare on a real gate."""
 
 import asyncio
+import itertools
+from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from click.testing import CliRunner
 
+from tollgate.api import client
 from tollgate.cli.connection import Gate
 from tollgate.cli.main import main
 
 QUEUED = {"id": 1, "state": "queued", "covers": ["a" * 40], "title": "Add a"}
 UNSAVED = (503, {"error": "this order is in force, but the origin has not taken it yet"})
 MERGED = QUEUED | {"state": "merged", "verdict": "Change 1 merged"}
+# In place of a status: no answer comes.
+SILENCE = 599
 
 
 @pytest.fixture
@@ -28,13 +33,15 @@ def impatient(monkeypatch, tmp_path):
 @pytest.fixture
 async def ask(posted):
     """`answers` has a list for each path. They are given in turn, and then the last is repeated."""
-    script = {}
+    script, over = {}, asyncio.Event()
 
     async def answer(request):
         if request.can_read_body:
             posted.append(await request.json())
         left = script[request.path]
         status, body = left.pop(0) if len(left) > 1 else left[0]
+        if status == SILENCE:
+            await over.wait()
         return (
             web.Response(status=status, text=body)
             if isinstance(body, str)
@@ -43,13 +50,15 @@ async def ask(posted):
 
     await (runner := web.ServerRunner(web.Server(answer))).setup()
     await web.TCPSite(runner, "127.0.0.1", 0).start()
-    env = {"TOLLGATE_URL": f"http://127.0.0.1:{runner.addresses[0][1]}", "TOLLGATE_TOKEN": "token"}
+    url = f"http://127.0.0.1:{runner.addresses[0][1]}"
 
-    async def run(command, answers):
+    async def run(command, answers, coordinators=("",)):
+        env = {"TOLLGATE_URL": ",".join(url + each for each in coordinators), "TOLLGATE_TOKEN": "token"}
         script.update({"/healthz": [(200, {})], "/openapi.json": [(404, {})]} | answers)
         return await asyncio.to_thread(CliRunner().invoke, main, command.split(), env=env)
 
     yield run
+    over.set()
     await runner.cleanup()
 
 
@@ -127,3 +136,65 @@ async def test_resuming_all_asks_for_each_though_none_is_confirmed(ask, posted, 
     assert result.exit_code == 1 and result.output.count("this order is in force") == 1
     answers["/v1/resume"] = [UNSAVED, (503, {"error": "no leader"})]
     assert "pause 2, 3: no leader" in (await ask("resume --all", answers)).output
+
+
+@pytest.mark.parametrize("command", ["resume", "resume 6", "resume --all"])
+async def test_a_status_without_a_leader_does_not_mean_that_there_is_no_pause(ask, command):
+    leaderless = 200, {"leader": None, "paused": "no leader", "pauses": []}
+    led = 200, {"leader": "c", "paused": "why", "pauses": [{"id": 6, "kind": "admin", "reason": "why"}]}
+    answers = {"/v1/changes": [(200, {})], "/v1/resume": [(200, {"paused": None})]}
+    result = await ask(command, answers | {"/v1/status": [leaderless, led]})
+    assert (result.exit_code, result.output) == (0, "Merging goes on.\n")
+    result = await ask(command, answers | {"/v1/status": [leaderless]})
+    assert result.exit_code == 1 and "no pause was ended" in result.output
+
+
+@pytest.mark.parametrize("command", [f"approve {'a' * 40}", "revert 7", "retry 7"])
+async def test_waiting_outlasts_an_outage_that_catches_the_request_itself(ask, command, monkeypatch):
+    monkeypatch.setattr(client, "time", SimpleNamespace(monotonic=itertools.count(step=1000).__next__))
+    outage = [(503, {"error": "no leader"})] * 3
+    answers = {
+        "/v1/changes": [*outage, (200, MERGED | {"commit": "a"})],
+        "/v1/changes/7/revert": [(404, {"error": "none"}), *outage, (200, MERGED | {"commit": "a"})],
+        "/v1/retries": [*outage, (200, {"changes": [MERGED | {"commit": "a"}], "skipped": []})],
+    }
+    result = await ask(f"{command} --wait", answers)
+    assert result.exit_code == 0, result.output
+
+
+async def test_a_revert_that_merged_before_it_was_sent_again_is_no_refusal(ask):
+    merged, refusal = (200, MERGED | {"commit": "a"}), (409, {"error": "there is nothing to revert"})
+    lost = [(404, {"error": "none"}), (502, "<html>"), refusal, merged]
+    assert (await ask("revert 7 --wait", {"/v1/changes/7/revert": lost})).exit_code == 0
+    result = await ask("revert 7 --wait", {"/v1/changes/7/revert": [merged, refusal, merged]})
+    assert result.exit_code == 1 and "nothing to revert" in result.output
+
+
+async def test_the_timeout_ends_a_read_that_gets_no_answer(ask):
+    answers = {"/v1/changes": [(201, QUEUED)], "/v1/changes/1": [(SILENCE, "")]}
+    async with asyncio.timeout(client.ATTEMPT_SECONDS / 3):
+        result = await ask(f"approve {'a' * 40} --timeout 1 --json", answers)
+    assert result.exit_code == 1 and "No verdict after 1 s" in result.output
+
+
+async def test_waiting_ends_at_a_404_only_if_every_coordinator_gives_it(ask):
+    unknown = 404, {"error": "no gate has that name"}
+    for last, code in ((200, MERGED), 0), (unknown, 1):
+        answers = {"/a/v1/changes/1": [unknown], "/b/v1/changes/1": [*[(503, {"error": "slow"})] * 2, last]}
+        for each in "ab":
+            answers |= {f"/{each}/healthz": [(200, {})], f"/{each}/v1/changes": [(201, QUEUED)]}
+            answers[f"/{each}/openapi.json"] = [(404, {})]
+        result = await ask(f"approve {'a' * 40} --wait", answers, ("/a", "/b"))
+        assert result.exit_code == code, result.output
+
+
+@pytest.mark.parametrize(
+    ("rest", "code"),
+    [
+        *((rest, 2) for rest in ("T18.5Z", "T18:30.5", "T1830,5", "-08:00", "+01", "T18:00+01.5", "Z")),
+        *((rest, 0) for rest in ("", "T18", "T18:30Z", "T18:30:15.5-08:00", "T1830+0100")),
+    ],
+)
+async def test_a_time_that_would_be_misread_is_refused(ask, rest, code):
+    result = await ask(f"pause --until 2037-12-24{rest}", {"/v1/pause": [(200, {"paused": "why"})]})
+    assert result.exit_code == code, result.output

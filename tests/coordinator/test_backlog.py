@@ -102,3 +102,30 @@ def test_time_that_went_to_failures_is_not_taken_for_the_pace_of_good_changes():
     period = max(gate.world.state.trend.periods, key=lambda each: each.merged)
     period.merged, period.failed = 0, period.merged
     assert before / 2 < outlook().clears_at - gate.world.now < 0.75 * before
+
+
+def test_a_wait_in_a_pause_is_not_laid_at_the_rebuild_that_follows_it():
+    gate = Story()
+    gate.pause()
+    gate.approve(*"ABC")
+    gate.play(rounds=1)
+    gate.wait(60_000)
+    gate.promote("C")
+    delays = slow_now(gate.world.gate, HoldUps(gate.world.gate), gate.paused, gate.world.now)
+    assert delays[0].cause == "paused" and delays[0].share > 0.9
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the direction is that of two whole run times")
+def test_a_backlog_that_has_only_grown_since_the_queue_was_empty_is_not_shrinking():
+    gate = Story()
+    gate.world.state.trend.run_seconds = 600
+    gate.pause()
+    gate.approve(*"ABCDEFGHIJKLMNO")
+    gate.play(rounds=3)
+    gate.wait(6000)
+    gate.resume()
+    gate.play()
+    for name in "XYZ":
+        gate.wait(60)
+        gate.approve(name)
+    assert backlog(gate.world.gate, Forecast(gate.world.gate), gate.world.now).direction != "shrinking"

@@ -1,7 +1,10 @@
 """An approver who signed in acts only on the changes that they wrote or approved."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, take_backup
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.runtime.tokens import Caller, Forbidden
 
@@ -17,14 +20,57 @@ async def test_who_may_withdraw(site):
         request = ApprovalRequest(commit=commit, key=by, author="Login@example.org")
         await site.ask(lambda service: service.approve(request, person(by)))  # noqa: B023
     address = site.host.git("log", "-1", "--format=%ae", commit)
-    for caller in (person("approver"), person("login"), person(address), Caller("a token", "approver")):
+    owners = map(person, ("approver", "second approver", "login", address))
+    for caller in (*owners, Caller("a token", "approver")):
         assert (await service.actions(1, caller)).actions == ["withdraw"]
     assert (await service.actions(1, person("ada", "admin"))).actions == ["withdraw", "promote"]
-    for caller in (person("second approver"), person(address, "viewer")):
+    for caller in (person("stranger"), person(address, "viewer")):
         assert (await service.actions(1, caller)).actions == []
     with pytest.raises(Forbidden, match="neither wrote nor approved change 1"):
-        await service.withdraw(1, by=person("second approver"))
+        await service.withdraw(1, by=person("stranger"))
     assert (await site.change(1)).state == "queued"
+
+
+async def approved_by(site, *names):
+    site.farm.held, commit = True, site.host.change("A")
+    for by in names:
+        request = ApprovalRequest(commit=commit, key=by)
+        await site.ask(lambda service: service.approve(request, person(by)))  # noqa: B023
+    return commit
+
+
+async def withdraws(site, name, id):
+    return (await site.ask(lambda service: service.withdraw(id, by=person(name)))).state == "withdrawn"
+
+
+async def test_a_second_approver_withdraws_after_a_failover_and_after_anothers_retry(site):
+    await site.elect()
+    await approved_by(site, "ann", "bob")
+    await site.elect()
+    assert await withdraws(site, "bob", 1)
+    await site.ask(lambda service: service.retry(RetryRequest(changes=[1], key="again"), person("ann")))
+    with pytest.raises(Forbidden):
+        await withdraws(site, "stranger", 2)
+    assert await withdraws(site, "bob", 2)
+
+
+@pytest.mark.xfail(strict=True, raises=Forbidden, reason="the pin of a second key does not name its approver")
+async def test_a_second_approver_withdraws_after_a_restore(site):
+    await lead_until_caught_up(site)
+    await take_backup(site)
+    await approved_by(site, "ann", "bob")
+    await catch_up_from(site, site.folder / "backup")
+    assert await withdraws(site, "bob", 1)
+
+
+async def test_an_author_is_known_without_a_fetch(site, monkeypatch):
+    async def fetch(*_):
+        raise AssertionError("the origin may be down")
+
+    service = (await site.elect()).service
+    address = site.host.git("log", "-1", "--format=%ae", await approved_by(site, "ann"))
+    monkeypatch.setattr(service.leader.service.commands._owners, "_mirror", SimpleNamespace(fetch=fetch))
+    assert await withdraws(site, address, 1)
 
 
 async def test_a_display_name_makes_nobody_an_owner(site):

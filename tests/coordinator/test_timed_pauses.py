@@ -85,3 +85,9 @@ async def test_the_one_pause_that_release_0_4_reads_is_the_oldest_in_force(site)
     pass_days(site, 7.5)
     await until(lambda: outbox.is_empty)
     assert (await site.current.leader.origin.read_fence()).orders.freeze.reason == "next week"
+
+
+async def test_a_blank_reason_is_no_reason(site):
+    await site.elect()
+    status = await site.ask(lambda service: service.pause(" \t"))
+    assert [each.reason for each in status.pauses] == ["paused by an admin"]

@@ -18,6 +18,7 @@ from tollgate.base.errors import Conflict
 from tollgate.coordinator.restore import recovery
 from tollgate.coordinator.webhooks import receiver as receivers
 from tollgate.coordinator.webhooks.news import News
+from tollgate.core.model import Pause
 from tollgate.core.records import PauseChanged
 from tollgate.core.requests import Requests
 
@@ -217,3 +218,51 @@ def test_a_pause_of_the_gates_own_is_told_once_and_only_if_it_lasts(kinds, expec
     assert [
         f"{each.event} {each.pause.kind}{', still paused' * each.still_paused}" for each in items
     ] == expected
+
+
+def pauses_heard(receiver, event):
+    return {each["pause"]["kind"]: each for each in receiver.taken if each["event"] == event}
+
+
+async def test_pauses_of_the_gates_own_are_told_behind_an_admins(site, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    receiver, engine = hook(), (await site.elect()).leader.engine
+    await end(site, "A")
+    await site.ask(lambda service: service.pause("freeze"))
+    kinds = "forge", "too_few_workers"
+    engine.submit(lambda gate, _: [gate.pauses.begin(Pause(kind, "why")) for kind in kinds])
+    await resume(site)
+    await receiver.hears("merged 1", "paused freeze", "resumed freeze")
+    assert pauses_heard(receiver, "resumed")["admin"]["still_paused"]
+    assert len({pauses_heard(receiver, "paused")[kind]["pause"]["id"] for kind in kinds}) == 2
+    engine.submit(lambda gate, _: gate.pauses.end("too_few_workers"))
+    await until(lambda: "too_few_workers" in pauses_heard(receiver, "resumed"))
+    assert "forge" not in pauses_heard(receiver, "resumed")
+
+
+async def test_a_restores_pause_is_told_under_the_id_that_ends_it(site, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    receiver, site.farm.held = hook(), True
+    await site.elect()
+    await site.approve(site.host.change("A"))
+    await catch_up_from(site, await take_backup(site))
+    await until(lambda: "restored" in pauses_heard(receiver, "paused"))
+    status = await site.ask(lambda service: service.status())
+    assert pauses_heard(receiver, "paused")["restored"]["pause"]["id"] == status.pause_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a take-over gives each pause a new id")
+async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, other, hook):
+    before, leader = hook(), await site.elect()
+    await end(site, "A")
+    await site.ask(lambda service: service.pause("freeze"))
+    await until(lambda: pauses_heard(before, "paused"))
+    await leader.kill()
+    after = hook(gate=other)
+    await other.elect()
+    await until_refused(other)
+    await take_over(other)
+    await other.ask(lambda service: service.resume(every=True))
+    await until(lambda: "admin" in pauses_heard(after, "resumed"))
+    began, ended = pauses_heard(before, "paused")["admin"], pauses_heard(after, "resumed")["admin"]
+    assert began["pause"]["id"] == ended["pause"]["id"]

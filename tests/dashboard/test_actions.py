@@ -20,7 +20,10 @@ def page():
     faults = []
     with sync_playwright() as playwright:
         # A provider's page may want styles from the internet.
-        offline = ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", "--no-proxy-server"]
+        offline = [
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1, EXCLUDE localhost",
+            "--no-proxy-server",
+        ]
         browser = playwright.chromium.launch(executable_path=program, args=offline)
         page = browser.new_page(viewport={"width": 360, "height": 740}, timezone_id="Asia/Tokyo")
         page.set_default_timeout(DEADLINE_SECONDS * 1000)

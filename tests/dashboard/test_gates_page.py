@@ -22,3 +22,7 @@ def test_the_list_of_gates_leads_to_each_ones_own_pages(gate, page):
     expect(page.locator("#gate")).to_contain_text("rel")
     act(page, "Resume")
     assert gate.json("status", "--gate", "rel")["paused"] is None
+    page.goto(f"{api.urls[0]}/")
+    expect(page.locator("#gate")).to_contain_text("default")
+    page.locator("#pause").click()
+    expect(page.get_by_role("dialog")).to_contain_text("Gate default")

@@ -42,3 +42,15 @@ async def test_any_site_may_read_and_only_the_gates_own_pages_may_change_anythin
             for answer in (asked, await client.request(method, "/v1/pause")):
                 is_readable = "Access-Control-Allow-Origin" in answer.headers
                 assert answer.ok == is_readable == (may_change or method == "GET")
+
+
+async def test_a_proxy_may_rewrite_the_host_of_a_page_that_sends_what_no_other_site_can():
+    async def done(_):
+        return web.Response()
+
+    add_routes(app := web.Application())
+    app.router.add_route("*", "/v1/pause", done)
+    async with TestClient(TestServer(app), headers={"Origin": "http://proxy"}) as client:
+        assert (await client.post("/v1/pause", headers={"Tollgate-Own-Page": "1"})).ok
+        asked = await client.options("/v1/pause", headers={"Access-Control-Request-Method": "GET"})
+        assert asked.headers["Access-Control-Allow-Headers"] == "Authorization"

@@ -4,7 +4,8 @@ import pytest
 
 from tests.stories.test_proposals import start, withdraw_the_rest
 from tollgate.core import records as r
-from tollgate.core.model import EVERYTHING
+from tollgate.core.model import EVERYTHING, Pause
+from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts.control_planner import RETRY_SECONDS
 from tollgate.core.verdicts.main_health import likely_fix
@@ -304,3 +305,17 @@ def test_a_long_control_of_every_file_does_not_hold_the_queue_after_an_outage(be
             if run in gate.workers.runs:
                 gate.passes(run) if number >= rounds else gate.shard_ends(run, run.unfinished[0], "failed")
     gate.expect(merged="A")
+
+
+def test_a_red_main_promises_nothing_of_a_withdrawal_if_the_job_selects_no_tests(begin, policy):
+    gate = begin(policy)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("A")
+    gate.play(rounds=10)
+    assert "main itself fails" in gate.paused
+    for words in gate.paused, pause_in_words(Pause("red_main", change=1)):
+        assert all("such a job" in each for each in words.split(". ") if "ithdrawing" in each)
+    gate.withdraw("A")
+    assert gate.paused
+    gate.pushes_to_main("F", repairs="X")
+    gate.play()

@@ -130,6 +130,10 @@ class SessionRequest(Request, frozen=True):
     verifier: Text
 
 
+class SignInWays(Struct):
+    oidc: bool
+
+
 class Me(Struct, kw_only=True):
     name: str
     right: str

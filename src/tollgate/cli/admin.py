@@ -1,6 +1,7 @@
 """An admin's controls over merging and machines."""
 
 import asyncio
+import contextlib
 import re
 from collections.abc import Mapping
 from datetime import datetime
@@ -17,12 +18,20 @@ from tollgate.cli.unconfirmed import key_for
 from tollgate.cli.wording import pause_times
 from tollgate.core import id_lists
 
+# `fromisoformat` takes any character for the T, and any fraction for one of a second.
+_TIME = re.compile(
+    r"\d{4}-?(\d\d-?\d\d|W\d\d(-?\d)?)([Tt ]\d\d(:?\d\d(:?\d\d([.,]\d+)?)?)?( ?(Z|[+-]\d\d(:?[0-5]\d)?))?)?"
+)
+_STATUS_TRIES = 5
+
 
 def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float | None:
-    try:
-        return None if text is None else datetime.fromisoformat(text).timestamp()
-    except (ValueError, OverflowError):
-        raise click.BadParameter(f"{text!r} is no ISO 8601 time, such as 2030-12-24T18:00+01:00") from None
+    if text is None:
+        return None
+    if _TIME.fullmatch(text):
+        with contextlib.suppress(ValueError, OverflowError):
+            return datetime.fromisoformat(text).timestamp()
+    raise click.BadParameter(f"{text!r} is no ISO 8601 time of the form 2030-12-24T18:00+01:00")
 
 
 @click.command()
@@ -72,9 +81,7 @@ async def resume(gate: Gate, id: int | None, every: bool, confirm: str) -> None:
     if id and every:
         raise click.UsageError("give the id of a pause or --all, not both")
     async with gate.client() as client:
-        # Unlike the status, this is answered only by a leader that knows all of its pauses.
-        await client.get("/v1/changes", limit=0)
-        status = await client.get("/v1/status")
+        status = await _leaders_status(client)
         is_planned = any(
             each["id"] == id and not each.get("in_force", True) for each in status.get("pauses", ())
         )
@@ -101,6 +108,16 @@ async def _resume_despite(doubt: Unavailable, client: Client, bodies: list[dict[
     if troubles:
         others = (f"For pause {', '.join(ids)}: {trouble}" for trouble, ids in troubles.items())
         raise Unavailable(". ".join([str(doubt), *others]))
+
+
+async def _leaders_status(client: Client) -> Any:
+    for _ in range(_STATUS_TRIES):
+        # Unlike the status, this is answered only by a leader that knows all of its pauses.
+        await client.get("/v1/changes", limit=0)
+        status = await client.get("/v1/status")
+        if status.get("leader", "") is not None:
+            return status
+    raise Unavailable("the gate keeps losing its leader, so no pause was ended: try again")
 
 
 def _resumes(

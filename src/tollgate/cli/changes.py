@@ -44,7 +44,9 @@ async def approve(
     commit, ref = resolve(rev)
     key = uuid.uuid4().hex if key is None else key
     body = {name: value for name, value in (fields | {"ref": ref}).items() if value is not None}
-    async with gate.client(patience=30) as client:
+    wait, limit = wait or timeout is not None, math.inf if timeout is None else timeout
+    deadline = time.monotonic() + limit
+    async with gate.client(patience=limit if wait else 30) as client:
         try:
             change = await _send(client, body | {"commit": commit, "key": key})
         except Unavailable as error:
@@ -53,12 +55,12 @@ async def approve(
         covers = len(change["covers"])
         size = "" if covers == 1 else f" ({covers} commits)"
         say(f"Approved {commit[:12]} as change {change['id']}{size}: {change['title']}")
-    if wait or timeout is not None:
-        change = await _verdict(gate, change, time.monotonic() + (math.inf if timeout is None else timeout))
+    if wait:
+        change = await _verdict(gate, change, deadline)
         if change["state"] == "queued":
             say(f"No verdict after {timeout:g} s. The change stays queued.", err=True)
     _print_change(gate, change)
-    if (wait or timeout is not None) and change["state"] != "merged":
+    if wait and change["state"] != "merged":
         raise SystemExit(1)
 
 
@@ -73,7 +75,7 @@ async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -
     A stack goes in one go: name any change in it. Its failed parents come along, and so do the changes that
     failed because it did.
     """
-    async with gate.client(patience=120) as client:
+    async with gate.client(patience=math.inf if wait else 120) as client:
         reply = await client.call(
             "POST", "/v1/retries", {"changes": changes, "key": uuid.uuid4().hex, "alone": alone}
         )
@@ -102,11 +104,19 @@ async def revert(gate: Gate, change: int, wait: bool) -> None:
 
     Only that change is undone: not those that landed with it, its parents, or what it merged from main.
     """
-    async with gate.client(patience=30) as client:
+    async with gate.client(patience=math.inf if wait else 30) as client:
         # Naming the last one keeps a late copy of this request from making yet another.
         last = await client.request("GET", path := f"/v1/changes/{change}/revert")
-        has_ended = last.status == 200 and last.json()["state"] != "queued"
-        made = await client.call("POST", path, {"replaces": last.json()["id"]} if has_ended else None)
+        ended = last.json()["id"] if last.status == 200 and last.json()["state"] != "queued" else None
+        attempts: list[Reply] = []
+        body = {"replaces": ended} if ended else None
+        reply = await client.request("POST", path, body, on_attempt=attempts.append)
+        if reply.status == 409 and len(attempts) > 1:
+            # An attempt whose answer was lost may have made a revert that has ended since.
+            last = await client.request("GET", path)
+            if last.status == 200 and last.json()["id"] != ended:
+                reply = last
+        made = reply.result()
     if not gate.as_json:
         say(f"Approved {made['commit'][:12]} as change {made['id']}: {made['title']}")
     if wait:
@@ -173,20 +183,35 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
     """The change once it has ended, or as it is at the deadline. An outage of the gate is waited out."""
     started = time.monotonic()
     async with gate.client(patience=0) as client:
-        with progress() as report:
-            while change["state"] == "queued" and (now := time.monotonic()) < deadline:
-                # Quick at first, for short jobs, and gentle on a gate that hundreds wait on.
-                await asyncio.sleep(min(POLL_SECONDS + (now - started) / 50, 5, deadline - now))
-                try:
-                    change = await client.get(f"/v1/changes/{change['id']}")
-                except TollgateError as error:
-                    if isinstance(error, ApiError) and error.is_refusal:
-                        raise
-                    report(f"Still trying to reach the gate: {error}")
-                else:
-                    if change["state"] == "queued":
-                        report(_news(gate, change))
+        with progress() as report, contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(None if deadline == math.inf else deadline - started):
+                while change["state"] == "queued":
+                    # Quick at first, for short jobs, and gentle on a gate that hundreds wait on.
+                    now = time.monotonic()
+                    await asyncio.sleep(POLL_SECONDS + min((now - started) / 50, 5, (deadline - now) / 2))
+                    try:
+                        change = await _read(gate, client, f"/v1/changes/{change['id']}")
+                    except TollgateError as error:
+                        if isinstance(error, ApiError) and error.is_refusal:
+                            raise
+                        report(f"Still trying to reach the gate: {error}")
+                    else:
+                        if change["state"] == "queued":
+                            report(_news(gate, change))
     return change
+
+
+async def _read(gate: Gate, client: Client, path: str) -> Any:
+    """A coordinator that has yet to hear of a new gate answers 404, so that counts only if all of them do."""
+    reply, answers = await client.request("GET", path), []
+    for url in gate.urls:
+        if reply.status == 404:
+            async with gate._replace(urls=[url]).client(patience=0) as single:
+                with contextlib.suppress(Unavailable):
+                    answers.append(reply := await single.request("GET", path))
+    if reply.status == 404 and len(answers) < len(gate.urls):
+        raise Unavailable(reply.error)
+    return reply.result()
 
 
 def _news(gate: Gate, change: dict[str, Any]) -> str:

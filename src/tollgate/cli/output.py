@@ -28,7 +28,8 @@ def say(text: str, err: bool = False) -> None:
 
 
 def print_json(value: object) -> None:
-    click.echo(msgspec.json.encode(value))
+    text = msgspec.json.encode(value).decode()
+    click.echo(CONTROLS.sub(lambda control: f"\\u{ord(control[0]):04x}", text).encode())
 
 
 def print_table(heads: Sequence[str], rows: Iterable[Sequence[object]]) -> None:

@@ -1,4 +1,7 @@
-"""The sessions that `tollgate login` has saved: one file for each address of a gate."""
+"""The sessions that `tollgate login` has saved: one file for each address of a gate.
+
+A file holds the token, and then a line for each address of that gate.
+"""
 
 import tempfile
 from collections.abc import Iterable
@@ -18,21 +21,21 @@ def _file(url: str) -> Path:
 def saved_session(urls: Iterable[str]) -> str:
     """The newest. Empty if there is none."""
     files = [file for file in map(_file, urls) if file.exists()]
-    return max(files, key=lambda file: file.stat().st_mtime).read_text() if files else ""
+    return max(files, key=lambda file: file.stat().st_mtime).read_text().partition("\n")[0] if files else ""
 
 
-def save_session(urls: Iterable[str], token: str) -> None:
+def save_session(urls: list[str], token: str) -> None:
     for file in map(_file, urls):
         file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         with tempfile.NamedTemporaryFile("w", dir=file.parent, delete=False) as draft:
-            draft.write(token)
+            draft.write("\n".join([token, *map(without_gate, urls)]))
         Path(draft.name).replace(file)
 
 
 def forget_sessions(urls: list[str]) -> bool:
-    """Under every address that they were saved for. Returns whether there were any."""
-    tokens = {file.read_text() for file in map(_file, urls) if file.exists()}
+    """Under every address of that gate. Returns whether there were any."""
+    lines = {line for file in map(_file, urls) if file.exists() for line in file.read_text().split()}
     for file in _file(urls[0]).parent.glob("http*"):
-        if file.read_text() in tokens:
+        if lines.intersection(file.read_text().split()):
             file.unlink()
-    return bool(tokens)
+    return bool(lines)

@@ -86,7 +86,10 @@ def apply(state: State, record: r.Record) -> None:
         case r.Approved():
             _approve(state, record)
         case r.KeyAdded():
-            state.changes[record.change].other_keys += (record.key,)
+            change = state.changes[record.change]
+            change.other_keys += (record.key,)
+            if record.by not in ("", change.by, *change.also_by):
+                change.also_by += (record.by,)
             state.keys[record.key] = record.change
         case r.Promoted():
             _promote(state, record)

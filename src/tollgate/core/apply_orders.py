@@ -53,6 +53,7 @@ def pause_changed(state: State, record: r.PauseChanged) -> None:
         waited_before = state.paused_at - max(state.progress_at, state.stall_from)
         state.stall_from = record.at - max(0.0, waited_before)
     state.announced_pause = record.kind
+    state.announced_kinds = tuple(each.kind for each in record.holding or ())
 
 
 def resume(state: State, record: r.Resumed) -> None:

@@ -514,9 +514,8 @@ class Gate:
         # Changes that need nothing new from that server go on merging.
         if self._content_outage and stalls.front_is_losing_builds(state):
             pauses.begin(Pause("content_host", self._content_outage))
-        kind = pause.kind if (pause := pauses.current) else None
-        if kind != state.announced_pause:
-            ledger.write(r.PauseChanged(now, pauses.reason, kind))
+        while (holding := pauses.to_announce()) is not None:
+            ledger.write(r.PauseChanged(now, pauses.reason, holding[0].kind if holding else None, holding))
         ready = Ready(*self.take_output(), min(filter(None, wakes), default=None), error, fallback)
         if error is None and (self.planner.spent or any(map(_needs_another_pass, self._unobserved))):
             ready.wake_at = now

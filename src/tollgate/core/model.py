@@ -83,6 +83,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     commit: str
     key: str
     author: str = ""
+    # Of the commit's author, whoever `author` names. Not known before format 6.
+    author_address: str | None = None
     title: str = ""
     # Whether the approver gave that, or it is the commit's own. Not known before format 4.
     title_given: bool | None = None
@@ -110,6 +112,8 @@ class Change(Approval, kw_only=True):
     # It is urgent only for as long as it is the parent of an urgent change that an admin named.
     taken_along: bool = False
     other_keys: tuple[str, ...] = ()
+    # Who else approved the commit while it was queued.
+    also_by: tuple[str, ...] = ()
     # An earlier version of it had failed, and left tests that it must pass.
     inherits: bool = False
     state: ChangeState = "queued"

@@ -40,9 +40,11 @@ UNTRACED = (
 MOST_TOLD = 3
 RED_ON_A_CI = "main itself does not pass on the CI: repair the CI, or promote a fix or push one"
 RED_FOR_A_CHANGE = (
-    ". They are the tests that change {change} selects, with neighbours for any file that it adds,"
+    ". If the job selects tests by the diff, they are the tests that change {change} selects,"
+    " with neighbours for any file that it adds,"
     " and every file if it passes by itself but not with the files of a change that was ahead of it."
-    " Withdrawing that change also ends the pause, unless others need those tests or have failed behind it."
+    " With such a job, withdrawing that change also ends the pause,"
+    " unless others need those tests or have failed behind it."
     " If a lint or a rule about the diff failed, have the job compare with $TOLLGATE_TRUE_BASE for that"
 )
 

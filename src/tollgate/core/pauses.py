@@ -54,6 +54,8 @@ STOPS: dict[PauseKind, Stops] = {
 _RANK = {kind: rank for rank, kind in enumerate(STOPS)}
 # While one of these holds, main may not be what the state says. Reading main ends them all.
 MAIN_IN_DOUBT: tuple[PauseKind, ...] = ("origin", "main_unread", "rereading_main")
+# Part of any failover or push from outside. Until they end, the gate may not know its other pauses.
+PASSING = frozenset[PauseKind](["main_unread", "rereading_main", "counting_workers"])
 
 
 class Pauses:
@@ -183,6 +185,17 @@ class Pauses:
         """The most pressing pause. None means that the gate is merging."""
         holding = self._holding()
         return holding[min(holding, key=_RANK.__getitem__)] if holding else None
+
+    def to_announce(self) -> tuple[Pause, ...] | None:
+        """None if the record is up to date. New kinds come one at a time, so each has an event of its own."""
+        holding, told = self._holding(), self._state.announced_kinds
+        kinds = sorted(holding, key=_RANK.__getitem__)
+        new = [kind for kind in kinds if kind not in told and kind not in PASSING]
+        some_ended = PASSING.isdisjoint(kinds) and tuple(kinds) != told
+        if not (new or some_ended or next(iter(kinds), None) != self._state.announced_pause):
+            return None
+        kinds = [kind for kind in kinds if kind not in new[1:]]
+        return tuple(Pause(kind, self.in_words(holding[kind]), id=holding[kind].id) for kind in kinds)
 
     @property
     def _stops(self) -> Stops:

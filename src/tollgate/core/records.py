@@ -448,10 +448,12 @@ class PoolLost(Fact, frozen=True):
 
 
 class PauseChanged(Fact, frozen=True):
-    """Merging has stopped, has resumed, or is now stopped by another kind of pause."""
+    """Merging has stopped, has resumed, or is now stopped by other kinds of pause."""
 
     reason: str | None
     kind: PauseKind | None = None
+    # One of each kind, in words, with the most pressing first. Not known before format 6.
+    holding: tuple[Pause, ...] | None = None
 
 
 class Drained(Fact, frozen=True):

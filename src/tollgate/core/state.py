@@ -150,6 +150,7 @@ class State(Struct, kw_only=True, dict=True):
     pool_lost_over: int | None = None
     # Of the last `PauseChanged`.
     announced_pause: PauseKind | None = None
+    announced_kinds: tuple[PauseKind, ...] = ()
     # When merging last stopped, whatever the cause.
     paused_at: float = 0.0
     drained: set[str] = field(default_factory=set)

@@ -9,6 +9,9 @@ from collections.abc import Collection
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+# A browser lets no other site send this, since no preflight allows it. A proxy may have rewritten Host.
+OWN_PAGE = "Tollgate-Own-Page"
+
 
 def limit_other_sites(app: web.Application, own_origins: Collection[str], exposed_header: str) -> None:
     allowed = {
@@ -26,7 +29,7 @@ def limit_other_sites(app: web.Application, own_origins: Collection[str], expose
         # Browsers send this only over TLS and to loopback.
         if site := request.headers.get("Sec-Fetch-Site"):
             return site == "same-origin"
-        return origin.partition("://")[2] == request.host
+        return OWN_PAGE in request.headers or origin.partition("://")[2] == request.host
 
     @web.middleware
     async def check(request: web.Request, handler: Handler) -> web.StreamResponse:

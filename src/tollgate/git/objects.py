@@ -131,7 +131,7 @@ class Objects:
 
     def author_address_of(self, commit: str) -> str:
         found = self.commit(commit)
-        return found.decode(found.author.partition(b"<")[2].partition(b">")[0].strip())
+        return found.decode(found.author.partition(b"<")[2].partition(b">")[0].strip())[:MOST_TEXT]
 
     def is_own(self, commit: str) -> bool:
         """Whether its committer has the gate's address."""

@@ -363,6 +363,7 @@ class Admission:
             commit=request.commit,
             key=request.key,
             author=request.author or found.author,
+            author_address=self._mirror.objects.author_address_of(request.commit),
             title=request.title or found.title,
             title_given=bool(request.title),
             ref=request.ref,

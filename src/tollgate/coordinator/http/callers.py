@@ -8,7 +8,7 @@ import msgspec
 from aiohttp import web
 from yarl import URL
 
-from tollgate.api.schemas import SIGN_IN_PATH, Me, SessionRequest, SignInRequest
+from tollgate.api.schemas import SIGN_IN_PATH, Me, SessionRequest, SignInRequest, SignInWays
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound
 from tollgate.coordinator.http.routes import READ
@@ -57,7 +57,7 @@ class Callers:
         return json_response(Me(name=caller.name, right=caller.right))
 
     async def _ways(self, _: web.Request) -> web.Response:
-        return json_response({"oidc": self._people is not None})
+        return json_response(SignInWays(oidc=self._people is not None))
 
     async def _begin(self, request: web.Request) -> web.Response:
         asked = msgspec.json.decode(await request.read(), type=SignInRequest)

@@ -195,7 +195,7 @@ class Leader:
                 engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
             ),
             lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
-            owners := Owners(context.mirror),
+            owners := Owners(context.mirror, archive, history),
         )
         commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool, owners)
         return GateService(approvals, commands, queries, pool.inbox if isinstance(pool, CiExecutor) else None)

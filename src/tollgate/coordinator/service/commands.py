@@ -81,7 +81,7 @@ class Commands:
         async with self._guard.changing():
             pause = self._engine.request(
                 Requests.pause,
-                reason or "paused by an admin",
+                reason if reason.strip() else "paused by an admin",
                 by.name,
                 start,
                 until,

@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.tokens import Caller, Forbidden
@@ -10,19 +12,38 @@ from tollgate.runtime.tokens import Caller, Forbidden
 @dataclass
 class Owners:
     _mirror: Mirror
+    _archive: Archive
+    _history: HistoryQueries
 
     async def objection(self, caller: Caller, change: Change) -> Forbidden | None:
         names = caller.known_as
-        if caller.right == "admin" or not names:
-            return None
-        # Unless it is an address, the author is a display name, which may be another person's id.
-        owners = [change.by, change.author] if "@" in change.author else [change.by]
-        if names.intersection(map(str.lower, owners)) or await self._authors_address(change) in names:
+        if caller.right == "admin" or not names or await self._owns(names, change):
             return None
         return Forbidden(
             f"{caller.name} neither wrote nor approved change {change.id}: ask someone who did, or an admin"
         )
 
-    async def _authors_address(self, change: Change) -> str | None:
+    async def _owns(self, names: frozenset[str], change: Change) -> bool:
+        if names & _on_record(change):
+            return True
+        if change.author_address is None and await self._fetch_authors_address(change) in names:
+            return True
+        # A retry is a new change, of a commit that others have approved.
+        await self._history.require_changes_from(1)
+        ids = (await self._history.attempts(change.commit)).ids
+        earlier = await self._archive.changes([id for id in ids if id < change.id])
+        return any(names & _approvers(each) for each in earlier)
+
+    async def _fetch_authors_address(self, change: Change) -> str | None:
         is_gone = await self._mirror.fetch([change.commit])
         return None if is_gone else self._mirror.objects.author_address_of(change.commit).lower()
+
+
+def _approvers(change: Change) -> set[str]:
+    return set(map(str.lower, (change.by, *change.also_by)))
+
+
+def _on_record(change: Change) -> set[str]:
+    # Unless it is an address, the author is a display name, which may be another person's id.
+    authors = change.author_address, change.author if "@" in change.author else None
+    return _approvers(change) | {each.lower() for each in authors if each}

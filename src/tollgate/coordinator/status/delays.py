@@ -79,13 +79,21 @@ def _spans(
     elif current and not current.live:
         result = "order" if current.state == "passed" else _why_repeated(current)
         marks = [(current.ended_at, result), (current.started_at, "tests")]
-    if gate.pauses.current and state.announced_pause and not (current and current.live):
+    is_paused = gate.pauses.current and state.announced_pause
+    if is_paused and not (current and current.live):
         # A build goes on during a pause, so only the time after it is the pause's.
         marks.insert(0, (max(state.paused_at, (current and current.ended_at) or 0), "paused"))
     earlier = [each for each in state.builds_of(change) if each.kind == "chain" and each is not current]
     if current:
         marks.append((current.planned_at, "workers"))
-    marks += [(each.started_at, _why_repeated(each)) for each in reversed(earlier) if not each.live]
+    for each in reversed(earlier):
+        if each.state == "passed" and each.ended_at is not None:
+            # Only its run was wasted. After that, the change waited as any that has passed does.
+            if is_paused:
+                marks.append((max(state.paused_at, each.ended_at), "paused"))
+            marks.append((each.ended_at, "order"))
+        if not each.live:
+            marks.append((each.started_at, _why_repeated(each)))
     marks.append((change.approved_at, _why_unbuilt(gate, change)))
     for start, cause in marks:
         if start is not None and (start := max(start, change.approved_at)) < now:

@@ -8,7 +8,7 @@ from msgspec import Struct
 from tollgate.base.config import WebhookEvent
 from tollgate.core import records as r
 from tollgate.core.model import Landing, Pause
-from tollgate.core.pauses import STOPS
+from tollgate.core.pauses import PASSING, STOPS
 from tollgate.core.state import State
 
 NEWSWORTHY = (
@@ -17,8 +17,6 @@ NEWSWORTHY = (
 )
 # A pause of the gate's own is news once it has lasted this long.
 LASTING_SECONDS = 10.0
-# Part of any failover or push from outside. They may hide another pause for that moment.
-_PASSING = ("main_unread", "rereading_main", "counting_workers")
 # An admin's has records of its own, and the others are no trouble of the gate.
 _UNTOLD = ("admin", "pull_request", "dry_run", "backup")
 
@@ -71,7 +69,7 @@ class News(Struct):
             case r.Resumed():
                 ended = [each for each in self.pauses if each.kind == "admin" and each.id in record.ids]
                 yield from self._end(ended, record.at)
-            case r.PauseChanged() if record.kind not in _PASSING:
+            case r.PauseChanged():
                 yield from self._follow(index, record)
 
     def lasting(self, now: float) -> Iterator[Item]:
@@ -81,12 +79,18 @@ class News(Struct):
             yield Item("paused", now, pause=self.pauses[-1])
 
     def _follow(self, index: int, record: r.PauseChanged) -> Iterator[Item]:
-        """The record names the most pressing pause, so all that are more pressing have ended."""
-        kinds = list(STOPS)
-        over = set(kinds[: kinds.index(record.kind) if record.kind else None]) - {"admin"}
+        holding = record.holding or ([Pause(record.kind, record.reason or "")] if record.kind else [])
+        kinds, ranked = {each.kind for each in holding}, list(STOPS)
+        over = set(ranked) - kinds - {"admin"}
+        if record.kind in PASSING:
+            over.clear()
+        elif record.kind and (record.holding is None or kinds & PASSING):
+            # Only those that would be more pressing are known to have ended.
+            over.intersection_update(ranked[: ranked.index(record.kind)])
         self.young = [each for each in self.young if each.kind not in over]
-        if record.kind and record.kind not in (*_UNTOLD, *(each.kind for each in self.pauses + self.young)):
-            self.young.append(Pause(record.kind, record.reason or "", id=index, since=record.at))
+        for pause in holding:
+            if pause.kind not in (*PASSING, *_UNTOLD, *(each.kind for each in self.pauses + self.young)):
+                self.young.append(Pause(pause.kind, pause.detail, id=pause.id or index, since=record.at))
         yield from self._end([each for each in self.pauses if each.kind in over], record.at)
 
     def _end(self, pauses: list[Pause], at: float) -> Iterator[Item]:

@@ -59,8 +59,9 @@ export const actionButton = (action, id, subject, label = sentence(action)) => h
 function ask(button, onDone) {
   const { action, id, subject } = button.dataset;
   const { question, about, fields, run } = ACTIONS[action](Number(id));
+  const gate = document.getElementById("gate").dataset.name;
   const [trouble, back, confirm] = [h("div", { role: "alert", hidden: "" }), h("button", { type: "button" }, "Close"), h("button.primary", {}, button.textContent.replace("…", ""))];
-  const form = h("form.stack", {}, h("h2", { id: "question" }, question), subject && h("p", {}, h("b", {}, h("bdi", {}, subject))), h("p", {}, about), fields, trouble, h("div.actions", {}, back, confirm));
+  const form = h("form.stack", {}, gate && h("p.dim", {}, `Gate ${gate}`), h("h2", { id: "question" }, question), subject && h("p", {}, h("b", {}, h("bdi", {}, subject))), h("p", {}, about), fields, trouble, h("div.actions", {}, back, confirm));
   const tell = (colour, sentences) => {
     patch(trouble, sentences.map((each) => h(`p.banner.${colour}`, {}, `${sentence(each).replace(/\.$/, "")}.`)));
     trouble.hidden = !sentences.length;

@@ -16,6 +16,8 @@ let offered = null;
 // An empty address is wherever this page came from, which may be a load balancer.
 const HOME = { name: null, url: "" };
 let [source, coordinators] = [HOME, []];
+// Other coordinators take requests only from a page at a coordinator's configured address.
+let homeIsListed = false;
 let [askingHome, homeIsBack] = [false, false];
 // The standby that serves overviews in place of a crowded leader, and when one may next be tried.
 let [relief, reliefFrom, isCrowded] = [null, 0, false];
@@ -62,7 +64,10 @@ export const standIn = () => (source === HOME ? null : source);
 
 export const get = (path, parameters = {}) => request(source, path, parameters);
 
-export const send = (method, path, body) => request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body) });
+export async function send(method, path, body) {
+  if (standIn() && !homeIsListed) throw new ApiError(403, `Nothing was done: from this address, the page may only read from ${source.name}. Open it there`);
+  return request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body) });
+}
 
 // Nothing waits for this, since a frozen coordinator would hold up every refresh.
 async function askHome() {
@@ -102,6 +107,7 @@ async function readSummary(read) {
     found = await Promise.any(led).catch(() => Promise.any(all)).catch(() => first);
   }
   const listed = Object.entries(found.answer.status.api).map(([name, url]) => ({ name, url: `${url}/` }));
+  homeIsListed = listed.some(({ url }) => new URL(url).origin === location.origin);
   [source, coordinators] = [found.from, listed.filter(({ url }) => url !== `${location.origin}/`)];
   return found.answer;
 }
@@ -112,7 +118,7 @@ async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS, sendin
   try {
     response = await fetch(`${url}v1/${path}${query(parameters)}`, {
       ...sending,
-      headers: { Authorization: `Bearer ${shown}` },
+      headers: { Authorization: `Bearer ${shown}`, ...(url === HOME.url && { "Tollgate-Own-Page": "1" }) },
       signal: AbortSignal.timeout(timeoutMs),
       cache: "no-store",
     });

@@ -130,6 +130,7 @@ async function refresh() {
   draw?.();
   root.classList.toggle("stale", !draw);
   if (status) patch(gate, describeGate(status));
+  if (status) gate.dataset.name = status.gate ?? "";
   if (status) links.lastElementChild.hidden = !status.gate;
   if (status) patch(about, `Policy: ${status.policy} · Leader: ${status.leader ?? "none"}`);
   patch(banners, trouble && describeTrouble(trouble), describeConnection(), status && describeWarnings(status));
@@ -150,6 +151,7 @@ function showSilence() {
 function showSignIn(why) {
   patch(banners, why && banner("red", why));
   pagePath = null;
+  document.title = "Tollgate";
   navigate();
 }
 
@@ -159,7 +161,7 @@ function banner(colour, headline, ...details) {
 
 function describeGate(status) {
   const health = `${status.branch} is ${status.main_health === "unknown" ? "not tested yet" : status.main_health}`;
-  const name = status.gate && status.gate !== "default" ? status.gate : status.branch;
+  const name = status.gate ?? status.branch;
   return h("span.chip", { title: health }, h(`i.${HEALTH[status.main_health]}`), name, hash(status.main));
 }
 
@@ -218,7 +220,8 @@ signIn.addEventListener("submit", (event) => {
   signIn.reset();
   refresh();
 });
-provider.addEventListener("click", () => beginSignIn().catch(showRefusal));
+// The provider sends people back to the address at which they began, so that must be one that answers.
+provider.addEventListener("click", () => (standIn() ? location.assign(standIn().url + location.hash) : beginSignIn().catch(showRefusal)));
 listenForActions(refresh);
 signOut.addEventListener("click", () => {
   while (token.forget());
@@ -234,5 +237,7 @@ filter.addEventListener("input", () => {
   }, TYPING_MS);
 });
 document.addEventListener("visibilitychange", () => document.hidden || refresh());
+// Another tab has signed out.
+addEventListener("storage", () => token.get() || showSignIn());
 addEventListener("hashchange", navigate);
 navigate();

@@ -1,0 +1,92 @@
+"""What pages say after a sign-out, a failover or a retry, in Chromium."""
+
+import signal
+
+import pytest
+from playwright.sync_api import expect
+
+from tests.cluster.harness import Api
+from tests.dashboard.test_actions import page, press  # noqa: F401
+from tests.dashboard.test_browser import gate  # noqa: F401
+from tests.signin.provider import running_provider
+
+# ruff: noqa: F811
+
+
+def open_bug(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def test_signing_out_clears_every_tab_and_its_title(gate, page):
+    api, context = gate.up("--workers", 1), page.context.browser.new_context()
+    change = api.approve(gate.project.branch("secret"))
+    for tab in (tabs := [context.new_page(), context.new_page()]):
+        # A tab in the background does not poll.
+        tab.add_init_script("Object.defineProperty(document, 'hidden', { value: true })")
+        tab.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
+        expect(tab).to_have_title(f"Change {change}: Add secret · Tollgate")
+    press(tabs[1], "Sign out")
+    for tab in tabs:
+        expect(tab).to_have_title("Tollgate")
+        expect(tab.locator(".summary")).to_have_count(0)
+
+
+@open_bug("a session is stored nowhere, so nothing can end it")
+def test_signing_out_ends_the_sign_in_at_every_coordinator(gate, page, tmp_path):
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 1, "--coordinators", 2)
+        page.goto(api.urls[0])
+        press(page, "Continue with single sign-on")
+        press(page, "ada")
+        page.get_by_text("ada@example.com").wait_for()
+    session = page.evaluate("localStorage.getItem('tollgate.token')")
+    press(page, "Sign out")
+    page.get_by_label("Token").wait_for()
+    assert Api(api.urls[1:], session).send("POST", "/v1/pause", {})[0] == 401
+
+
+def test_a_page_at_another_name_whose_coordinator_died_says_where_to_act(gate, page, tmp_path):
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 1, "--coordinators", 2)
+        page.goto(f"{api.urls[0].replace('127.0.0.1', 'localhost')}/#token={api.token}")
+        press(page, "Pause…")
+        page.get_by_label("Reason").fill("a freeze")
+        with page.expect_request("**/v1/pause") as sent:
+            press(page, "Pause")
+        assert "tollgate-own-page" in sent.value.headers
+        expect(page.get_by_role("dialog")).to_be_hidden()
+        expect(page.get_by_role("status")).to_contain_text("a freeze")
+        gate.cluster.send([gate.cluster.node("coordinator-1")], signal.SIGKILL)
+        expect(page.get_by_role("status")).to_contain_text("now reads from coordinator-2")
+        press(page.locator("main"), "Resume")
+        press(page.get_by_role("dialog"), "Resume")
+        expect(page.get_by_role("alert")).to_contain_text("Nothing was done")
+        press(page, "Close")
+        press(page, "Sign out")
+        press(page, "Continue with single sign-on")
+        page.wait_for_url(f"{api.urls[1]}/**")
+        press(page, "Continue with single sign-on")
+        press(page, "ada")
+        expect(page.locator("#me")).to_have_text("ada@example.com")
+
+
+@open_bug("the link searches for a part of a name")
+def test_an_authors_link_lists_nobody_elses_changes(gate, page):
+    api = gate.up("--workers", 1)
+    gate.hold()
+    ids = [api.approve(gate.project.branch(name), author=name) for name in ("ann", "joanna")]
+    page.goto(f"{api.urls[0]}/#/changes/{ids[0]}?token={api.token}")
+    page.get_by_role("link", name="ann", exact=True).click()
+    (rows := page.locator(".queue tbody tr")).first.wait_for()
+    assert rows.count() == 1
+
+
+@open_bug("a change's page knows nothing of later approvals of its commit")
+def test_a_change_whose_retry_has_landed_advises_no_retry(gate, page, tmp_path):
+    gate.job = f"test ! -e broken || test -e {tmp_path / 'mended'}"
+    api = gate.up("--workers", 4)
+    api.verdict(change := api.approve(gate.project.branch("bad", {"broken": "x"})))
+    (tmp_path / "mended").touch()
+    gate.cli("retry", change, "--wait")
+    page.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
+    assert "tollgate retry" not in page.locator(".summary").inner_text()
