@@ -316,6 +316,7 @@ def test_a_red_main_promises_nothing_of_a_withdrawal_if_the_job_selects_no_tests
     for words in gate.paused, pause_in_words(Pause("red_main", change=1)):
         assert all("such a job" in each for each in words.split(". ") if "ithdrawing" in each)
     gate.withdraw("A")
+    gate.play(rounds=10)
     assert gate.paused
     gate.pushes_to_main("F", repairs="X")
     gate.play()
