@@ -6,7 +6,13 @@
 
 **Cause.** The kernel tells only the receiver of a signal, and its tracer. [The first fix](122-shutdown-fails-good-change.md) rejected tracing, since it breaks debuggers and leak checkers.
 
-**Fix.** The reaper traces every thread of the job, from before its command starts (`sandbox/tracer.py`). A pass after SIGTERM, SIGINT, SIGHUP or SIGQUIT from outside is a lost build. The seccomp filter shows each `ptrace` that attaches, and the reaper first lets go of that one thread.
+**Fix.** The reaper traces the job's threads, from before its command starts (`sandbox/tracer.py`). A pass after SIGTERM, SIGINT, SIGHUP or SIGQUIT from outside is a lost build. The seccomp filter shows each `ptrace` that attaches, and the reaper first lets go of that one thread.
+
+**The first version broke good jobs.** It traced every thread, on the wrong guess that a process which makes no `ptrace` call can't tell. Another independent, model-run tester showed three faults:
+
+- The kernel drops an ignored signal only if its target is not traced. So a child's end gave EINTR to a Rust test that read a socket with a timeout. Making the call again is not enough, by reasoning: its timeout starts anew, a write stays short, and another thread may take the signal. So the reaper lets go of a thread that has children and no handler for SIGCHLD. Each second it traces again what catches a request to end and is fit. For other ignored signals, which somebody has to send, it makes the call again, on x86-64.
+- A suspended child showed as `t`, and not `T`. It is let go too.
+- In a process namespace of the job's making, an outsider and the job's own outer process both have the id 0, and that doubt counted as a pass. It now loses the build. If it comes again for that tree, or has come for three trees, the signal is taken for the job's own.
 
 | Other option | Why not, by reasoning |
 | --- | --- |
@@ -16,6 +22,6 @@
 
 **Test.** `tests/worker/test_signals.py`, and `test_a_job_that_alone_is_signalled_and_exits_with_0_has_not_passed`.
 
-**Cost.** Each new process, thread, program and signal makes a trip through the reaper. A job that only starts 2,000 processes took 8.0 s, against 5.3 s under 0.5.0, in one run each at a load of over 100. Real `gdb`, `strace -f` and LeakSanitizer still ran. A job can see that it is traced.
+**Cost.** Each new process, thread, program and signal makes a trip through the reaper. A job that only starts 2,000 processes took 8.0 s, against 5.3 s under 0.5.0, in one run each at a load of over 100. Real `gdb`, `strace -f` and LeakSanitizer still ran. A job can see that it is traced. One that signals into its own namespace loses its first builds. Once a thread is let go, a line that looks like a replay [is believed again](172-replays-and-their-likeness.md).
 
-**Left.** No tracer is told of a signal that is read by `sigwait` or `signalfd`, which has a strict xfail. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.
+**Left.** A runner that has children and no handler for SIGCHLD, as one in Python may, is not traced, which has a strict xfail. No tracer is told of a signal that is read by `sigwait` or `signalfd`, which has a strict xfail. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.

@@ -60,6 +60,7 @@ class Recorder:
 
     def build_lost(self, build, why, machine):
         assert build not in self.lost
+        assert build in self.started or machine is None, "a failed offer blames no machine"
         self.lost[build] = (why, machine)
 
     def build_aborted(self, build, why, machine):

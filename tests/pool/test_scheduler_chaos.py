@@ -35,8 +35,12 @@ class Chaos:
         self.wires.clear()
         self.scheduler = Scheduler(CONFIG, self.epoch, self.heard, self.send)
         self.reconciler = self.scheduler.reconciler
+        waiting = self.live - self.heard.started.keys() - self.heard.lost.keys()
         self.live &= self.heard.started.keys() - self.heard.lost.keys()
         self.reconciler.adopt(map(self.heard.record, self.live))
+        # As the core does, since any of them may have been offered.
+        for _ in waiting:
+            self.dispatch()
 
     def send(self, cell, name, order):
         if cell in self.wires:
@@ -119,6 +123,8 @@ class Chaos:
             if build in self.heard.lost or len(self.heard.results[build]) == 2:
                 self.live.remove(build)
                 self.scheduler.release(build)
+                if build not in self.heard.started:
+                    self.dispatch()
 
     def tick(self):
         self.reconciler.tick(self.chance.choice([0.1, 0.1, 3]), blind=not self.wires)

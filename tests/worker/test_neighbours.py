@@ -23,6 +23,7 @@ from tollgate.local.ports import reserve_ports
 from tollgate.worker.runner import Disturbed, Verdict
 from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import MACHINE, Claims
+from tollgate.worker.sandbox.home_watch import HomeWatch
 from tollgate.worker.sandbox.ports import AddressWatch
 from tollgate.worker.sandbox.sandbox import Isolation, claims_file
 from tollgate.worker.sandbox.tracer import Tracer
@@ -115,7 +116,7 @@ def test_a_call_is_looked_at_again_unless_the_jobs_own_server_took_it(port, has_
     code = f"s = {server}; {has_closed} and s.close()\nwith contextlib.suppress(OSError): {client}"
     with (
         contextlib.closing(Claims(claims_file())) as claims,
-        contextlib.closing(AddressWatch(claims, Tracer(CachingTools({}, print)))) as watch,
+        contextlib.closing(AddressWatch(claims, Tracer(CachingTools({}, print), list))) as watch,
     ):
         command, variables = python(code, port), {"OUTSIDE": tempfile.gettempdir()}
         watch.recheck = lambda until: None
@@ -286,6 +287,20 @@ async def test_nor_can_it_reach_the_service_while_it_is_stopped(tmp_path, home):
             with pytest.raises(Disturbed, match="keeps no other job out"):
                 await run(runner, bytearray().extend)
         assert (tmp_path / "job/tried").exists() and not select.select([service], [], [], 0)[0]
+
+
+def test_a_lock_is_noticed_however_soon_it_is_taken(tmp_path):
+    for number in range(50):
+        (home := tmp_path / str(number)).mkdir()
+        with contextlib.closing(HomeWatch([str(home)], [], os.getpid())) as watch:
+            watch._descriptors = {tmp_path / "the machine's": watch._descriptors[home]}
+            watch.begin()
+            assert not watch.look()
+            home.touch()
+            watch.begin()
+            (home / "db.lock").mkdir()
+            (home / "db.lock").rmdir()
+            assert watch.look()
 
 
 async def test_a_job_that_has_been_alone_goes_on_from_its_lock_and_stays_alone(tmp_path, home):

@@ -152,11 +152,22 @@ async def test_a_line_like_gradles_has_only_main_run_again_and_fails_nothing(tmp
     assert (passed, re.findall("<(.*)>", output)) == (True, options)
 
 
-@pytest.mark.parametrize("kind", ["scout", "main"])
-async def test_a_short_run_that_still_replays_blames_nobody_and_confirms_nothing(tmp_path, home, kind):
+@pytest.fixture
+def replay(tmp_path):
     (tmp_path / "java").symlink_to("/bin/sh")
-    gradle = """$OUTSIDE/java -c "echo '> Task :test FROM-CACHE'" org.gradle.launcher.GradleMain"""
-    command = f"echo '[tollgate] PASSED a'; {gradle}"
+    return """$OUTSIDE/java -c "echo '> Task :test FROM-CACHE'" org.gradle.launcher.GradleMain"""
+
+
+async def test_a_build_of_main_fails_if_gradle_keeps_replaying(tmp_path, home, replay):
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, replay, kind="main"))
+    assert verdict == Verdict(False) and REMEDY in output
+
+
+@pytest.mark.parametrize("kind", ["scout", "main"])
+async def test_a_short_run_that_still_replays_blames_nobody_and_confirms_nothing(
+    tmp_path, home, replay, kind
+):
+    command = f"echo '[tollgate] PASSED a'; {replay}"
     verdict, _ = await run_to_the_end(shell_runner(tmp_path, command, kind=kind, focus=Focus(("a",), False)))
     assert verdict == Verdict(True)
 

@@ -9,10 +9,10 @@ import psutil
 import pytest
 
 from tests.pool.rig import until
-from tests.worker.jobs import start
+from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import needs_root
 from tollgate.packs.faults import TreeFault
-from tollgate.worker.runner import Verdict
+from tollgate.worker.runner import Disturbed, Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 
 BOTH_WAYS = pytest.mark.parametrize(
@@ -26,22 +26,26 @@ ptrace = ctypes.CDLL(None).ptrace
 """
 WAITS = "print('up', flush=True)\nwhile True: time.sleep(0.02)"
 BLOCKS = "signal.pthread_sigmask(signal.SIG_BLOCK, [15])"
+UNTIL_TRACED = "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.02)"
+INNER_NAMESPACE = "bwrap --unshare-user --unshare-pid --dev-bind / /"
+SAYS_ITS_ID = "print(os.readlink('/proc/self'), flush=True)\nwhile True: time.sleep(0.02)"
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no tracer is told of it")
 
 
 def python(code):
     return f"{sys.executable} -S -c {shlex.quote(PRELUDE + code)} $OUTSIDE"
 
 
-async def passes_when_signalled(folder, code, number, isolation):
-    job, output = start(folder, f"{python(code)} && true", isolation)
+async def passes_when_signalled(folder, code, number, isolation, wrapper=""):
+    job, output = start(folder, f"{wrapper} {python(code)} && true", isolation)
     await until(lambda: output or job.done())
     for process in psutil.Process().children(recursive=True):
         with contextlib.suppress(psutil.Error):
-            if process.cmdline()[-1:] == [str(folder)]:
+            if process.cmdline()[-1:] == [str(folder)] and process.cmdline()[0] == sys.executable:
                 process.send_signal(number)
     try:
         assert await job == Verdict(True), output
-    except TreeFault as fault:
+    except (TreeFault, Disturbed) as fault:
         assert "told it to end" in str(fault)
         return False
     return True
@@ -57,18 +61,64 @@ async def test_status_0_after_a_signal_from_outside_is_no_pass(tmp_path, isolati
     "code",
     [
         f"threading.Thread(target=time.sleep, args=[600]).start(); {BLOCKS}\n{WAITS}",
-        pytest.param(
-            f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no tracer is told of it"),
-        ),
+        pytest.param(f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])", marks=UNSEEN),
+        pytest.param(f"subprocess.Popen(['sleep', '600']); {WAITS}", marks=UNSEEN),
     ],
-    ids=["another thread", "sigwait"],
+    ids=["another thread", "sigwait", "parent that ignores SIGCHLD"],
 )
 async def test_however_the_job_takes_the_signal(tmp_path, code):
     assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation())
 
 
+@BOTH_WAYS
+async def test_a_signal_from_outside_counts_in_a_namespace_that_the_job_made(tmp_path, isolation):
+    assert not await passes_when_signalled(tmp_path, WAITS, signal.SIGTERM, isolation, INNER_NAMESPACE)
+
+
+@needs_root
+async def test_a_process_whose_children_have_gone_is_traced_again(tmp_path):
+    code = f"os.system('true')\n{UNTIL_TRACED}\n{WAITS}"
+    assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation(enabled=False))
+
+
+@BOTH_WAYS
+@pytest.mark.parametrize(
+    "command",
+    [
+        f"{INNER_NAMESPACE} {python(SAYS_ITS_ID)} | {{ read id; kill $id; }}",
+        python("child = subprocess.Popen(['sleep', '600']); os.system(f'kill {child.pid}'); child.wait()"),
+    ],
+    ids=["in its own namespace", "by an untraced child"],
+)
+async def test_a_job_passes_though_its_own_signal_has_no_known_sender(tmp_path, isolation, command):
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, command, isolation))
+    assert verdict == Verdict(True), output
+
+
+# Python would repeat an interrupted call, so this makes it through C.
+READS = """import socket, struct
+ours, theirs = socket.socketpair(); reader = os.getpid()
+ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack('ll', 600, 0))
+def until(process, state):
+    while open(f'/proc/{process}/stat').read().split()[2] != state: time.sleep(0.02)
+def answer():
+    until(reader, 'S'); time.sleep(0.1); theirs.send(b'x')
+%s
+assert ctypes.CDLL(None).read(ours.fileno(), ctypes.create_string_buffer(1), 1) == 1
+"""
+CHILD_ENDS = """if not (helper := os.fork()): until(reader, 'S'); os._exit(0)
+if not os.fork(): until(helper, 'Z'); answer(); os._exit(0)"""
+SIGNAL_COMES = """def send():
+    time.sleep(0.1); until(reader, 'S'); os.kill(reader, signal.%s); answer()
+threading.Thread(target=send, daemon=True).start()"""
 OWN_BUSINESS = {
+    "reads while a child ends": python(READS % CHILD_ENDS),
+    "reads while an ignored signal comes": python(READS % (SIGNAL_COMES % "SIGWINCH")),
+    "reads while it is told to go on": python(READS % (SIGNAL_COMES % "SIGCONT")),
+    "sees that a child is stopped": python(
+        """child = subprocess.Popen(['sleep', '600']); child.send_signal(signal.SIGSTOP)
+os.waitpid(child.pid, os.WUNTRACED); assert open(f'/proc/{child.pid}/stat').read().split()[2] == 'T'"""
+    ),
     "stops its server": 'sleep 600 & /bin/sh -c "kill $!"; wait; timeout 0.01 sleep 600; test $? = 124',
     "signals itself": python("os.kill(os.getpid(), 15); time.sleep(600)"),
     "suspends a child": python(

@@ -257,6 +257,7 @@ class AddressWatch:
         if lock:
             self._need_machine(
                 f"the job uses its own {str(lock)[:300]!a}, where a lock keeps no other job out"
+                " (see locks_in_home)"
             )
 
     def _need_machine(self, why: str) -> None:

@@ -26,7 +26,7 @@ from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
-from tollgate.worker.sandbox.tracer import Tracer
+from tollgate.worker.sandbox.tracer import Tracer, catches
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
 # the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
@@ -42,6 +42,8 @@ USES = b"u"
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
 ENDED_EARLY = b"e"
+# Likewise, but the job itself may have sent that signal.
+PASSED_IN_DOUBT = b"q"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
 # count. After this one, nothing does.
 TAKEN = b"t"
@@ -126,27 +128,26 @@ def wait_for(line: socket.socket, worker: Worker, addresses: AddressWatch) -> No
 
 def watch(job: int, worker: Worker, addresses: AddressWatch, tracer: Tracer) -> bytes:
     began = time.monotonic()
-    look_at = began + FIRST_LOOK_SECONDS
+    look_at, has_told = began + FIRST_LOOK_SECONDS, False
     while True:
         # A busy job always has another process that waits to go on.
         attend_at = time.monotonic() + BUSY_SECONDS
         while (is_early := time.monotonic() < attend_at) and (child := tracer.wait())[0]:
             if child[0] == job and not os.WIFSTOPPED(child[1]):
                 ending = ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
-                return (ENDED_EARLY if ending == PASSED else SIGNALLED) if tracer.was_told_to_end else ending
+                if tracer.was_told_to_end:
+                    return ENDED_EARLY if ending == PASSED else SIGNALLED
+                return PASSED_IN_DOUBT if ending == PASSED and tracer.may_have_been_told else ending
         if (now := time.monotonic()) >= look_at:
             look_at = now + min(now - began, LOOK_SECONDS)
-            if any(map(catches_sigterm, descendants(os.getpid()))):
+            tracer.catch_up()
+            if not has_told and (has_told := any(map(catches_sigterm, descendants(os.getpid())))):
                 worker.line.send(CATCHES)
-                look_at = math.inf
         attend(worker, addresses, until=look_at if is_early else 0)
 
 
 def catches_sigterm(process: int) -> bool:
-    with contextlib.suppress(OSError, IndexError):
-        caught = Path(f"/proc/{process}/status").read_bytes().partition(b"\nSigCgt:")[2].split()[0]
-        return bool(int(caught, 16) >> (signal.SIGTERM - 1) & 1)
-    return False
+    return catches(process, signal.SIGTERM)
 
 
 def children() -> list[int]:
@@ -227,9 +228,8 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
-        tracer = Tracer(
-            tools := CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
-        )
+        tools = CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
+        tracer = Tracer(tools, partial(descendants, os.getpid()))
         addresses = stack.enter_context(contextlib.closing(AddressWatch(claims, tracer)))
         launch = partial(
             subprocess.Popen,
