@@ -413,10 +413,7 @@ class Simulation:
 
     def _drain(self) -> None:
         world, last_progress = self.world, self.world.time
-        rounds = Counter[int]()
-        # The proofs of several hangs in a row outlast any one bound, so each ending has its own.
-        while rounds[len(world.state.queue)] < CALM_ROUNDS:
-            rounds[len(world.state.queue)] += 1
+        for _ in range(CALM_ROUNDS):
             index = len(world.log)
             self._act_as_admin()
             for event in (self._merge, self._place, self._finish_runs, self._serve_origin):
