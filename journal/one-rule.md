@@ -21,6 +21,8 @@ Short ladders, witnesses, shared sentries and stand-ins are deleted. Their recor
 | What follows a void ladder? | One more ladder, and then the plain proof with 12 of each | The plain proof has a bound. A tree that both passes and fails goes to it at once. |
 | Which failure is cited? | One that names the tree's usual test, if one of four does | Without that, a flake that stopped the deciding build early was shown to the author. |
 
+The independent check demands the same order, by the jobs' own reports. It takes no witness for a control, no rung for the deciding build, and no pass that merely reached the gate after the failure.
+
 ## What went wrong on the way
 
 - The head's next controls waited for every live build of main, those of other suspects included. In a long outage main was then never found red. They now wait only for the head's own.

@@ -16,9 +16,11 @@ from verification import history
 from verification.history import Commit, Merge, Tree
 from verification.library import FOLDER, Gitlink
 from verification.tape import FORMAT
-from verification.wire import FAILURES, UNSETTLED
+from verification.wire import UNSETTLED
 
 Entry = dict
+# The reports after which a job exits with a failure.
+FAILURES = ("fail", "flake", "outage")
 # The answers to a request that may have made a change.
 NOT_REFUSED = (200, 201, *UNSETTLED)
 

@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 from verification import stories
 from verification.client import Client
 from verification.origin import Origin
-from verification.passes import PassesInFlight
 from verification.sequels import SEQUELS
 from verification.tape import FORMAT, Tape, now
 from verification.wire import Gate, JobReports
@@ -46,13 +45,11 @@ class Recorder:
         self.origin = Origin(options.origin, self.tape, options.branch)
         self.deadline = now() + options.duration + options.drain
         self.gate = Gate(options.api.split(","), options.tokens_dir, options.ca, self.tape, self.deadline)
-        self.stop = threading.Event()
-        kinds = ("main", "chain") if options.runs_all_tests else ("main",)
-        passes = PassesInFlight(self.gate, kinds, self.stop)
-        self.reports = JobReports(options.listen, self.tape, passes)
+        self.reports = JobReports(options.listen, self.tape)
         self.acknowledged: set[int] = set()
         self.ended: set[int] = set()
         self.builds = [1]
+        self.stop = threading.Event()
         self.upgraded = threading.Event()
         self.upgraded.set()
 

@@ -12,13 +12,10 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
-from verification.passes import PassesInFlight
 from verification.tape import Tape, now
 
 NO_ANSWER = 0
 UNSETTLED = (NO_ANSWER, 503)
-# The reports after which a job exits with a failure.
-FAILURES = ("fail", "flake", "outage")
 RIGHTS = ("viewer", "approver", "admin", "worker")
 
 
@@ -72,10 +69,10 @@ class JobReports(ThreadingHTTPServer):
     # Every job of a long chain can start in the same second.
     request_queue_size = 4096
 
-    def __init__(self, listen: str, tape: Tape, passes: PassesInFlight) -> None:
+    def __init__(self, listen: str, tape: Tape) -> None:
         host, _, port = listen.rpartition(":")
         super().__init__((host, int(port)), _Report)
-        self.tape, self.passes = tape, passes
+        self.tape = tape
         # "up", "down" or "hung".
         self.service = "up"
         self.outage_met = threading.Event()
@@ -110,7 +107,6 @@ class _Report(BaseHTTPRequestHandler):
         report = dict(parse_qsl(body.decode(), keep_blank_values=True))
         numbers = {name: int(report[name]) for name in ("build", "shard", "shards")}
         parsed = {"uptime": float(report["uptime"]), "shown": report.get("shown", "").split()}
-        is_in_flight = self.server.passes.add(report | numbers)
         self.server.tape.write("job", **report | numbers | parsed)
         if report["build_kind"] == "chain":
             self.server.chain_builds.add(numbers["build"])
@@ -121,12 +117,8 @@ class _Report(BaseHTTPRequestHandler):
             self.server.outage_met.set()
         if report["build_kind"] == "main" and report["outcome"] not in ("started", "pass"):
             self.server.main_fails = report["test"] if report["outcome"] == "fail" else ""
-        if report["build_kind"] == "chain" and report["outcome"] in FAILURES:
-            self.server.passes.read_all()
         self.send_response(204)
         self.end_headers()
-        if is_in_flight:
-            self.server.passes.follow(numbers["build"])
 
     def log_message(self, *_: object) -> None:
         """The tape has it."""

@@ -91,16 +91,15 @@ class Sample:
             self.record.append(job | again)
 
     def ladder(self, failures: int, builds: int = 100, at: float = 19) -> None:
-        """Change 2 fails that often in a pool of that size. Its first control overlaps its deciding build."""
+        """Change 2 fails that often in a pool of that size."""
         self.call(15, "GET", "/v1/status", STATUS | {"workers": {"live": 2 * builds}})
-        self.edit("job", {"build": 50}, at=18)
         for build in range(102, 100 + failures):
             self.record.append(self.first_failure | {"build": build, "run": build, "place": build, "at": at})
 
-    def witnesses(self, *, declared: bool = True) -> None:
-        """A ladder has no builds of main."""
+    def witnesses(self) -> None:
+        """Chain builds stand in for a ladder's controls."""
         self.ladder(12)
-        self.edit("start", {}, runs_all_tests=declared)
+        self.edit("start", {}, runs_all_tests=True)
         self.edit("job", {"build_kind": "main"}, build_kind="chain")
 
     def rerun(self, build: int, start: float, end: float) -> None:

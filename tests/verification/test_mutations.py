@@ -88,14 +88,13 @@ def without_slow(s: Sample, build: int = 61, shown: str = "p/6", **failure) -> N
     s.edit("job", {"build": build}, base="made", fork="made", shown=[shown])
 
 
-def early_control(s: Sample, *reads: tuple[float, str], ended_at: float = 19.2) -> None:
-    """The last control's job reports 74 ms before the deciding failure, which is at 19 s."""
+def early_control(s: Sample) -> None:
+    """The last control's job reports 74 ms before the deciding failure, and the gate hears of it later."""
     s.edit("job", {"build": 51}, at=18.926)
     s.builds[2].update(ended_at=19.1)
-    for sent, state in reads:
-        build = s.builds[1] | {"kind": "main", "state": state, "ended_at": ended_at}
-        reply = build if state else {"error": "no leader"}
-        s.call(sent, "GET", "/v1/builds/51", reply, status=200 if state else 503).update(at=sent + 0.005)
+    for sent, state in (19.001, "running"), (19.2, "passed"):
+        build = s.builds[1] | {"kind": "main", "state": state, "ended_at": 19.2}
+        s.call(sent, "GET", "/v1/builds/51", build).update(at=sent + 0.005)
 
 
 def runs_all_tests(s: Sample, *, is_undone: bool) -> None:
@@ -311,34 +310,20 @@ LIES = {
     "reverts: a late copy makes another": lambda s: (s.revert(9, UNDO), s.revert(10, UNDO)),
     "conditions: a repeat's is dropped": lambda s: again(s, 6, s.approved[6]["reply"], 200, key="b", after=2),
     "in_turn: one failure": lambda s: s.record.remove(s.first_failure),
-    "in_turn: the first was another change's": lambda s: s.first_failure.update(shown=["p/other"]),
+    "in_turn: the first was of another tree": lambda s: s.first_failure.update(tree="other"),
+    "in_turn: the first was a scout's": lambda s: s.first_failure.update(build_kind="scout"),
+    "in_turn: the control was of another tree": lambda s: s.edit("job", {"build": 50}, tree="other"),
     "in_turn: the control began before it": lambda s: s.first_failure.update(at=15),
     "in_turn: the control overlaps the deciding build": lambda s: s.edit("job", {"build": 50}, at=18),
-    "in_turn: a ladder in a small pool": lambda s: s.ladder(12, builds=39),
-    "in_turn: every rung began before the control had passed": lambda s: s.ladder(12, at=17),
-    "in_turn: no witness ran between the failures": lambda s: (
-        s.witnesses(),
-        s.edit("job", {"build": 50}, at=20),
-    ),
-    "in_turn: the witness had got past before the outage": lambda s: (s.witnesses(), s.rerun(50, 10, 13)),
-    "in_turn: the witness outlasted the outage": lambda s: (s.witnesses(), s.rerun(50, 18.5, 20.5)),
-    "in_turn: no witness began after the first failure": lambda s: (
-        s.witnesses(),
-        s.record.append(s.first_failure | {"outcome": "started", "at": 10}),
-        s.rerun(50, 11, 13),
-    ),
-    "in_turn: a ladder in a middling pool, for a job that names no tests": lambda s: s.ladder(12, builds=99),
-    "controls: only the pass that landed the change ahead": lambda s: (
-        s.witnesses(),
-        s.edit("job", {"build": 50}, tree="other"),
-        s.edit("job", {"build": 51}, tree="other"),
-    ),
-    "controls: a scout stands in": lambda s: (
-        s.witnesses(),
-        s.edit("job", {"build": 50}, build_kind="scout"),
-        s.edit("job", {"build": 51}, build_kind="scout"),
-    ),
-    "control_after: only a witness passed": lambda s: (s.witnesses(), s.edit("job", {"build": 51}, tree="x")),
+    "in_turn: only rungs began after the control": lambda s: (s.ladder(12), s.rerun(50, 14, 18)),
+    "in_turn: the control had got past before the outage": lambda s: s.rerun(50, 10, 13),
+    "in_turn: the control outlasted the outage": lambda s: s.rerun(50, 18.5, 20.5),
+    "in_turn: witnesses stand in": lambda s: s.witnesses(),
+    "controls: witnesses stand in": lambda s: s.witnesses(),
+    "controls: a scout stands in": lambda s: s.edit("job", {"build_kind": "main"}, build_kind="scout"),
+    "controls: they were of another tree": lambda s: s.edit("job", {"build_kind": "main"}, tree="other"),
+    "control_after: witnesses stand in": lambda s: s.witnesses(),
+    "control_after: it was of another tree": lambda s: s.edit("job", {"build": 51}, tree="x"),
     "ladders: none in a middling pool, for a job that names its tests": lambda s: (
         s.edit("start", {}, named_tests=True),
         s.ladder(11, builds=40),
@@ -349,27 +334,12 @@ LIES = {
         s.edit("call", {"reply": s.verdicts[7]}, sent=55, at=55.1),
         s.read(52, 2),
     ),
-    "controls: witnesses for a job that declares nothing": lambda s: s.witnesses(declared=False),
     "controls: only after the push that held the failure": lambda s: (
         s.fail_in_a_push(50.5),
         s.edit("job", {"build": 51}, tree=s.line[3].tree, at=50.2),
     ),
     "control_after: it ended too soon": lambda s: s.edit("job", {"build": 51}, at=18),
-    "control_after: 74 ms too soon, and never read": early_control,
-    "control_after: the gate had it before the failure": lambda s: early_control(s, (18.99, "passed")),
-    "control_after: the gate had it while the failing job waited": lambda s: early_control(
-        s, (18.999, "running"), (19.001, "passed")
-    ),
-    "control_after: the gate had it, and then gave no answer": lambda s: early_control(
-        s, (18.99, "passed"), (19.001, ""), (20, "passed")
-    ),
-    "control_after: it was on its way, and came first": lambda s: early_control(
-        s, (19.001, "running"), (19.2, "passed"), ended_at=19.05
-    ),
-    "control_after: its result never came": lambda s: early_control(s, (19.001, "running"), (20, "lost")),
-    "control_after: its result came after the verdict": lambda s: early_control(
-        s, (19.001, "running"), (21.2, "running"), (22, "passed")
-    ),
+    "control_after: 74 ms too soon, though it reached the gate later": early_control,
     "control_after: it ended after the verdict": lambda s: s.edit("job", {"build": 51}, at=22),
     "ladders: eleven failures": lambda s: s.ladder(11),
     "ladders: most came after the verdict": lambda s: s.ladder(12, at=22),
@@ -389,7 +359,6 @@ TRUTHS = {
     "as it is": lambda s: None,
     "a timeout on two machines": lambda s: s.time_out(),
     "a ladder": lambda s: s.ladder(12),
-    "a ladder with witnesses": lambda s: s.witnesses(),
     "a ladder in a middling pool": lambda s: (s.edit("start", {}, named_tests=True), s.ladder(12, builds=40)),
     "a squash": lambda s: squash(s, sign_offs="ann"),
     "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
@@ -421,10 +390,6 @@ NEAR_MISSES = {
     "exact_prefix: queued until its push is confirmed": lambda s: s.fail_in_a_push(50.5),
     "whole_diff: an undone file, for a job that runs every test": lambda s: runs_all_tests(s, is_undone=True),
     "job_base: a suspect is tried without a slow landing": without_slow,
-    "control_after: its result was on its way": lambda s: early_control(
-        s, (19.001, "running"), (19.2, "passed")
-    ),
-    "control_after: the gate could not be reached": lambda s: early_control(s, (19.001, ""), (20, "passed")),
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
     "retries: the withdrawn parent was named": lambda s: retried_child(s, named=[4, 6]),
     "failures_bind: that test passes on what landed": lambda s: void_failure(s, {}),

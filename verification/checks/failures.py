@@ -4,9 +4,8 @@ import re
 from math import inf
 from typing import NamedTuple
 
-from verification.evidence import FAILURES, Run, target
+from verification.evidence import FAILURES, Run
 from verification.history import is_broken, is_unbuildable
-from verification.wire import UNSETTLED
 
 # The gate's `hang_after_seconds`. No learnt limit is shorter either.
 SHORTEST_HANG_SECONDS = 30
@@ -20,7 +19,6 @@ LADDER_FAILURES = 12
 class Pass(NamedTuple):
     """By its jobs' reports."""
 
-    build: int
     tree: str
     start: float
     end: float
@@ -131,117 +129,51 @@ def _ladders_from(run: Run, change: dict) -> int:
     return LADDERS_FROM if is_named else NAMELESS_LADDERS_FROM
 
 
-def _is_witnessed(run: Run, change: dict) -> bool:
-    """Whether the queue's own builds may serve as controls and witnesses."""
-    return bool(run.start.get("runs_all_tests")) and max(_pool(run, change)) >= _ladders_from(run, change)
-
-
 def _passes(run: Run, *kinds: str) -> list[Pass]:
     """Each build that passed, of these kinds or of any."""
     trees = {each["build"]: each["tree"] for each in run.jobs if not kinds or each["build_kind"] in kinds}
-    spans = [
-        Pass(build, tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()
-    ]
+    spans = [Pass(tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()]
     return [span for span in spans if span.end < inf]
 
 
-def _signs(run: Run, change: dict, *outcomes: str) -> list[dict]:
-    """Such reports of jobs that held the change."""
-    own = {path for path, blob in run.files(change["commit"]).items() if blob}
-    reports = (each for each in run.jobs if each["outcome"] in outcomes and each["build_kind"] != "main")
-    return [each for each in reports if own & set(each["shown"])]
-
-
 def _controls(run: Run, change: dict) -> list[Pass]:
-    """Passes of main, and those of the change ahead that stand in for them and follow a first failure."""
-    index, found = run.prefix(change), _passes(run, "main")
-    if index is not None and _is_witnessed(run, change):
-        first = min((each["at"] for each in _signs(run, change, *FAILURES, "hang", "stuck")), default=inf)
-        found += [
-            each for each in _passes(run, "chain") if each.tree == run.line[index].tree and first < each.start
-        ]
-    return found
+    """The builds of main alone that had passed in time, on the tree ahead of it."""
+    if (index := run.prefix(change)) is None:
+        return []
+    tree, due = run.line[index].tree, run.proven_by(change)
+    return [each for each in _passes(run, "main") if each.tree == tree and each.end < due]
 
 
 def controls(run: Run):
     """Tests fail a change only once a control has passed on the tree ahead of it."""
     for change in run.ended("failed", "tests", "timeout"):
-        index, due = run.prefix(change), run.proven_by(change)
-        if index is None or run.ending(change["id"])[0] < run.upgraded_at:
+        if run.prefix(change) is None or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        if not any(each.tree == run.line[index].tree and each.end < due for each in _controls(run, change)):
+        if not _controls(run, change):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
 
 
-def _has_witnesses(run: Run, signs: list[dict], last: float) -> bool:
-    """One pass ran between two failing builds' starts, and one began between a failure and such a start.
-
-    Trees reach the test system at different times. The first shows that it worked if the change's tree is no
-    slower than theirs, and the second if it is no quicker.
-    """
-    began = min((_began(run, each["build"]) for each in signs), default=inf)
-    failed, passes = min((each["at"] for each in signs), default=inf), _passes(run)
-    has_early = any(began < each.start and each.end < last for each in passes)
-    return has_early and any(failed < each.start < last for each in passes)
-
-
 def in_turn(run: Run):
-    """No one outage explains a verdict: a failure, a passing control and the deciding build come in turn.
-
-    In a ladder, any build of the deciding tree may be the last of the three.
-    """
+    """No one outage explains a verdict: its exact tree fails, a control passes, the deciding build begins."""
     for change in run.ended("failed", "tests"):
         deciding = run.results(change["build"], *FAILURES)
         if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        signs, rungs = _signs(run, change, *FAILURES), _rungs(run, change)
-        is_ladder = len(rungs) >= LADDER_FAILURES and max(_pool(run, change)) >= _ladders_from(run, change)
-        first = min((each["at"] for each in signs), default=inf)
-        last = max(_began(run, build) for build in (rungs if is_ladder else [change["build"]]))
-        if is_ladder and _is_witnessed(run, change) and _has_witnesses(run, signs, last):
-            continue
-        if not any(first < each.start and each.end < last for each in _passes(run, "main")):
+        tree, last = deciding[0]["tree"], _began(run, change["build"])
+        failures = (each for each in run.jobs if each["outcome"] in (*FAILURES, "hang", "stuck"))
+        own = (each["at"] for each in failures if (each["build_kind"], each["tree"]) == ("chain", tree))
+        first = min(own, default=inf)
+        if not any(first < each.start and each.end < last for each in _controls(run, change)):
             yield f"no control passed between two failures of change {change['id']}"
 
 
-def _was_in_flight(run: Run, build: int, failed_at: float, due: float) -> bool:
-    """Whether the gate took this pass between those times. See `passes`.
-
-    A read that got no answer can't show that the gate had it already, so it counts as one that shows no end.
-    """
-    views = run.build_views.get(build, [])
-    passed_by = min((call["at"] for call in views if call["reply"]["state"] == "passed"), default=0)
-    if passed_by < failed_at:
-        return False
-    running = [call["sent"] for call in views if call["reply"]["state"] == "running"]
-    unknown = [
-        call["sent"] for call in run.calls("GET", "/v1/builds/ID", *UNSETTLED) if target(call) == build
-    ]
-    return (
-        any(failed_at < at < min(passed_by, due) for at in running + unknown)
-        and max(running, default=0) < due
-    )
-
-
-def _was_overtaken(run: Run, control: int, change: dict, failed_at: float) -> bool:
-    """Whether the deciding failure reached the gate before this pass, which its job had reported earlier.
-
-    A ladder takes a failure before its build has ended. In any other proof, the builds' ends must agree too.
-    """
-    if not _was_in_flight(run, control, failed_at, run.proven_by(change)):
-        return False
-    may_be_ladder = max(_pool(run, change)) >= _ladders_from(run, change)
-    return may_be_ladder or run.builds[change["build"]]["ended_at"] <= run.builds[control]["ended_at"]
-
-
 def control_after(run: Run):
-    """A control passes after the deciding failure: its job reports later, or the gate takes it later."""
+    """By the jobs' own reports, a control passes after the deciding failure."""
     for change in run.ended("failed", "tests"):
-        deciding, due = run.results(change["build"], *FAILURES), run.proven_by(change)
+        deciding = run.results(change["build"], *FAILURES)
         if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        at, in_time = deciding[0]["at"], [each for each in _controls(run, change) if each.end < due]
-        if not any(at < each.end or _was_overtaken(run, each.build, change, at) for each in in_time):
+        if not any(deciding[0]["at"] < each.end for each in _controls(run, change)):
             yield f"no control passed between the deciding failure of change {change['id']} and its end"
 
 
