@@ -11,3 +11,11 @@
 **Test.** `test_a_retry_after_a_timeout_may_print_four_times_as_long`.
 
 **Cost.** A retried change that prints for ever holds its workers four times as long.
+
+## What that fix broke
+
+Another independent, model-run tester let such a retry land. Main and every later change were then stopped after two hours, and the gate called main red.
+
+The fixed limit now follows a shard's recent passes, for controls and suspects alike: one pass beyond two hours raises it to 1.2 times that length. The test is `test_once_a_retry_has_passed_beyond_the_fixed_limit_every_build_may_run_as_long`. A hang in that shard then takes as long to stop.
+
+The gate forgets that pass after 100 shorter ones of the shard, or when the jobs change. A suite that only seldom takes over two hours still needs `timeout_seconds` or a longer `hang_after_seconds`.

@@ -70,3 +70,12 @@ def test_a_retry_after_a_timeout_may_print_four_times_as_long(kind, configured, 
     order = start(1, timeout_seconds=configured)
     order = replace(order, patience=4, ticket=replace(order.ticket, kind=kind))
     assert Watchdog(order).fixed_limit == limit
+
+
+@pytest.mark.parametrize("kind", ["chain", "main"])
+def test_once_a_retry_has_passed_beyond_the_fixed_limit_every_build_may_run_as_long(kind):
+    passes, order = passes_of(200), start(1)
+    passes.add(9000, 60, THRESHOLDS)
+    held, ticket = replace(order.held, limit=passes.limit), replace(order.ticket, kind=kind)
+    assert Watchdog(replace(order, job=JOB, held=held, ticket=ticket)).fixed_limit == 1.2 * 9000
+    assert fixed_limit(Job(command="x", timeout_seconds=60), 1, passes.limit) == 60

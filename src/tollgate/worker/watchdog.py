@@ -16,7 +16,8 @@ class Watchdog:
     def __init__(self, order: Start) -> None:
         self._limit = order.held.limit or UNLEARNT
         # If a control had longer than its suspect, an outage that slows every tree would fail that.
-        self.fixed_limit = fixed_limit(order.job, 1 if order.ticket.kind == "main" else order.patience)
+        factor = 1 if order.ticket.kind == "main" else order.patience
+        self.fixed_limit = fixed_limit(order.job, factor, self._limit)
         self._order = order
         self._began = self._last_output = self._longest_silence = 0.0
         self._limit_changed = asyncio.Event()

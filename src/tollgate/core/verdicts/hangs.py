@@ -13,7 +13,7 @@ from msgspec import Struct, field
 from tollgate.base.config import HANG_AFTER_SECONDS, Job
 from tollgate.core.thresholds import Thresholds
 
-# No job runs longer than this, unless its own settings allow more.
+# No job runs longer than this, unless its own settings allow more, or a recent pass took about as long.
 FIXED_LIMIT_SECONDS = 2 * HANG_AFTER_SECONDS
 # A hung shard has been silent for at least this share of `hang_after_seconds`.
 SILENT_SHARE = 1 / 6
@@ -56,9 +56,10 @@ class HangLimit(Struct, frozen=True, gc=False):
 UNLEARNT = HangLimit()
 
 
-def fixed_limit(job: Job, timeout_factor: int = 1) -> float:
+def fixed_limit(job: Job, timeout_factor: int = 1, learnt: HangLimit = UNLEARNT) -> float:
     """When a shard is stopped even if it still prints."""
-    return job.timeout_seconds or timeout_factor * max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
+    usual = timeout_factor * max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
+    return job.timeout_seconds or (usual if learnt.length == math.inf else max(usual, learnt.length))
 
 
 class Passes(Struct, gc=False):
@@ -89,4 +90,7 @@ class Passes(Struct, gc=False):
             SILENCE_FACTOR * self.longest_silence + SILENCE_MARGIN_SHARE * length,
             self.longest_silence + SILENCE_MARGIN_SECONDS,
         )
+        # Once a retry has landed a suite that outlasts the fixed limit, main must be able to pass it too.
+        if (longest := max(self.lengths)) > FIXED_LIMIT_SECONDS:
+            length = longest
         return HangLimit(LENGTH_FACTOR * length, silence)
