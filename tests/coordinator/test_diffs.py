@@ -465,5 +465,75 @@ async def test_a_later_version_shows_what_failed_until_one_lands(site, jobs, mon
     assert jobs.diffs[build.id] == {"a/test", "b/code"}
     await jobs.end(build, passes=True)
     await site.verdict(later.id)
-    namesake = await site.approve(host.commit(host.main, {"c/code": "new"}), title=later.title)
-    assert jobs.diffs[(await jobs.of(namesake)).id] == {"c/code"}
+    namesake = await site.approve(host.commit(host.main, {"b/code": "newer"}), title=later.title)
+    assert jobs.diffs[(await jobs.of(namesake)).id] == {"b/code"}
+
+
+def edit(site, path, text="new", on=None):
+    return site.host.commit(on or site.host.main, {path: text}, message=f"Edit {path}")
+
+
+async def land(site, jobs, change):
+    await jobs.end(await jobs.of(change), passes=True)
+    await site.verdict(change.id)
+
+
+async def diff_of(jobs, change):
+    return jobs.diffs[(await jobs.of(change)).id]
+
+
+@pytest.fixture(params=["in the state", "archived"])
+async def abandoned(site, jobs, request):
+    """A change of b/code that has failed behind one of a/test, which has landed since."""
+    await site.elect()
+    ahead = await site.approve(edit(site, "a/test"))
+    change = await site.approve(edit(site, "b/code"), ref="HEAD")
+    await jobs.end(await jobs.of(change), passes=False)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await land(site, jobs, ahead)
+    if request.param == "archived":
+        request.getfixturevalue("eager_snapshots")
+        await all_archived(site)
+    return change
+
+
+async def test_a_namesake_that_shares_no_file_owes_nothing(site, jobs, abandoned):
+    namesake = await site.approve(edit(site, "c/code"), title=abandoned.title, ref=abandoned.ref)
+    assert await diff_of(jobs, namesake) == {"c/code"}
+
+
+@pytest.mark.parametrize(("author", "owes"), [("", True), ("someone else", False)])
+async def test_a_ref_names_only_its_own_authors_change(site, jobs, abandoned, author, owes):
+    later = await site.approve(edit(site, "b/code"), title="Other", ref=abandoned.ref, author=author)
+    assert ("a/test" in await diff_of(jobs, later)) == owes
+
+
+async def test_a_version_that_is_rebased_under_a_child_shows_what_failed(site, jobs, abandoned):
+    child = await site.approve(edit(site, "c/code", on=edit(site, "b/code")))
+    assert await diff_of(jobs, child) == {"a/test", "b/code", "c/code"}
+
+
+REPAID_BY_A_PART = pytest.mark.xfail(strict=True, reason="a landing repays for the whole of each file")
+
+
+@pytest.mark.parametrize("path", ["b/test", pytest.param("b/code", marks=REPAID_BY_A_PART)])
+async def test_a_cut_down_version_does_not_repay_for_what_it_left_out(site, jobs, abandoned, path):
+    names = {"title": abandoned.title, "ref": abandoned.ref}
+    await land(site, jobs, await site.approve(edit(site, path, "harmless"), **names))
+    assert "a/test" in await diff_of(jobs, await site.approve(edit(site, "b/code"), **names))
+
+
+@pytest.mark.parametrize("fails", ["before the approval", "after it"])
+async def test_a_later_version_shows_what_failed_though_the_old_one_was_queued(site, jobs, fails):
+    await site.elect()
+    ahead, old = await site.approve(edit(site, "a/test")), await site.approve(edit(site, "b/code"))
+    build = await jobs.of(old)
+    if fails == "before the approval":
+        await jobs.end(build, passes=False)
+    later = await site.approve(edit(site, "b/code", "amended"))
+    await jobs.end(build, passes=False)
+    # One push may fail the old one and land this one.
+    assert jobs.state.debts[later.id].spans
+    await site.ask(lambda service: service.withdraw(old.id))
+    await site.ask(lambda service: service.withdraw(ahead.id))
+    assert await diff_of(jobs, later) == {"a/test", "b/code"}

@@ -376,6 +376,10 @@ class Admission:
             needs=(*unmet, *lost),
         )
 
+    def _author_and_title(self, commit: str) -> tuple[str, str]:
+        objects = self._mirror.objects
+        return objects.author_of(commit), objects.title_of(commit)
+
     def _is_queued(self, commit: str) -> bool:
         return any(self._state.changes[id].commit == commit for id in self._state.holders.get(commit, ()))
 
@@ -393,7 +397,7 @@ class Admission:
         self, accepted: list[tuple[_Applicant, Approval]], repeats: list[_Applicant], queued: list[Change]
     ) -> None:
         other_keys = [(each.queued_as, each.request.key) for each in repeats if each.queued_as]
-        owed = await self._archive.owed_by([approval for _, approval in accepted])
+        owed = await self._archive.owed_by([approval for _, approval in accepted], self._author_and_title)
         approvals = self._with_needs([approval for _, approval in accepted])
         await self._pins.add(approvals, other_keys)
         for applicant, (change, key) in zip(repeats, other_keys, strict=True):

@@ -3,14 +3,14 @@
 import hashlib
 import math
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Self, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
-from tollgate.core.diffs import debts, versions
+from tollgate.core.diffs import apply_debts, debts, versions
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Approval, Build, Change, Span
 from tollgate.core.records import FORMAT
@@ -128,20 +128,43 @@ class Archive:
         changes = {change.id: change for change in await self.changes([*{*ids.values()}])}
         return {key: changes[id] for key, id in ids.items() if id in changes}
 
-    async def owed_by(self, approvals: Sequence[Approval]) -> list[tuple[Span, ...]]:
+    async def owed_by(
+        self, approvals: Sequence[Approval], author_and_title: Callable[[str], tuple[str, str]]
+    ) -> list[tuple[Span, ...]]:
         """For each: what the failed builds of its earlier versions showed."""
         state, left = self._state, dict[str, tuple[Span, ...]]()
         if state.runs_all_tests or not approvals:
             return [()] * len(approvals)
+        labels = {
+            each.id: versions.labels(each, map(author_and_title, versions.commits_below(each)))
+            for each in approvals
+        }
+        all_labels = set[str]().union(*labels.values())
         ended = (each for each in state.changes.values() if each.state != "queued")
         for change in sorted(ended, key=lambda each: each.ended_at or 0):
             left |= versions.left_by(state, change)
-        names = list(map(versions.names, approvals))
-        others = list({name for own in names for name in own} - left.keys())
-        rows = await self._store.get([_key_row(name, "owed") for name in others])
-        for name, row in zip(others, rows, strict=True):
-            left[name] = msgspec.json.decode(row, type=tuple[Span, ...]) if row else ()
-        return [debts.merged(*map(left.__getitem__, own)) for own in names]
+        pulls = {each.pull for each in approvals if each.pull}
+        queued = {
+            each.commit: versions.leaving(each, debts.merged(apply_debts.failed_with(state, each) or ()))
+            for each in map(state.changes.__getitem__, state.failed_bases)
+            if each.pull in pulls or all_labels.intersection(versions.labels(each))
+        }
+        left |= await self._owed_rows(all_labels - left.keys())
+        known = set(left).union(*queued.values())
+        names = [
+            versions.names(each, filter(known.__contains__, labels[each.id]), versions.commits_below(each))
+            for each in approvals
+        ]
+        left |= await self._owed_rows(set[str]().union(*names) - left.keys())
+        owed = []
+        for approval, own in zip(approvals, names, strict=True):
+            tables = [left, *(table for commit, table in queued.items() if commit not in approval.covers)]
+            owed.append(debts.merged(*(table.get(name, ()) for table in tables for name in own)))
+        return owed
+
+    async def _owed_rows(self, names: set[str]) -> dict[str, tuple[Span, ...]]:
+        rows = zip(names, await self._store.get([_key_row(name, "owed") for name in names]), strict=True)
+        return {name: msgspec.json.decode(row, type=tuple[Span, ...]) for name, row in rows if row}
 
     async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
         state = self._state

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
 
-from tollgate.core.diffs import debts
+from tollgate.core.diffs import debts, versions
 from tollgate.core.model import Build, Candidate, Change, Debt, Span
 from tollgate.core.state import State
 
@@ -31,6 +31,17 @@ def bind(state: State, failed: Build, suspects: Sequence[Candidate]) -> None:
                 _refresh(state, id, but=candidate)
     if failed.also:
         _owe(state, failed.change or 0, failed.also)
+    if change := state.changes.get(failed.change or 0):
+        _hand_on(state, change)
+
+
+def _hand_on(state: State, change: Change) -> None:
+    """A later version may have been approved before this one failed."""
+    if state.thresholds.archives_failures and change.id in state.failed_bases:
+        for later in versions.queued_after(state, change):
+            if spans := failed_with(state, change):
+                later.inherits = True
+                _owe(state, later.id, spans)
 
 
 def bases_lost(state: State, spans: Sequence[Span], bound: Iterable[int]) -> None:
@@ -85,6 +96,7 @@ def change_left(state: State, change: Change, *, has_landed: bool) -> None:
     elif (spans := failed_with(state, change)) is not None:
         state.failed_with.pop(change.commit, None)
         keep_failed_with(state, change.commit, spans)
+        _hand_on(state, change)
     state.debts.pop(change.id, None)
     state.widened.pop(change.id, None)
     if not has_landed and any(debt.is_to(change.id) for debt in state.debts.values()):

@@ -1,7 +1,11 @@
 """Knows a change again after a retry, a rebase or an amendment, so that it still owes the tests it failed.
 
-A wrong match only runs more tests.
+A commit or a pull request *names* one change. A ref or a title is only a *label*, which unrelated changes
+may share, and a wrong match can pause the gate on tests that main fails. So a label names a change only
+together with its author and one of its files.
 """
+
+from collections.abc import Iterable, Sequence
 
 from tollgate.core.model import Approval, Change, Span
 from tollgate.core.state import State
@@ -10,20 +14,50 @@ from tollgate.core.state import State
 MOST_COMMITS = 50
 
 
-def names(approval: Approval) -> list[str]:
-    """Any of these may have been that of an earlier version."""
-    return [*_own_names(approval), *(f"commit {commit}" for commit in approval.covers[1:MOST_COMMITS])]
+def commits_below(approval: Approval) -> Sequence[str]:
+    return approval.covers[1:MOST_COMMITS]
+
+
+def labels(approval: Approval, others: Iterable[tuple[str, str]] = ()) -> list[str]:
+    """`others` are more authors and titles."""
+    titles = [(approval.author, approval.title), *others]
+    found = [f"title {author}: {title}" for author, title in titles if title]
+    return [*found, f"ref {approval.author}: {approval.ref}"] if approval.ref else found
+
+
+def names(approval: Approval, labelled: Iterable[str], commits: Iterable[str] = ()) -> list[str]:
+    found = [f"commit {commit}" for commit in (approval.commit, *commits)]
+    found += (f"{label}\0{path}" for label in labelled for path in approval.paths)
+    return [*found, f"pull {approval.pull}"] if approval.pull else found
 
 
 def _own_names(approval: Approval) -> list[str]:
-    title = approval.title and f"{approval.author}: {approval.title}"
-    given = {"commit": approval.commit, "pull": approval.pull, "ref": approval.ref, "title": title}
-    return [f"{kind} {name}" for kind, name in given.items() if name]
+    return names(approval, labels(approval))
 
 
 def left_by(state: State, ended: Change) -> dict[str, tuple[Span, ...]]:
-    """By name, what a later version owes from now on. A landing repays what it had inherited."""
+    """By name, what a later version owes from now on. A landing repays that for its own files."""
     if ended.state == "merged":
         return dict.fromkeys(_own_names(ended), ()) if ended.inherits else {}
-    spans = state.failed_with.get(ended.commit)
-    return dict.fromkeys(_own_names(ended), spans) if spans else {}
+    return leaving(ended, state.failed_with.get(ended.commit, ()))
+
+
+def leaving(change: Change, spans: tuple[Span, ...]) -> dict[str, tuple[Span, ...]]:
+    """A bare label owes nothing. It says that its files are worth looking up."""
+    return dict.fromkeys(labels(change), ()) | dict.fromkeys(_own_names(change), spans) if spans else {}
+
+
+def queued_after(state: State, change: Change) -> list[Change]:
+    """Its later versions. One that holds its commit lands only after it, and so needs no debt of its own."""
+    alike = (
+        each
+        for each in map(state.changes.__getitem__, state.queue)
+        if each.id > change.id and (each.author == change.author or (each.pull and each.pull == change.pull))
+    )
+    own, own_labels = set(_own_names(change)), set(labels(change))
+    return [
+        each
+        for each in alike
+        if own.intersection(names(each, own_labels.intersection(labels(each))))
+        and change.commit not in each.covers
+    ]
