@@ -79,3 +79,11 @@ def test_once_a_retry_has_passed_beyond_the_fixed_limit_every_build_may_run_as_l
     held, ticket = replace(order.held, limit=passes.limit), replace(order.ticket, kind=kind)
     assert Watchdog(replace(order, job=JOB, held=held, ticket=ticket)).fixed_limit == 1.2 * 9000
     assert fixed_limit(Job(command="x", timeout_seconds=60), 1, passes.limit) == 60
+
+
+@pytest.mark.xfail(strict=True, reason="only the last 100 passes are known")
+def test_so_it_may_if_the_job_only_seldom_selects_those_slow_tests():
+    passes = Passes()
+    for seconds in (9000, *[RUN] * THRESHOLDS.recent_runs):
+        passes.add(seconds, 60, THRESHOLDS)
+    assert fixed_limit(JOB, 1, passes.limit) > 9000
