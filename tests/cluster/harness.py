@@ -8,6 +8,7 @@ import shlex
 import ssl
 import subprocess
 import sys
+import tempfile
 import time
 import urllib.error
 import urllib.request
@@ -43,6 +44,8 @@ def until(condition: Callable[[], Any]) -> Any:
 def run(
     command: list, cwd: Path | None = None, status: int | None = 0, **env: str
 ) -> subprocess.CompletedProcess:
+    # This runner's own, which is made after the import. Jobs take turns through a file there.
+    env = {"TMPDIR": tempfile.gettempdir()} | env
     done = subprocess.run(
         list(map(str, command)), cwd=cwd, env=ENVIRONMENT | env, capture_output=True, text=True, timeout=280
     )
