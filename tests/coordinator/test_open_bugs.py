@@ -1,0 +1,75 @@
+"""Known issues of a leader that have no fix yet. See docs/known-issues.md."""
+
+import contextlib
+from unittest import mock
+
+import pytest
+
+from tests.coordinator.backups import elect_again, refusal
+from tests.coordinator.rig import until
+from tests.coordinator.test_cut_off import (  # noqa: F401
+    ask_to_take_over,
+    elect_without_origin,
+    is_refused,
+    one_queued,
+    restored,
+)
+from tests.coordinator.test_diffs import abandoned, diff_of, jobs  # noqa: F401
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.restore import peer_sightings
+from tollgate.coordinator.service import guard
+from tollgate.coordinator.storage.identity import Identity
+from tollgate.local.ports import reserve_url
+
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+
+
+async def test_a_leader_that_started_while_the_origin_was_away_takes_a_withdrawal(site):
+    change = await one_queued(site)
+    await elect_without_origin(site)
+    # Any leader answers with 503 in an outage, but for others the withdrawal is in force all the same.
+    with mock.patch.object(guard, "CONFIRM_SECONDS", 1), contextlib.suppress(Unavailable):
+        await site.current.service.withdraw(change.id)
+    (site.folder / "away").rename(site.host.path)
+    site.farm.held = False
+    assert (await site.verdict(change.id)).state == "withdrawn"
+
+
+async def test_a_gate_that_never_stored_its_repository_is_refused_in_another(site):
+    # As before 0.6.0.
+    with mock.patch.object(Identity, "move_to"):
+        await one_queued(site)
+        await site.current.kill()
+    site.host.git("clone", "--bare", ".", fork := str(site.folder / "fork.git"))
+    site.configure("repo", url=fork)
+    await site.elect()
+    assert await is_refused(site)
+
+
+async def test_a_failed_change_still_owes_under_a_new_commit_title_and_ref(site, jobs, abandoned):  # noqa: F811
+    same_edit = site.host.commit(site.host.main, {"b/code": "new"}, message="Other")
+    copy = await site.approve(same_edit, title="Other", ref="other")
+    assert await diff_of(jobs, copy) == {"a/test", "b/code"}
+
+
+async def test_a_restored_copy_does_not_replace_a_successor_that_has_its_addresses(site, restored):  # noqa: F811
+    copy, link = restored
+    link.unlink()
+    copy.configure("cluster", coordinators=(addresses := {"moved": reserve_url()}))
+    given_up = await copy.elect()
+    await until(lambda: given_up.leader.engine.view.pauses.find("origin"))
+    await given_up.kill()
+
+    await site.use_store(site.folder / "new.sqlite")
+    site.configure("cluster", coordinators=addresses)
+    await site.elect()
+    await refusal(site)
+    await ask_to_take_over(site)
+    await elect_again(site)
+    await site.change(1)
+    await site.current.kill()
+
+    link.symlink_to(site.host.path)
+    with mock.patch.object(peer_sightings, "START_SECONDS", 0.1):
+        await copy.elect()
+        assert await is_refused(copy)
