@@ -1,5 +1,6 @@
 import atexit
 import contextlib
+import importlib
 import itertools
 import os
 import shutil
@@ -91,6 +92,8 @@ def own_temporary_folder(tmp_path_factory):
             PORT_CURSOR.touch(0o600)
             Path(folder, PORT_CURSOR.name).hardlink_to(PORT_CURSOR)
         patch.setenv("TMPDIR", folder)
+        # That is a copy of the environment, which must be made after the settings above.
+        patch.setitem(importlib.import_module("tests.cluster.harness").ENVIRONMENT, "TMPDIR", folder)
         patch.setattr(tempfile, "tempdir", folder)
         yield
 
