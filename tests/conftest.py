@@ -1,6 +1,5 @@
 import atexit
 import contextlib
-import importlib
 import itertools
 import os
 import shutil
@@ -92,8 +91,6 @@ def own_temporary_folder(tmp_path_factory):
             PORT_CURSOR.touch(0o600)
             Path(folder, PORT_CURSOR.name).hardlink_to(PORT_CURSOR)
         patch.setenv("TMPDIR", folder)
-        # That is a copy of the environment, which must be made after the settings above.
-        patch.setitem(importlib.import_module("tests.cluster.harness").ENVIRONMENT, "TMPDIR", folder)
         patch.setattr(tempfile, "tempdir", folder)
         yield
 
