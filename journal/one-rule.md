@@ -28,6 +28,7 @@ The independent check demands the same order, by the jobs' own reports. It takes
 - The head's next controls waited for every live build of main, those of other suspects included. In a long outage main was then never found red. They now wait only for the head's own.
 - With no replacement of silent builds, a change that either hangs or fails took 126 and 171 minutes on two small days. It takes 78 and 88 now that a few are replaced, against under 45 in 0.5.0.
 - Rounds that took a share of what was lacking ended in a trickle of single builds. A change that fails half of its runs held the queue for nine runs. Rounds now have one size.
+- Hostile seed 35 of the large pool did not drain in the simulation's calm of 10,000 s. Its storm had taught a limit of 1,800 s. One hang's proof took 4,770 s, and the next change timed out three times in turn on borrowed files. We first gave each ending its own bound, which only hid that, and put the old bound back. The seed now drains in 6,060 s, but only because other edits changed its storm. A hang's proof is no quicker. None of 267 further seeds failed.
 
 ## Measured
 
