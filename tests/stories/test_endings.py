@@ -136,3 +136,16 @@ def test_machines_that_another_gates_change_takes_down_do_not_pause_this_gate():
         if gate.running:
             gate.loses("A")
     assert not gate.paused
+
+
+@pytest.mark.parametrize("workers", [8 * SHARDS, LARGE])
+@pytest.mark.parametrize(("effect", "term_seconds"), [("breaks", 10), ("hangs", 30)])
+def test_any_policy_gets_its_verdict_though_leaders_keep_changing(policy, workers, effect, term_seconds):
+    gate = TimedStory(policy, workers=workers)
+    gate.approve("A")
+    gate.approve("B", effect=effect)
+    gate.approve("C")
+    gate.each_tick = lambda: gate.age % term_seconds or (gate.archives(), gate.fail_over())
+    gate.finish()
+    gate.expect(merged="AC", failed="B")
+    gate.the_end()

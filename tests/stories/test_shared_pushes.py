@@ -151,7 +151,8 @@ def test_only_urgent_changes_end_during_a_pause(idle):
 
 def test_a_verdict_waits_for_what_a_carried_flake_may_teach(idle):
     start(idle, "A")
-    idle.fails("A")
+    # Another test than C's, or all these failures in a row would look like an outage.
+    idle.fails("A", test="flaky")
     carrier, failure = passed(idle, "AB"), failed(idle, "ABC")
     assert land(idle, carrier, failure)
     idle.expect(merged="AB", queued="CD")
