@@ -22,7 +22,26 @@ async def test_an_outage_that_spares_the_controls_branches_fails_nobody(site, ci
     assert await outlasts_the_outage(site, ci, site.host.change("a"))
 
 
-@pytest.mark.parametrize("diff", ["{0}^..{0}", "main...{0}"])
+async def test_a_control_has_all_of_mains_history(site, ci):
+    host = site.host
+    host.set_main(release := host.commit(host.main, {"a": "sound\n"}))
+
+    def judge(pushed, _):
+        has_release = release in host.git("rev-list", pushed.commit)
+        return "passed" if has_release and "sound" in host.git("show", f"{pushed.commit}:a") else "failed"
+
+    ci.judge, state = judge, (await site.elect()).leader.engine.state
+    await site.approve(host.commit(release, {"a": "broken\n"}))
+    async with ci.serving():
+        await until(lambda: state.health == "red" or not state.queue)
+    assert state.health != "red"
+    assert await ci.finish(1) == ["tests"]
+
+
+no_diff_from_main = pytest.mark.xfail(strict=True, reason="a control has main's tree and history")
+
+
+@pytest.mark.parametrize("diff", ["{0}^..{0}", pytest.param("main...{0}", marks=no_diff_from_main)])
 @pytest.mark.parametrize("path", ["db/query", "db/new"])
 async def test_a_ci_that_selects_by_a_diff_runs_the_suspects_tests_in_a_control(site, ci, diff, path):
     host = site.host

@@ -1,9 +1,9 @@
 """Makes the parent of a control's commit, so that a CI which selects tests by a diff runs the suspect's.
 
-    an earlier commit of main ── the made parent ── the control
+    the control's base ── the made parent ── the control
 
-The diff from the parent shows the suspect's paths, as a control's base does on a worker. The diff from the
-merge base with main shows those of them that main has edited lately.
+The diff from the parent shows the suspect's paths, as a control's base does on a worker. The control
+has all of its base's history, which a CI may need, as for `git describe`.
 """
 
 from collections.abc import Callable
@@ -15,9 +15,6 @@ from tollgate.git.merge import selection
 from tollgate.git.merge.merger import Merger
 from tollgate.git.merge.moves import Moves
 from tollgate.git.mirror.mirror import Main, Mirror
-
-# A push sends again all that main has changed since that earlier commit.
-MOST_COMMITS_BACK = 200
 
 
 class ControlParents:
@@ -36,11 +33,7 @@ class ControlParents:
             )
         if made == base:
             return base
-        shown = (await selection.touched_between(objects, base, made)).files
-        before = await self._before_last_edits(base, {*shown})
-        return objects.write_commit(
-            objects.tree_of(made), [before], "A base that selects a suspect's tests\n"
-        )
+        return objects.write_commit(objects.tree_of(made), [base], "A base that selects a suspect's tests\n")
 
     def _suspects(self, control: Build) -> list[Change]:
         """A build of bare main serves every open ladder, and the first change if that has lost a build."""
@@ -51,15 +44,3 @@ class ControlParents:
             # The parent holds its files, so the host would refuse that if it has refused the change's builds.
             ids = [state.head.id]
         return [change for id in ids if (change := state.changes.get(id or 0)) and change.state == "queued"]
-
-    async def _before_last_edits(self, base: str, paths: set[bytes]) -> str:
-        listing = await self._mirror.git(
-            *("log", "--first-parent", "-m", "--no-renames", "--name-only", "-z", "--format=%x00/%P"),
-            *(f"--max-count={MOST_COMMITS_BACK}", base, "--"),
-        )
-        # No path begins with a slash.
-        for commit in listing.split(b"\0/")[1:]:
-            parents, _, names = commit.partition(b"\0")
-            if parents and (edited := paths.intersection(names.removeprefix(b"\n").split(b"\0"))):
-                base, paths = parents.split()[0].decode(), paths - edited
-        return base
