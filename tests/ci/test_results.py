@@ -226,6 +226,24 @@ async def test_builds_that_never_start_beside_a_healthy_main_pause_and_blame_nob
     assert await ci.finish(1) == ["merged"]
 
 
+async def test_passes_that_the_gate_cannot_confirm_pause_and_blame_nobody(site, ci, monkeypatch):
+    post = ci.post
+
+    async def without_starts(pushed, state, name, **more):
+        is_lost = pushed.kind != "main" and state == "running"
+        return None if is_lost else await post(pushed, state, name, **more)
+
+    monkeypatch.setattr(ci, "post", without_starts)
+    state = (await site.elect()).leader.engine.state
+    await site.approve(site.host.change("a"))
+    async with ci.serving():
+        await until(lambda: state.pauses or not state.queue)
+    assert state.queue and "can't confirm the CI's results on change 1" in str(await site.paused())
+    monkeypatch.setattr(ci, "post", post)
+    await site.ask(lambda service: service.resume())
+    assert await ci.finish(1) == ["merged"]
+
+
 @pytest.mark.parametrize(
     ("state", "said", "was_tried"),
     [
@@ -315,6 +333,7 @@ async def test_a_pass_whose_fellow_jobs_the_forge_does_not_show_loses_the_build(
     leader.engine.now._offset += follower.DOUBT_SECONDS
     lost = await ci.ended(pushed)
     assert lost.state == "lost" and "no webhook came" in lost.note
+    assert not leader.engine.state.builds[pushed.build].ci.was_tried
 
 
 @pytest.mark.parametrize(("url", "ending"), [("https://ci/1", "passed"), ("https://ci/2", "lost")])

@@ -15,7 +15,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
 from tollgate.ci import one_run, wording
-from tollgate.core.ci_runs import CI_MACHINE, NOT_STARTED, Check, CiRun
+from tollgate.core.ci_runs import CI_MACHINE, NOT_STARTED, UNCONFIRMED, Check, CiRun
 from tollgate.core.model import MAX_SYMPTOMS, Build, ShardResult, Symptom
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
@@ -220,9 +220,8 @@ class Follower:
 def _as_check(result: CheckResult, *, is_final: bool) -> Check:
     url = link(result.url)
     if result.doubt:
-        return (
-            Check(result.name, "error", url, result.doubt) if is_final else Check(result.name, "running", url)
-        )
+        said = UNCONFIRMED + result.doubt
+        return Check(result.name, "error", url, said) if is_final else Check(result.name, "running", url)
     if result.is_awaited:
         return Check(result.name, "running", url, NOT_STARTED)
     said = result.said if result.state == "error" else ""

@@ -6,7 +6,7 @@ its outcome is known. See journal/checks-from-the-forge.md.
 
 from msgspec.structs import replace
 
-from tollgate.core.ci_runs import Check, CiRun
+from tollgate.core.ci_runs import UNCONFIRMED, Check, CiRun
 from tollgate.forge.ci_reports import TWO_RUNS
 
 UNANNOUNCED = "only a run whose start is on record can pass: report `running` first, and `run` in each report"
@@ -17,7 +17,7 @@ def vetted(run: CiRun, posted: Check) -> Check:
     if posted.state in ("failed", "error"):
         return posted
     if not posted.run or (posted.state == "passed" and not known.run):
-        return replace(posted, state="error", said=UNANNOUNCED)
+        return replace(posted, state="error", said=UNCONFIRMED + UNANNOUNCED)
     if _differ(known.run, posted.run):
         return as_second_run(posted)
     # A request may be repeated, and so come after its own run's pass.

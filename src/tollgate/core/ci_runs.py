@@ -12,6 +12,8 @@ CI_MACHINE = "the CI"
 NOT_STARTED = "not started"
 # Said of an error that kept the tree from the CI.
 REFUSED, DEFECTIVE = "the host refused the tree", "no clone could check the tree out"
+# Begins what is said of a result that the gate can't confirm, as when a report or a webhook was lost.
+UNCONFIRMED = "unconfirmed: "
 # A filter, a newer run or a person leaves a check so, whatever the tree holds.
 _NOT_RUN = (NOT_STARTED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
 
@@ -26,6 +28,10 @@ class Check(Struct, frozen=True, gc=False):
     run: str = ""
     # A reading of the forge showed this pass, beyond doubt.
     is_verified: bool = False
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        return self.said.startswith(UNCONFIRMED)
 
 
 class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
@@ -47,7 +53,8 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
     @property
     def was_tried(self) -> bool:
         """Whether the CI ran a check that cost the build its verdict. An error cuts the others short."""
-        return any(check.said not in _NOT_RUN for check in self.having("error") or self.having("running"))
+        causes = self.having("error") or self.having("running")
+        return any(check.said not in _NOT_RUN and not check.is_unconfirmed for check in causes)
 
     @property
     def was_pushed(self) -> bool:

@@ -105,6 +105,11 @@ def pause_if_ignored(state: State, build: Build, now: float) -> Paused | None:
         f"the CI builds main, but does not start the builds of change {candidate.change}: {build.note}."
         " Remove any filter on branches or paths (try `tollgate check`) and resume, or withdraw the change"
     )
+    if build.ci and any(check.is_unconfirmed for check in build.ci.checks):
+        reason = (
+            f"the gate can't confirm the CI's results on change {candidate.change}: {build.note}."
+            " Mend that and resume, or withdraw the change"
+        )
     return Paused(now, reason, candidate.change)
 
 
