@@ -72,3 +72,15 @@ async def test_a_short_outage_of_the_server_fails_nobody(site, ci, server):
     await until(lambda: sum(each.state == "lost" for each in state.builds.values()) > 6)
     server.failing = None
     assert await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize(("nested", "ending"), [("1" * 40, "merged"), ("2" * 40, "unbuildable")])
+async def test_a_moved_submodule_answers_only_for_what_it_adds(site, ci, server, tmp_path, nested, ending):
+    Host(tmp_path / "deep.git")
+    outer, deep, url = Host(tmp_path / "outer.git"), f"{server.url}/deep.git", f"{server.url}/outer.git"
+    old = with_submodule(outer, deep, "1" * 40)
+    site.host.set_main(with_submodule(site.host, url, old, site.host.main))
+    new = with_submodule(outer, deep, nested, old)
+    await site.elect()
+    await site.approve(with_submodule(site.host, url, new, site.host.main))
+    assert await ci.finish(1) == [ending]

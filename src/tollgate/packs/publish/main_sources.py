@@ -62,14 +62,14 @@ class MainSources:
     async def _declared_in(self, clone: Clone, address: Address, commit: str) -> Declared:
         if not (declared := self._declared.pop(commit, None)):
             await clone.require(address, commit)
-            declared = await _read(clone.git_dir, commit)
+            declared = await declared_by(clone.git_dir, commit)
         self._declared[commit] = declared
         if len(self._declared) > KEPT_COMMITS:
             del self._declared[next(iter(self._declared))]
         return declared
 
 
-async def _read(git_dir: Path, commit: str) -> Declared:
+async def declared_by(git_dir: Path, commit: str) -> Declared:
     async def entries(kind: str, *paths: str) -> dict[str, str]:
         listing = await git(git_dir, "--literal-pathspecs", "ls-tree", "-z", commit, "--", *paths)
         rows = (row.split(maxsplit=3) for row in os.fsdecode(listing).split("\0")[:-1])

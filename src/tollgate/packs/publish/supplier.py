@@ -166,6 +166,15 @@ class Supplier:
             await clone.require(address, commit)
         return clone
 
+    async def can_fetch(self, via: Via, commit: str) -> bool:
+        """Brings in a commit that no build needs, so a failure counts against no server or change."""
+        try:
+            clone, address = await self._clone(via)
+            await clone.require(address, commit)
+        except (Unavailable, Unbuildable):
+            return False
+        return True
+
     async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
         packer = (await self.clone_with(question.via, question.commit)).packer
         if isinstance(question, Snapshot):

@@ -27,6 +27,7 @@ from tollgate.packs.declarations import (
 )
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.clone import Clone
+from tollgate.packs.publish.main_sources import declared_by
 from tollgate.packs.requests import Confirm, ConfirmCommit, ConfirmLfs, Pointer, Via
 
 TREES_AT_ONCE, PATHS_AT_ONCE, BLOBS_AT_ONCE = 4, 200, 5000
@@ -42,39 +43,48 @@ class _File(NamedTuple):
 
 
 class TreeNeeds:
-    """`fetch` brings in a submodule's commit, and returns the repository that has it."""
+    """`fetch` brings in a submodule's commit, and returns its clone. `can_fetch` only tries."""
 
     def __init__(
-        self, mirror: Mirror, checkout: Checkout, fetch: Callable[[Via, str], Awaitable[Clone]]
+        self,
+        mirror: Mirror,
+        checkout: Checkout,
+        fetch: Callable[[Via, str], Awaitable[Clone]],
+        can_fetch: Callable[[Via, str], Awaitable[bool]],
     ) -> None:
-        self._mirror, self._checkout, self._fetch = mirror, checkout, fetch
+        self._mirror, self._checkout, self._fetch, self._can_fetch = mirror, checkout, fetch, can_fetch
         self._turns = asyncio.Semaphore(TREES_AT_ONCE)
 
     async def beyond(self, base: str, tree: str) -> set[Confirm]:
         """Raises Unbuildable if its settings are broken, or its submodules can't be fetched."""
         async with self._turns:
-            needs = await self._added(self._mirror.git_dir, (), base, tree)
-        submodules = [each for each in needs if isinstance(each, ConfirmCommit)]
-        for each in submodules:
+            needs = await self._added(self._mirror.git_dir, (), [base], tree)
+            submodules = await _moves(self._mirror.git_dir, [base], needs)
+        for each, earlier in submodules:
             if len(each.via) > MOST_NESTING or len(submodules) > MOST_SUBMODULES:
                 raise Unbuildable(f"over {MOST_SUBMODULES} submodules, or nested over {MOST_NESTING} deep")
             clone = await self._fetch(each.via, each.commit)
-            inner = await self._added(clone.git_dir, each.via, _NOTHING, each.commit)
-            submodules += [each for each in inner if isinstance(each, ConfirmCommit)]
+            # The change may be the one that replaces a commit which its server has lost.
+            bases = [commit for commit in earlier if await self._can_fetch(each.via, commit)] or [_NOTHING]
+            inner = await self._added(clone.git_dir, each.via, bases, each.commit)
+            submodules += await _moves(clone.git_dir, bases, inner)
             needs |= inner
         return needs
 
-    async def _added(self, git_dir: Path, via: Via, base: str, tree: str) -> set[Confirm]:
+    async def _named_anew(self, run: Run, base: str, tree: str) -> set[tuple[str | None, Pointer | str]]:
+        files, had = await _written(run, base, tree), set[tuple[str | None, Pointer | str]]()
+        if any(PurePosixPath(path).name in _SETTINGS for path in files):
+            files = await _written(run, _NOTHING, tree)
+            # The change may be the one that mends such a file.
+            with contextlib.suppress(Unbuildable):
+                had = await self._named_by(run, base, await _written(run, _NOTHING, base))
+        return await self._named_by(run, tree, files) - had
+
+    async def _added(self, git_dir: Path, via: Via, bases: list[str], tree: str) -> set[Confirm]:
         with tempfile.TemporaryDirectory(dir=self._mirror.scratch) as folder:
             env = environment() | {"GIT_INDEX_FILE": f"{folder}/index"}
             run = partial(git, git_dir, "-C", folder, "--work-tree=.", env=env)
-            files, had = await _written(run, base, tree), set[tuple[str | None, Pointer | str]]()
-            if any(PurePosixPath(path).name in _SETTINGS for path in files):
-                files = await _written(run, _NOTHING, tree)
-                # The change may be the one that mends such a file.
-                with contextlib.suppress(Unbuildable):
-                    had = await self._named_by(run, base, await _written(run, _NOTHING, base))
-            added = await self._named_by(run, tree, files) - had
+            added = set.intersection(*[await self._named_anew(run, base, tree) for base in bases])
         needs = set[Confirm]()
         for url in {url for url, _ in added}:
             named = [each for at, each in added if at == url]
@@ -103,6 +113,18 @@ class TreeNeeds:
             wanted = await lfs_paths.wanted(run, pointers, config)
             named.update((lfs_url(config), each.stored) for each in wanted.values())
         return named
+
+
+async def _moves(
+    git_dir: Path, bases: list[str], needs: set[Confirm]
+) -> list[tuple[ConfirmCommit, set[str]]]:
+    """Each submodule commit among the needs, with those that the bases name at the same URL."""
+    moved, had = [each for each in needs if isinstance(each, ConfirmCommit)], list[tuple[str, str]]()
+    for base in bases if moved else ():
+        # The change may be the one that mends `.gitmodules`.
+        with contextlib.suppress(Unbuildable, GitFailed):
+            had += (await declared_by(git_dir, base)).submodules
+    return [(each, {commit for url, commit in had if url == each.via[-1]}) for each in moved]
 
 
 async def _written(run: Run, base: str, tree: str) -> dict[str, _File]:
