@@ -31,6 +31,27 @@ def test_a_squash_by_hand_that_main_has_undone_clears_nothing(team):
     assert "never cleared" in top.approve_by_token()[1].get("error", "")
 
 
+def test_a_squash_by_hand_that_was_forced_off_main_clears_nothing(team):
+    team.main()
+    before, bottom = team.project.git("rev-parse", "FETCH_HEAD"), team.open("forced-off")
+    top = team.open("on-forced-off", on=bottom.commit)
+    bottom.merge_by_hand(squash=True)
+    team.main()
+    until(lambda: team.api.status()["main"] == team.project.git("rev-parse", "FETCH_HEAD"))
+    team.force_main(before)
+    until(lambda: team.api.status()["main"] == before)
+    assert "never cleared" in top.approve_by_token()[1].get("error", "")
+
+
+def test_a_squash_by_hand_does_not_clear_an_earlier_head_whose_work_it_lacks(team):
+    bottom = team.open("earlier", {"earlier": "kept", "secret": "key"})
+    top = team.open("on-earlier", on=bottom.commit)
+    assert "built on" in top.approve_by_token()[1].get("error", "")
+    bottom.push({"secret": "removed"}, on=bottom.commit)
+    bottom.merge_by_hand(squash=True)
+    assert "never cleared" in top.approve_by_token()[1].get("error", "")
+
+
 @only_on_gitea
 def test_a_mere_mark_of_a_merge_clears_nothing(team):
     bottom = team.open("marked")

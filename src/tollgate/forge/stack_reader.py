@@ -79,10 +79,20 @@ class StackReader:
             writers={each for each in people if await self._forge.may_write(each)},
             covers={each: await covers_if_known(self._commits, each) or () for each in walked},
             is_landed_by_gate=is_landed,
-            is_work_on_main=is_by_hand and await self._commits.has_work_of(theirs.head, theirs.merged_as),
+            is_work_on_main=is_by_hand and await self._is_work_on_main(history, seen),
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
         )
+
+    async def _is_work_on_main(self, history: History, seen: Snapshot) -> bool:
+        """That of its head, and of each commit that is built on, which a later one may have undone."""
+        theirs, beneath = history.pull, set[str]()
+        tips, commits = {theirs.head}, {theirs.head, *history.commits}
+        for commit in seen.covers:
+            if commit in commits and commit not in beneath:
+                tips.add(commit)
+                beneath.update(await self._commits.covers(commit))
+        return all([await self._commits.has_work_of(each, theirs.merged_as) for each in tips])
 
     async def _was_a_duplicate(self, theirs: Pull, pull: Pull) -> bool:
         closed_at = max((each.at for each in theirs.events if each.kind == "close"), default=0)

@@ -26,7 +26,7 @@ class Beneath(Struct, frozen=True):
     is_pending: bool = False
     # The commits that it was found free to bring in.
     covers: tuple[str, ...] = ()
-    # The squashes by hand that have cleared some of them.
+    # The squashes by hand that have cleared some of them, or the one that has failed to.
     merges: tuple[str, ...] = ()
 
 
@@ -97,7 +97,9 @@ def decide(seen: Snapshot) -> Beneath:
             if commit in landed and (is_merged or not was_head):
                 continue
             if not is_merged and (obstacle := other.obstacle(commit, was_head=was_head)):
-                return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending)
+                merge = other.theirs.merged_as if other.theirs.target == seen.branch else ""
+                in_vain = (merge,) if merge else ()
+                return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending, merges=in_vain)
             if other.has_gone and (is_merged or not (was_head or other.is_ready)):
                 return Beneath(obstacle=_ask_again(number))
     merges = tuple(filter(None, (each.theirs.merged_as for each in merged_here)))

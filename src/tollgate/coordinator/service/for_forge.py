@@ -93,8 +93,13 @@ class CommitsForForge:
         tree = await self._merger.by_attributes_of(self._merger.start_from(main.history), merged_as, commit)
         if tree != mirror.objects.tree_of(merged_as):
             return await self.adds_nothing(commit)
-        # The gate may not have read main since that merge.
-        return not (await mirror.ancestry.holds(main.commit, merged_as) and await self.is_undone(commit))
+        if await mirror.ancestry.holds(main.commit, merged_as):
+            return not await self.is_undone(commit)
+        # Either the gate has not read main since that merge, or it was forced off.
+        tip = await mirror.peek_main()
+        if tip and not await mirror.fetch([tip]) and await mirror.ancestry.holds(tip, merged_as):
+            return True
+        return await self.adds_nothing(commit)
 
     async def first_landed_with(self, commit: str) -> list[int]:
         mirror = self._mirror
