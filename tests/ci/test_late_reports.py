@@ -121,6 +121,16 @@ async def test_a_landing_waits_until_the_forge_has_been_read_again(
     assert site.host.main == site.host.first
 
 
+async def test_a_late_failure_that_may_be_of_any_run_counts_only_once_it_is_read(site, ci, forge):
+    await ci.report(pushed := await ci.next(), "passed")
+    await site.verdict(1)
+    leader = site.current.leader
+    leader.pool.late.heard(pushed.commit, replace(status("failed"), doubt="of any run"))
+    assert not leader.engine.state.pauses
+    forge.history.return_value = [status("failed")]
+    await race(leader.pool.late.run(), until(lambda: leader.engine.state.pauses))
+
+
 async def test_a_failure_on_the_forge_after_the_landing_is_found_with_no_webhook(site, ci, forge):
     await ci.report(await ci.next(), "passed")
     await site.verdict(1)

@@ -42,6 +42,8 @@ class LateReports:
         self._recent: dict[str, Build] = {}
         # When each was last read. Infinite once its pass has paused the gate.
         self._read_at: dict[str, float] = {}
+        # Passes to read again at the next turn.
+        self._doubted: set[str] = set()
         self._loaded = asyncio.Event()
 
     def expect(self, build: Build) -> None:
@@ -49,6 +51,7 @@ class LateReports:
         while len(self._recent) > RECENT_BUILDS:
             del self._recent[oldest := next(iter(self._recent))]
             self._read_at.pop(oldest, None)
+            self._doubted.discard(oldest)
 
     async def build_of(self, commit: str) -> Build | None:
         try:
@@ -60,7 +63,11 @@ class LateReports:
 
     def heard(self, commit: str, result: CheckResult) -> None:
         """From the forge. Where it lists the runs, each one's pass has been waited for."""
-        if result.state == "failed" or (result.state == "passed" and not result.run):
+        if result.state == "failed" and result.doubt:
+            # Only a reading tells whether that run counts.
+            if self._pass_on(commit):
+                self._doubted.add(commit)
+        elif result.state == "failed" or (result.state == "passed" and not result.run):
             self.posted(commit, Check(result.name, result.state, link(result.url)))
 
     def posted(self, commit: str, late: Check) -> None:
@@ -85,7 +92,7 @@ class LateReports:
             if doubts:
                 self._keep_from_landing(build, doubts[0])
                 return False
-        return True
+        return not any(each.ci and each.ci.commit in self._doubted for each in builds)
 
     async def run(self) -> None:
         await self._load()
@@ -128,13 +135,16 @@ class LateReports:
             age_when_read < self._ci.timeout_seconds and now - passed_at < 3 * self._ci.timeout_seconds
         )
         stands = build.state == "passed" and bool(build.ci and build.ci.has_passed)
-        return stands and is_recent and now - passed_at >= 2 * age_when_read
+        return commit in self._doubted or (stands and is_recent and now - passed_at >= 2 * age_when_read)
 
     async def _read(self, commit: str) -> list[Check] | None:
         """The checks that no longer pass. None if the forge can't be read."""
         if not self.forge:
             return []
+        doubted = self._doubted & {commit}
+        self._doubted -= doubted
         if (histories := await self.forge.read_again(commit)) is None:
+            self._doubted |= doubted
             return None
         self._read_at[commit] = max(self._read_at.get(commit, 0), self._listener.now())
         for history in histories:
