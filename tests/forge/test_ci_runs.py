@@ -90,6 +90,16 @@ async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(gitea_team, f
     assert [(each.state, each.doubt) for each in await checks.read(commit)] == [("passed", "")]
 
 
+async def test_a_workflow_is_read_though_its_last_edit_has_a_far_date(gitea_team, follow):
+    checks = await follow(gitea_team, "CI / test (push)", account="gitea-actions")
+    files = {".gitea/workflows/ci.yml": json.dumps({"name": "CI", "on": "push", "jobs": {"test": JOB}})}
+    gitea_team.project.branch("odd", files, push=False)
+    gitea_team.project.git("commit", "--amend", "--no-edit", "--date=@1700000000000 +0000")
+    commit = gitea_team.project.branch(BRANCH, {"a": "a"}, on="odd")
+    writers = await checks._source._runs.workflows.writers(commit, {"CI / test (push)"})
+    assert writers == {"CI / test (push)": [*files]}
+
+
 async def result_of(team, follow, statuses, name="test"):
     for state, _, page in (each.partition(" ") for each in statuses.split(", ")):
         status = {"context": name, "state": state, "target_url": page and f"https://ci.example/{page}"}

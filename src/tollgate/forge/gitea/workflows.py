@@ -1,5 +1,6 @@
 """Which of a commit's workflow files, and how many of their jobs, could write a status."""
 
+import itertools
 import math
 import re
 from collections.abc import AsyncIterator
@@ -13,13 +14,23 @@ from tollgate.forge.gitea.api import GiteaApi, segment
 
 # Gitea uses only the first that exists.
 FOLDERS = (".gitea/workflows", ".github/workflows")
+KEPT_TREES = 500
 
 
 class _Entry(Struct):
-    name: str
     path: str
     sha: str
     type: str
+    mode: str
+
+    @property
+    def name(self) -> str:
+        return self.path.rpartition("/")[2]
+
+
+class _Tree(Struct):
+    total_count: int
+    tree: list[_Entry] | None = None
 
 
 class _Loader(yaml.SafeLoader):
@@ -116,6 +127,7 @@ class _Unparsed(Struct):
 class Workflows:
     def __init__(self, api: GiteaApi) -> None:
         self._api = api
+        self._by_tree: dict[str, list[_Entry]] = {}
         self._by_blob: dict[str, _Workflow | _Unparsed] = {}
 
     async def writers(self, commit: str, statuses: set[str]) -> dict[str, list[str]]:
@@ -141,19 +153,37 @@ class Workflows:
         )
 
     async def _files(self, commit: str) -> list[tuple[_Entry, _Workflow | _Unparsed]]:
+        found = [each async for each in self._in(commit)]
         for folder in FOLDERS:
-            if files := [(each, await self._read(commit, each)) async for each in self._in(commit, folder)]:
+            if files := [each for each in found if each.path.startswith(f"{folder}/")]:
                 break
-        return files
+        return [(each, await self._read(commit, each)) for each in files]
 
-    async def _in(self, commit: str, folder: str) -> AsyncIterator[_Entry]:
-        listing = f"{self._api.repo}/contents/{segment(folder)}?ref={commit}"
-        for entry in await self._api.find(listing, list[_Entry]) or ():
-            if entry.type == "dir":
-                async for inner in self._in(commit, entry.path):
+    async def _in(self, tree: str, prefix: str = "") -> AsyncIterator[_Entry]:
+        for entry in await self._entries(tree):
+            path = prefix + entry.path
+            is_inside = path.startswith(tuple(f"{each}/" for each in FOLDERS))
+            if entry.type == "tree" and (
+                is_inside or any(f"{each}/".startswith(f"{path}/") for each in FOLDERS)
+            ):
+                async for inner in self._in(entry.sha, f"{path}/"):
                     yield inner
-            elif entry.type == "file" and entry.name.endswith((".yml", ".yaml")):
-                yield entry
+            elif is_inside and entry.mode.startswith("100") and path.endswith((".yml", ".yaml")):
+                yield msgspec.structs.replace(entry, path=path)
+
+    async def _entries(self, tree: str) -> list[_Entry]:
+        """Not by `contents`, whose reply has the dates of commits, which Gitea may be unable to write."""
+        if (entries := self._by_tree.pop(tree, None)) is None:
+            entries = []
+            for page in itertools.count(1):
+                listing = await self._api.get(f"{self._api.repo}/git/trees/{tree}?page={page}", _Tree)
+                entries += listing.tree or ()
+                if not listing.tree or len(entries) >= listing.total_count:
+                    break
+        self._by_tree[tree] = entries
+        if len(self._by_tree) > KEPT_TREES:
+            del self._by_tree[next(iter(self._by_tree))]
+        return entries
 
     async def _read(self, commit: str, file: _Entry) -> _Workflow | _Unparsed:
         if file.sha not in self._by_blob:
