@@ -84,3 +84,15 @@ async def test_a_moved_submodule_answers_only_for_what_it_adds(site, ci, server,
     await site.elect()
     await site.approve(with_submodule(site.host, url, new, site.host.main))
     assert await ci.finish(1) == [ending]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="all of a submodule at a new URL counts as added"
+)
+async def test_so_does_one_whose_url_is_spelt_anew(site, ci, server, tmp_path):
+    Host(tmp_path / "deep.git")
+    commit = with_submodule(Host(tmp_path / "outer.git"), f"{server.url}/deep.git", "1" * 40)
+    site.host.set_main(with_submodule(site.host, f"{server.url}/outer.git/", commit, site.host.main))
+    await site.elect()
+    await site.approve(with_submodule(site.host, f"{server.url}/outer.git", commit, site.host.main))
+    assert await ci.finish(1) == ["merged"]

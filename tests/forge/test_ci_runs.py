@@ -128,6 +128,13 @@ async def test_a_status_passes_by_one_run_that_has_begun(gitea_team, follow, sta
     assert await result_of(gitea_team, follow, statuses) == expected
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two jobs of which one has passed post the same"
+)
+async def test_a_run_with_two_pendings_and_no_link_passes(gitea_team, follow):
+    assert await result_of(gitea_team, follow, "pending, pending, success") == "passed"
+
+
 LIKE_A_SOUND_RUN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound run posts the same")
 
 
