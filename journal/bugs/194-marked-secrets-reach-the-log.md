@@ -13,3 +13,5 @@
 **Cost.** Masking 7 MB of pytest's verbose output, with eight known secrets, went from 33 to 12 MB/s of processor time. A line that ends in 56 or more digits of base64 shows in a live log only when more output follows.
 
 **Failed attempt.** The first pattern allowed any number of colour codes after a name, and took 12 s for 256 KiB of nothing but those codes. It now allows eight.
+
+**What the first fix broke and missed.** An independent, model-run tester found that a key's lone first line swallowed a traced `TOKEN=` after it, so that token was never learnt. A PGP key with a header was also logged whole as a variable's value. A traced assignment now ends a key, and both kinds of first line count. The tests are in `tests/worker/test_printed_keys.py`. One lead is left: masking a megabyte of traced `cat` commands took over 30 s in the library.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 from types import SimpleNamespace
 
 import pytest
@@ -13,6 +14,7 @@ from tollgate.base.gates import Tenant
 from tollgate.coordinator.landing.branch_state import UNCOMPARED, BranchState
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.service import guard
+from tollgate.local.ports import reserve_url
 from tollgate.store.backup import Contents, restore
 from tollgate.store.connect import open_backend
 
@@ -59,8 +61,13 @@ async def test_a_standby_that_has_seen_the_fence_answers_without_the_origin(site
     assert (await site.change(change.id)).state == "queued"
 
 
-def move(site, port):
-    site.configure("cluster", coordinators={"moved": f"http://127.0.0.1:{port}"})
+@functools.cache
+def address(place):
+    return reserve_url()
+
+
+def move(site, place):
+    site.configure("cluster", coordinators={"moved": address(place)})
 
 
 async def ask_to_take_over(site):

@@ -41,13 +41,17 @@ def repository_of(url: str) -> str:
 
 
 def aliases_of(branch: str, default_branch: str) -> tuple[str, ...]:
-    """Jobs are written for main or for the default gate. A diff from a missing ref would select no test."""
+    """Other names of the base, since a job that was written for one of them would select no test.
+
+    Only the default gate's branch is a local one too. Any other would make a folder of its name ambiguous.
+    """
     # Git can't have both `a` and `a/b`.
-    return tuple(
+    names = [
         name
         for name in sorted({"main", default_branch})
         if not (f"{name}/".startswith(f"{branch}/") or branch.startswith(f"{name}/"))
-    )
+    ]
+    return (*(f"origin/{name}" for name in names), *{default_branch}.intersection(names))
 
 
 class Tenant(Struct, frozen=True, omit_defaults=True):

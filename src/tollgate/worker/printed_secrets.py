@@ -25,11 +25,12 @@ _START_OF_LABEL = re.compile(rb"""(?:BEGIN [A-Z -]*|[\w\x1b\[(;\\"']+:?)\Z""")
 _GAP, _DIGIT = rb"(?>(?:\nE |\s|\\[rn])+)", rb"[A-Za-z0-9+/]"
 _LAST_LINE = rb"(?<=%s{60})%s%s++=*+(?=[\r\n'\\]| -|\Z)" % (_DIGIT, _GAP, _DIGIT)
 _KEY = rb"(?>(?:%s%s{60,}+=*+)*)(?:%s)?" % (_GAP, _DIGIT, _LAST_LINE)
-# All from its BEGIN to its END, or to its last line if it was cut short.
-_ANY_GAP = rb"(?s:(?!-----END).){0,%d}?" % LONGEST_GAP_BYTES
+# All from its BEGIN to its END, or to its last line if it was cut short. A traced assignment is no part of it.
+_ANY_GAP = rb"(?s:(?!-----END|\n\++ (?:export )?\w+=).){0,%d}?" % LONGEST_GAP_BYTES
 _PEM = re.compile(rb"(?>(?:%s%s{60,}+=*+)*)(?:%s(?=-----END)|%s)?" % (_ANY_GAP, _DIGIT, _ANY_GAP, _LAST_LINE))
+_AFTER_BEGIN = rb"(?:(?<=PRIVATE KEY-----)|(?<=PRIVATE KEY BLOCK-----))"
 # Neither `env` nor the trace of /bin/sh shows where a value ends.
-_BARE = re.compile(rb"(?:\S[^\r\n]*+(?:(?<=PRIVATE KEY-----)%s|%s))?" % (_PEM.pattern, _KEY))
+_BARE = re.compile(rb"(?:\S[^\r\n]*+(?:%s%s|%s))?" % (_AFTER_BEGIN, _PEM.pattern, _KEY))
 _QUOTED = re.compile(rb"""(?:'((?>(?:[^'\n]|'\\'')*))'|"((?>(?:[^"\\\n]|\\.)*))")(?![^\s,;)\]])""")
 _QUOTED_BY_BASH = re.compile(rb"'((?>(?:[^']|'\\'')*))(?:'(?!\S)|\Z)")
 # After a value, this shows that none of it is still to come.

@@ -54,11 +54,12 @@ def lay_out_build(
     branch, tracking = f"refs/heads/{ticket.branch}", f"refs/remotes/origin/{ticket.branch}"
     # Each base is the parent of the one before.
     history = history._replace(commits=history.commits[-1:])
-    heads, remotes = (
-        {f"refs/{kind}/{name}": ticket.base for name in (ticket.branch, *ticket.aliases)}
-        for kind in ("heads", "remotes/origin")
-    )
-    _lay_out(git_dir, borrowed, history, heads, f"ref: {branch}", remotes)
+    names = (ticket.branch, f"origin/{ticket.branch}", *ticket.aliases)
+    heads = {f"refs/heads/{name.removeprefix('origin/')}": ticket.base for name in names}
+    own = {
+        f"refs/{'remotes' if name.startswith('origin/') else 'heads'}/{name}": ticket.base for name in names
+    }
+    _lay_out(git_dir, borrowed, history, heads, f"ref: {branch}", own)
     committer = next(line for line in base_commit.split(b"\n") if line.startswith(b"committer "))
     base_at = committer.split()[-2]
     at = max(int(ticket.planned_at), int(base_at) if base_at.isdigit() and len(base_at) <= 10 else 0)
@@ -76,7 +77,7 @@ def lay_out_build(
 def lay_out_submodule(git_dir: Path, borrowed: Path, history: History) -> None:
     """`git submodule update` tries to fetch any commit that no ref leads to."""
     refs = {f"refs/tollgate/{commit}": commit for commit in history.commits}
-    _lay_out(git_dir, borrowed, history, refs, history.commits[0], {})
+    _lay_out(git_dir, borrowed, history, refs, history.commits[0], refs)
 
 
 def place_submodule(git_dir: Path, name: str, url: str, borrowed: Path) -> None:
@@ -86,11 +87,11 @@ def place_submodule(git_dir: Path, name: str, url: str, borrowed: Path) -> None:
 
 
 def _lay_out(
-    git_dir: Path, borrowed: Path, history: History, refs: dict[str, str], head: str, tracking: dict[str, str]
+    git_dir: Path, borrowed: Path, history: History, refs: dict[str, str], head: str, own_refs: dict[str, str]
 ) -> None:
     _make(origin := origin_in(borrowed), _BARE_FOLDERS, {"config": "[core]\n\tbare = true\n"}, borrowed)
     _make(git_dir, FOLDERS, FILES, borrowed)
-    for each, its_refs in ((origin, refs), (git_dir, refs | tracking)):
+    for each, its_refs in ((origin, refs), (git_dir, own_refs)):
         (each / "HEAD").write_text(f"{head}\n")
         listing = "".join(f"{commit} {name}\n" for name, commit in its_refs.items())
         (each / "packed-refs").write_bytes(listing.encode() + (history.tags or b""))
