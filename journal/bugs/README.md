@@ -378,8 +378,10 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [149-new-test-meets-outage](149-new-test-meets-outage.md): An outage fails a good change whose new test alone needs the service
 - [150-outage-says-fails-alone](150-outage-says-fails-alone.md): An outage made a verdict say "fails alone too"
 - [151-proofs-without-end](151-proofs-without-end.md): A short ladder held the queue for 60 runs and more
+- [152-busy-days](152-busy-days.md): Busy days crawled if defects each failed several tests
 - [152-ladders-await-names](152-ladders-await-names.md): Names and silences voided ladder after ladder
 - [156-no-second-machine](156-no-second-machine.md): A timeout waited for a machine that the pool could not give
+- [158-urgent-stack-waits](158-urgent-stack-waits.md): An urgent stack did not land in a freeze
 - [159-retry-gets-no-longer-limit](159-retry-gets-no-longer-limit.md): A retry after a timeout did not get the longer limit
 - [160-red-main-grows-state](160-red-main-grows-state.md): The state grew without bound while main was red
 - [162-shared-checkout-passes-broken-change](162-shared-checkout-passes-broken-change.md): A shared checkout passed a broken change
@@ -448,34 +450,62 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [225-audit-spans-restore](225-audit-spans-restore.md): An audit that spanned a restore reported breaches that had not happened
 - [226-pace-around-faults](226-pace-around-faults.md): A thawed leader pushed outside the pace, and trials left refs on the origin
 - [227-lost-reply-and-large-parent](227-lost-reply-and-large-parent.md): A failed change read as queued after a lost reply, and `retry` left out a large parent
+- [228-second-approver-cannot-withdraw](228-second-approver-cannot-withdraw.md): A second approver could not withdraw the change
+- [229-resume-believes-leaderless-status](229-resume-believes-leaderless-status.md): `resume` believed a status without a leader
+- [230-pause-behind-freeze-not-posted](230-pause-behind-freeze-not-posted.md): Webhooks hid the gate's own pause behind an admin's
 - [231-webhook-repeats-after-200](231-webhook-repeats-after-200.md): A webhook that got 200 with a slow body was repeated for ever
 - [232-providers-habits](232-providers-habits.md): Sign-in failed with the habits of common providers
+- [234-wait-gives-up](234-wait-gives-up.md): `--wait` gave up though the change merged
+- [235-pause-laid-at-rebuilds](235-pause-laid-at-rebuilds.md): The report laid a pause's wait at rebuilds
+- [236-pages-name-no-gate](236-pages-name-no-gate.md): Pages and dialogs named no gate
+- [238-red-main-advises-withdrawal](238-red-main-advises-withdrawal.md): A red main's pause advised a useless withdrawal
+- [239-openapi-is-incomplete](239-openapi-is-incomplete.md): `/openapi.json` lacked several requests
+- [240-sign-out-leaves-tabs](240-sign-out-leaves-tabs.md): Signing out left the gate's data in other tabs
+- [241-page-at-another-name](241-page-at-another-name.md): A page whose coordinator died said that no coordinator answers
 
 ## Found while making 0.6.0
 
 - [k-a66-one-404](k-a66-one-404.md): Three lookups believed a single 404
 - [k-b14-unseen-edits](k-b14-unseen-edits.md): On Gitea, two kinds of edit in an outage caused no question
+- [new-a-fork-that-was-brought-back](new-a-fork-that-was-brought-back.md): A merge dropped an edit after the change's fork was forced off main and brought back
 - [new-a-tmpfs-was-refused-as-a-folder](new-a-tmpfs-was-refused-as-a-folder.md): A worker refused a tmpfs of its own as its folder
 - [new-audit-of-a-held-back-record](new-audit-of-a-held-back-record.md): The audit reported a breach while a push got no reply
+- [new-author-withdraws-in-outage](new-author-withdraws-in-outage.md): An author could not withdraw while the origin was down
+- [new-control-lacks-mains-history](new-control-lacks-mains-history.md): A control lacked main's history, so main was called red
+- [new-damaged-store-refused-a-restore](new-damaged-store-refused-a-restore.md): A damaged store asked for a restore, and refused it
+- [new-dashboard-behind-plain-proxy](new-dashboard-behind-plain-proxy.md): The dashboard's buttons failed behind a plain-HTTP proxy
 - [new-dead-reader-hides-commits](new-dead-reader-hides-commits.md): A reader that had died made commits count as missing
+- [new-far-date-in-a-workflow](new-far-date-in-a-workflow.md): A far-dated edit of a workflow kept every build on Gitea Actions from passing
+- [new-freeze-time-misread](new-freeze-time-misread.md): `pause` misread some times
 - [new-frozen-through-a-restore](new-frozen-through-a-restore.md): A coordinator that was frozen through one gate's restore never served that gate again
 - [new-hint-names-no-default-gate](new-hint-names-no-default-gate.md): The gate's own hint ended another gate's freeze
 - [new-hook-outage-fails-good-changes](new-hook-outage-fails-good-changes.md): With a team's CI, the outage of a hook failed every good change
+- [new-json-prints-controls](new-json-prints-controls.md): `--json` printed terminal controls
 - [new-key-writes-a-comment](new-key-writes-a-comment.md): An approval's key was posted unescaped by the gate's account
+- [new-late-failure-of-another-run](new-late-failure-of-another-run.md): On GitHub, a late failure in a run that no push began paused the gate
+- [new-late-request-after-a-repeated-order](new-late-request-after-a-repeated-order.md): A late request undid a later order that had changed nothing
+- [new-logout-leaves-a-session](new-logout-leaves-a-session.md): `logout` left a session under another address
 - [new-many-tests-look-unsteady](new-many-tests-look-unsteady.md): A break of several tests was taken for an unsteady test
+- [new-merge-by-hand-clears-too-much](new-merge-by-hand-clears-too-much.md): A squash by hand cleared work that main did not have
+- [new-moved-submodule-blamed-for-mains-content](new-moved-submodule-blamed-for-mains-content.md): On a team's own CI, content that main lacked failed a good change
 - [new-namesake-withdraws](new-namesake-withdraws.md): A signed-in person withdrew a namesake's change
+- [new-no-fallback-policy](new-no-fallback-policy.md): A policy that raised or stopped held the queue for ever
 - [new-old-review-after-a-restore](new-old-review-after-a-restore.md): After a take-over or a restore, a review that had not counted landed its pull request
 - [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
+- [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good
 - [new-replaced-copy-takes-branch-back](new-replaced-copy-takes-branch-back.md): A replaced gate took the branch back when its link healed
 - [new-replaced-gate-answers](new-replaced-gate-answers.md): A replaced gate answered from its stale store while the origin was away
+- [new-restore-led-by-an-old-standby](new-restore-led-by-an-old-standby.md): A withdrawn change landed after a restore that an old standby led
 - [new-restore-revives-ci-build](new-restore-revives-ci-build.md): A restore brought an ended build of a CI back to life
 - [new-resume-waited-for-a-landing](new-resume-waited-for-a-landing.md): A resume failed while the landing that it let go was waiting
+- [new-reworded-squash-and-an-older-main](new-reworded-squash-and-an-older-main.md): The child of a reworded squash lost its deletion if it had merged an older main
 - [new-roll-back-loses-only-pause](new-roll-back-loses-only-pause.md): A roll-back lost the only pause in force
 - [new-roll-back-unsets-variables](new-roll-back-unsets-variables.md): After a roll-back, a job tested nothing
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace
 - [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop
 - [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue
 - [new-uncompared-store-answers](new-uncompared-store-answers.md): A leader answered from a store that it had never compared with the origin
+- [new-unconfirmed-pass-blames-change](new-unconfirmed-pass-blames-change.md): An outage of Gitea's webhooks failed a change whose jobs all passed
 - [new-webhook-address-not-as-written](new-webhook-address-not-as-written.md): A webhook's address was not used as written
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store
