@@ -209,3 +209,20 @@ def test_a_folder_named_main_is_no_branch_on_a_gate_of_another(gate):
     gate.up("--branch", "trunk")
     gate.cli("approve", gate.project.branch("fix", {"main/code": "new\n"}), "--wait")
     assert "main/code" in gate.cli("logs", 1).stdout.splitlines()
+
+
+@pytest.mark.xfail(strict=True, reason="a gate's note of another's drains has no version")
+def test_a_gate_that_was_stopped_brings_back_no_drain_that_has_ended(gate):
+    gate.up(settings=RELEASE)
+    gate.cli("drain", "machine-1", "--gate", "default")
+    release = api_of(gate, "rel")
+    note = b'"others_drains":{"default"'
+    until(lambda: any(note in file.read_bytes() for file in gate.folder.glob("store.sqlite*")))
+    edit(gate, RELEASE, f"{RELEASE}stopped = true\n")
+    gate.cli("undrain", "machine-1", "--gate", "default")
+    gate.cli("down")
+    file = gate.folder / "tollgate.toml"
+    file.write_text(file.read_text().replace("stopped = true\n", ""))
+    edit(gate, "[repo]\n", "[repo]\nstopped = true\n")
+    release.endings(release.approve(gate.project.branch("second")))
+    assert "has drained" not in str(release.status()["notices"])

@@ -152,9 +152,13 @@ def test_any_policy_gets_its_verdict_though_leaders_keep_changing(policy, worker
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small pool's proof takes six timeouts")
-def test_a_change_that_always_hangs_ends_within_three_hangs_in_a_pool_of_one_build():
-    gate, hung = TimedStory("classic", workers=SHARDS), set()
-    gate.approve("B", effect="hangs")
-    gate.each_tick = lambda: hung.update(each.id for each in gate.builds("B") if each.state == "failed")
-    gate.finish(runs=60)
-    assert len(hung) <= 3
+def test_a_change_that_always_hangs_ends_within_three_hangs_in_a_pool_of_one_build(begin):
+    gate, hangs = begin(workers=2, machines=2), 0
+    gate.approve("A")
+    while gate.change("A").state == "queued":
+        if gate.running == ["-A"]:
+            gate.passes("-A")
+        else:
+            gate.shard_ends(gate.run("A"), 0, "timeout")
+            hangs += 1
+    assert hangs <= 3

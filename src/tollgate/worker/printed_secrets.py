@@ -25,7 +25,7 @@ _START_OF_LABEL = re.compile(rb"""(?:BEGIN [A-Z -]*|[\w\x1b\[(;\\"']+:?)\Z""")
 _GAP, _DIGIT = rb"(?>(?:\nE |\s|\\[rn])+)", rb"[A-Za-z0-9+/]"
 _LAST_LINE = rb"(?<=%s{60})%s%s++=*+(?=[\r\n'\\]| -|\Z)" % (_DIGIT, _GAP, _DIGIT)
 _KEY = rb"(?>(?:%s%s{60,}+=*+)*)(?:%s)?" % (_GAP, _DIGIT, _LAST_LINE)
-# All from its BEGIN to its END, or to its last line if it was cut short. A traced assignment is no part of it.
+# All from its BEGIN to its END, or to its last line if it was cut short. A traced assignment ends it.
 _ANY_GAP = rb"(?s:(?!-----END|\n\++ (?:export )?\w+=).){0,%d}?" % LONGEST_GAP_BYTES
 _PEM = re.compile(rb"(?>(?:%s%s{60,}+=*+)*)(?:%s(?=-----END)|%s)?" % (_ANY_GAP, _DIGIT, _ANY_GAP, _LAST_LINE))
 _AFTER_BEGIN = rb"(?:(?<=PRIVATE KEY-----)|(?<=PRIVATE KEY BLOCK-----))"
