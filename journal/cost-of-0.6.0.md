@@ -3,7 +3,7 @@
 [Performance](../docs/performance.md) has both releases on the same seeds. On an ordinary day the p99 wait rose by about 45% under default settings, and `runs_all_tests` no longer shortens it.
 An outside trial had led us to expect about 110 minutes. It kept a printed name as the first failure, which [the rule](one-rule.md) does not allow.
 
-Days with preemption or outages pay far more. Their cause is not traced, and the fixes were not measured one by one. On seed 11009 of `outages`, under a limit of 170 s of processor time, the table also reported leaked workers.
+Days with preemption or outages pay far more. Their cause is not traced, and the fixes were not measured one by one. On seed 11009 of `outages`, under a limit of 170 s of processor time, the table also reported leaked workers. Played again with more time, that day ended with none.
 
 Several tests' limits on simulated waits were raised with the proof, in `tests/policy` and `tests/lab`. An independent, model-run tester judged them looser than before, and they have not been tightened again.
 The calm of the seeded simulation was loosened too, and that was undone. Its seed passes now only because later edits changed its storm.
