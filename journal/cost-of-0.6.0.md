@@ -9,6 +9,9 @@ Several tests' limits on simulated waits were raised with the proof, in `tests/p
 The calm of the seeded simulation was loosened too, and that was undone. Its seed passes now only because later edits changed its storm.
 The case of bug 93 shows again, since a small pool's proof of a hang takes six timeouts where that case allows three. It has an expected failure in `tests/stories/test_endings.py`.
 
+An outside check of a live upgrade from 0.5.0 fails on one point, that no build restarts. One or two builds behind a failing change were cancelled, and why that came only after the upgrade is not traced.
+The storm on real git failed once, when the gate refused a child of squashed work as undone. The test's author now rebases after that refusal.
+
 ## The simulated days of 0.5.0
 
 Their jobs declare `runs_all_tests`, unless a row says otherwise.

@@ -56,7 +56,12 @@ async def test_every_approval_ends_once_and_the_audit_agrees(site, policy, metho
         tasks.create_task(stop_leaders(site, chance, calm))
         for number in range(APPROVALS):
             commit = write_change(site, chance, number, [change.commit for change in changes])
-            changes.append(await site.approve(commit))
+            try:
+                changes.append(await site.approve(commit))
+            except Conflict as refusal:
+                # By chance its parent was squashed and then undone, so its author must rebase it.
+                assert method == "squash" and "have been undone since" in str(refusal)
+                changes.append(await site.approve(write_change(site, chance, number, [])))
             id, luck = chance.choice(changes[-3:]).id, chance.random()
             with contextlib.suppress(Conflict):
                 if luck < 0.1:
