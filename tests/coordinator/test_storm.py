@@ -59,7 +59,7 @@ async def test_every_approval_ends_once_and_the_audit_agrees(site, policy, metho
             try:
                 changes.append(await site.approve(commit))
             except Conflict as refusal:
-                # By chance its parent was squashed and then undone, so its author must rebase it.
+                # By chance main has edited at or next to its squashed parent's lines.
                 assert method == "squash" and "have been undone since" in str(refusal)
                 changes.append(await site.approve(write_change(site, chance, number, [])))
             id, luck = chance.choice(changes[-3:]).id, chance.random()
