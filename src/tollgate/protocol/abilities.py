@@ -85,8 +85,9 @@ OWN = Abilities(_known(_START)) - BASIC
 
 def needs_of(order: Start) -> Abilities:
     needs = set(_used(order, _START)) - BASIC - {OFFER}
-    remote = (name for name in order.ticket.aliases if name.startswith("origin/"))
-    if ALIASES in needs and not any(name in order.job.command for name in remote):
+    if ALIASES in needs and not any(
+        name in order.job.command for name in order.ticket.aliases if name.startswith("origin/")
+    ):
         needs.remove(ALIASES)
     if "TOLLGATE_RUN" in order.job.command:
         needs.add(OFFER)
