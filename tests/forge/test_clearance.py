@@ -218,7 +218,8 @@ def push_on_its_way(team, arrived):
         f"#!/bin/sh\ngrep -q ' refs/heads/main$' || exit 0\n"
         f"touch '{arrived}'\nwhile [ -e '{arrived}' ]; do sleep 0.1; done\n"
     )
-    team.gate.cli("resume")
+    # The command waits for the origin to take its order, which may be in the very push that is held.
+    team.api.ask("POST", "/v1/resume")
     until(arrived.exists)
     yield
     arrived.unlink()
