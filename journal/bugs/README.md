@@ -492,6 +492,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-no-fallback-policy](new-no-fallback-policy.md): A policy that raised or stopped held the queue for ever
 - [new-old-review-after-a-restore](new-old-review-after-a-restore.md): After a take-over or a restore, a review that had not counted landed its pull request
 - [new-open-around-gates](new-open-around-gates.md): Four open bugs around the fixes for gates and folders
+- [new-orders-refused-in-outage](new-orders-refused-in-outage.md): A leader that started during an outage of the origin dropped withdrawals and pauses
 - [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good

@@ -17,6 +17,6 @@
 
 **Tests.** `test_a_store_that_went_back_neither_answers_nor_acts_without_the_origin` and `test_a_standby_that_has_seen_the_fence_answers_without_the_origin`.
 
-**Cost.** If a coordinator that started during an outage of the origin becomes the leader, all requests but `status` get 503 until the origin is back. A withdrawal or a pause is then not in force, and must be repeated.
+**Cost.** If a coordinator that started during an outage of the origin becomes the leader, all requests but `status` get 503 until the origin is back. A withdrawal or a pause is [kept for then](new-orders-refused-in-outage.md).
 
 **Still open.** A gate that keeps running, is cut off from the origin and is replaced meanwhile still answers reads from its store. It confirms no approval, withdrawal or pause. It can't tell that from an outage, so the only fix is to answer no read in any outage.

@@ -1,6 +1,5 @@
 """Known issues of a leader that have no fix yet. See docs/known-issues.md."""
 
-import contextlib
 from unittest import mock
 
 import pytest
@@ -15,24 +14,11 @@ from tests.coordinator.test_cut_off import (  # noqa: F401
     restored,
 )
 from tests.coordinator.test_diffs import abandoned, diff_of, jobs  # noqa: F401
-from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore import peer_sightings
-from tollgate.coordinator.service import guard
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.local.ports import reserve_url
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-
-
-async def test_a_leader_that_started_while_the_origin_was_away_takes_a_withdrawal(site):
-    change = await one_queued(site)
-    await elect_without_origin(site)
-    # Any leader answers with 503 in an outage, but for others the withdrawal is in force all the same.
-    with mock.patch.object(guard, "CONFIRM_SECONDS", 1), contextlib.suppress(Unavailable):
-        await site.current.service.withdraw(change.id)
-    (site.folder / "away").rename(site.host.path)
-    site.farm.held = False
-    assert (await site.verdict(change.id)).state == "withdrawn"
 
 
 async def test_a_gate_that_never_stored_its_repository_is_refused_in_another(site):

@@ -4,6 +4,7 @@ from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.coordinator.landing.branch_state import UNCOMPARED, BranchState
+from tollgate.coordinator.landing.held_orders import HeldOrder
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
@@ -96,6 +97,10 @@ class DryRunTakeover(Takeover):
         """The origin knows nothing of a dry run."""
         return True
 
+    async def hold(self, order: HeldOrder) -> bool:
+        """Nothing can land, and the store may be a backup that is only looked at."""
+        return False
+
     async def until_known_to_be_no_backup(self) -> None:
         while self._branch is not BranchState.HOLDING:
             await self._changed.wait()
@@ -103,6 +108,7 @@ class DryRunTakeover(Takeover):
     async def run(self, read_main: Callable[[str | None], Awaitable[None]]) -> None:
         if self._branch is BranchState.LOOKING:
             return
+        await self._release_orders()
         if await self._is_copy_of_live_gate():
             self._engine.submit(lambda gate, _: gate.pauses.end(*MAIN_IN_DOUBT))
             self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))

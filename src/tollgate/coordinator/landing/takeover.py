@@ -12,6 +12,7 @@ import msgspec
 from tollgate.base.errors import Conflict, Unavailable
 from tollgate.base.gates import DEFAULT_GATE, gate_at, repository_of
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
+from tollgate.coordinator.landing.held_orders import HeldOrder, HeldOrders
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.restore.format_1 import Format1Upgrade
@@ -70,6 +71,7 @@ class Takeover:
         self._lineage = Lineage(engine.state, archive, mirror, origin, identity)
         self.lost_merges = LostMerges(engine, archive, mirror, origin)
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
+        self._held = HeldOrders(store, term, engine)
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
         self._branch = BranchState.COMPARING
         self._changed = Notifier()
@@ -99,12 +101,30 @@ class Takeover:
         )
 
     @property
+    def _trusts_store(self) -> bool:
+        if self._branch is BranchState.COMPARING:
+            return self._looks_current
+        return self._branch in NOT_IN_DOUBT or self._branch in ANSWERING
+
+    @property
     def may_answer(self) -> bool:
-        if self._branch is BranchState.COMPARING and not self._looks_current:
+        if self._branch in ANSWERING:
+            return True
+        return self._trusts_store and bool(self._engine.view.pauses.find("origin"))
+
+    async def hold(self, order: HeldOrder) -> bool:
+        """For a leader that may not answer yet. Returns whether the order will precede any new landing."""
+        if self._branch is BranchState.REFUSED or self._held.is_full:
             return False
-        if self._branch in NOT_IN_DOUBT:
-            return bool(self._engine.view.pauses.find("origin"))
-        return self._branch in ANSWERING
+        self._held.add(order)
+        await self._release_orders()
+        return True
+
+    async def _release_orders(self) -> None:
+        has_caught_up = self._branch is BranchState.CATCHING_UP and self._state.known_below is None
+        if self._trusts_store or has_caught_up:
+            self._held.carry_out()
+        await self._held.save()
 
     async def until_may_answer(self) -> None:
         while not self.may_answer:
@@ -132,6 +152,7 @@ class Takeover:
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url))
         self._looks_current = self._agrees_with_last_fetch()
+        await self._held.load(mark.last_epoch if (mark := await self._read_mark()) else 0)
 
     def _agrees_with_last_fetch(self) -> bool:
         """Only a fetch by this process counts, since its mirror may have gone back with the store."""
@@ -171,11 +192,13 @@ class Takeover:
 
     async def run(self, read_main: Callable[[str | None], Awaitable[None]]) -> None:
         """Ends in `HOLDING` or `LOOKING`, unless it raises. Safe to repeat after an error."""
+        await self._release_orders()
         if self._must_move_fence:
             await self._take_fence()
             self._must_move_fence = False
         compared = await self._adopt()
         self._fence_was_missing = self._fence_was_lost = False
+        await self._release_orders()
         await read_main(compared)
         self._move_to(BranchState.HOLDING)
 
@@ -187,7 +210,8 @@ class Takeover:
             except Unavailable:
                 await self._note_refusal()
                 raise
-            await self._note_refusal()
+            await self._release_orders()
+        await self._note_refusal()
         self._fence_was_missing |= not await self._origin.has_fence()
         # A leader that has lost the store must not move the fence under its successor.
         await self._engine.stored()

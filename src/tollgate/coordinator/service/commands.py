@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import NotFound, Unavailable
+from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
@@ -49,7 +50,7 @@ class Commands:
     async def withdraw(
         self, id: int, note: str = "withdrawn on request", by: Caller = THE_GATE
     ) -> ChangeView:
-        async with self._guard.changing():
+        async with self._guard.changing(await self._withdrawal_to_hold(id, note, by)):
             change = await self._guard.find_change(id)
             if refusal := await self._owners.objection(by, change):
                 raise refusal
@@ -60,6 +61,13 @@ class Commands:
             )
             await self._pins.outbox.require_withdrawal(id)
             return self._views.change(change)
+
+    async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:
+        change = self._engine.state.changes.get(id)
+        with contextlib.suppress(Unavailable):
+            if change and not (self._takeover.may_answer or await self._owners.objection(by, change)):
+                return HeldWithdrawal(id, change.commit, note, by.name)
+        return None
 
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
         async with self._guard.changing():
@@ -78,10 +86,11 @@ class Commands:
         until: float | None = None,
         key: str = "",
     ) -> Status:
-        async with self._guard.changing():
+        reason = reason if reason.strip() else "paused by an admin"
+        async with self._guard.changing(HeldPause(reason, by.name, start, until, key)):
             pause = self._engine.request(
                 Requests.pause,
-                reason if reason.strip() else "paused by an admin",
+                reason,
                 by.name,
                 start,
                 until,

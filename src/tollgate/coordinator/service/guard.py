@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from tollgate.base.errors import Conflict, Gone, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.landing.branch_state import BranchState
+from tollgate.coordinator.landing.held_orders import HeldOrder
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.storage.archive import Archive
@@ -17,6 +18,7 @@ from tollgate.runtime.turns import thin_out
 
 CONFIRM_SECONDS = 5.0
 CATCHING_UP = "the new leader is catching up with the origin, and must compare its store with that first"
+HELD = f"{CATCHING_UP}. It will carry out this order before it lands anything: repeat it to confirm that"
 
 
 @dataclass
@@ -27,15 +29,14 @@ class AnswerGuard:
     _outbox: Outbox
 
     @contextlib.asynccontextmanager
-    async def confirmed(self, *, caught_up: bool = True) -> AsyncIterator[None]:
+    async def confirmed(
+        self, *, caught_up: bool = True, order: HeldOrder | None = None
+    ) -> AsyncIterator[None]:
         """A refusal is confirmed too: a deposed leader would give wrong ones."""
         if self._engine.trouble:
             raise Unavailable(self._engine.trouble)
         if caught_up and not self._takeover.may_answer:
-            if self._takeover.branch is BranchState.REFUSED:
-                raise Unavailable(self._takeover.refusal)
-            async with self._promptly(CATCHING_UP):
-                await self._takeover.until_may_answer()
+            await self._until_caught_up(order)
         refusal = None
         try:
             yield
@@ -49,10 +50,22 @@ class AnswerGuard:
         if refusal:
             raise refusal
 
+    async def _until_caught_up(self, order: HeldOrder | None) -> None:
+        if self._takeover.branch is BranchState.REFUSED:
+            raise Unavailable(self._takeover.refusal)
+        try:
+            async with self._promptly(CATCHING_UP):
+                await self._takeover.until_may_answer()
+        except Unavailable:
+            async with self._promptly("the store does not answer"):
+                if order and await self._takeover.hold(order):
+                    raise Unavailable(HELD) from None
+            raise
+
     @contextlib.asynccontextmanager
-    async def changing(self) -> AsyncIterator[None]:
-        """As `confirmed`, for a request that would change the gate."""
-        async with self.confirmed():
+    async def changing(self, order: HeldOrder | None = None) -> AsyncIterator[None]:
+        """As `confirmed`, for a request that would change the gate. If it gets no turn, `order` is kept."""
+        async with self.confirmed(order=order):
             if backup := self._engine.view.pauses.find("backup"):
                 raise Conflict(pause_in_words(backup))
             yield

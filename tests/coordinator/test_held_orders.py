@@ -1,0 +1,104 @@
+"""A leader that starts while the origin is away keeps withdrawals and pauses for when it is back."""
+
+import pytest
+
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
+from tests.coordinator.rig import Trap, until
+from tests.coordinator.test_cut_off import elect_without_origin, one_queued
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.service import guard
+from tollgate.runtime.tokens import Caller
+
+
+@pytest.fixture(autouse=True)
+def no_wait_for_the_comparison(monkeypatch):
+    async def give_up(_):
+        raise TimeoutError
+
+    monkeypatch.setattr(Takeover, "until_may_answer", give_up)
+    monkeypatch.setattr(guard, "CONFIRM_SECONDS", 60)
+
+
+async def is_held(request):
+    with pytest.raises(Unavailable) as doubt:
+        await request
+    return str(doubt.value) == guard.HELD
+
+
+def bring_origin_back(site):
+    (site.folder / "away").rename(site.host.path)
+    site.farm.held = False
+
+
+async def reasons(site):
+    await site.ask(lambda service: service.changes())
+    return [each.detail for each in site.current.leader.engine.state.pauses if each.kind == "admin"]
+
+
+@pytest.mark.parametrize("fails_over", [False, True])
+async def test_a_withdrawal_holds(site, fails_over):
+    change = await one_queued(site)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(change.id))
+    if fails_over:
+        await site.current.kill()
+        await site.elect()
+    bring_origin_back(site)
+    assert (await site.verdict(change.id)).state == "withdrawn"
+    await site.check()
+
+
+async def test_a_strangers_withdrawal_does_not(site):
+    change = await one_queued(site)
+    await elect_without_origin(site)
+    stranger = Caller("eve", "approver", frozenset(["eve"]))
+    assert not await is_held(site.current.service.withdraw(change.id, by=stranger))
+    bring_origin_back(site)
+    assert (await site.verdict(change.id)).state == "merged"
+
+
+@pytest.mark.parametrize(("when", "ending"), [("before", "withdrawn"), ("after", "merged")])
+async def test_a_withdrawal_waits_for_the_outcome_of_the_last_leaders_push(site, when, ending):
+    change = await one_queued(site)
+    site.current.checkpoints.traps.append(trap := Trap(f"{when} push main"))
+    site.farm.held = False
+    await until(lambda: trap.sprung)
+    await site.current.kill()
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(change.id))
+    bring_origin_back(site)
+    assert (await site.verdict(change.id)).state == ending
+    await site.check()
+
+
+async def test_a_pause_holds_once_and_does_not_come_back(site):
+    await one_queued(site)
+    await elect_without_origin(site)
+    for _ in range(2):
+        assert await is_held(site.current.service.pause("a freeze", key="one"))
+    backup = await take_backup(site)
+    bring_origin_back(site)
+    assert (await reasons(site), site.titles()) == (["a freeze"], [])
+    await resume(site)
+    await lead_until_caught_up(site)
+    assert await reasons(site) == []
+    await catch_up_from(site, backup)
+    assert await reasons(site) == []
+
+
+async def test_an_old_disk_catches_up_first(site):
+    merged = await one_queued(site)
+    backup = await take_backup(site)
+    site.farm.held = False
+    await site.verdict(merged.id)
+    await site.ask(lambda service: service.pause("earlier"))
+    await restore_into(site, backup, marked=False)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(merged.id))
+    assert await is_held(site.current.service.pause("later"))
+    await site.current.kill()
+    bring_origin_back(site)
+    await lead_until_caught_up(site)
+    assert await reasons(site) == ["earlier", "later"]
+    assert (await site.change(merged.id)).state == "merged"
