@@ -24,7 +24,7 @@ None of these was timed. They were weighed by what can go wrong.
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the row `was-live` |
-| Several gates | `repository` and `named_since` in the row `identity`, and `others_drains` in `notes` |
+| Several gates | `repository` and `named_since` in the row `identity`, and each gate's row `drains`, which is in no backup |
 | Objections on a forge | `earliest` in a pull request's row |
 
 The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).

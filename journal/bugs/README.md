@@ -491,7 +491,6 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-namesake-withdraws](new-namesake-withdraws.md): A signed-in person withdrew a namesake's change
 - [new-no-fallback-policy](new-no-fallback-policy.md): A policy that raised or stopped held the queue for ever
 - [new-old-review-after-a-restore](new-old-review-after-a-restore.md): After a take-over or a restore, a review that had not counted landed its pull request
-- [new-open-around-gates](new-open-around-gates.md): Four open bugs around the fixes for gates and folders
 - [new-orders-refused-in-outage](new-orders-refused-in-outage.md): A leader that started during an outage of the origin dropped withdrawals and pauses
 - [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
@@ -509,5 +508,6 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue
 - [new-uncompared-store-answers](new-uncompared-store-answers.md): A leader answered from a store that it had never compared with the origin
 - [new-unconfirmed-pass-blames-change](new-unconfirmed-pass-blames-change.md): An outage of Gitea's webhooks failed a change whose jobs all passed
+- [new-upgrade-locks-out-a-gate](new-upgrade-locks-out-a-gate.md): The upgrade locked a second gate out of the origin that `up` serves
 - [new-webhook-address-not-as-written](new-webhook-address-not-as-written.md): A webhook's address was not used as written
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store

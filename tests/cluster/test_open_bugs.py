@@ -2,8 +2,6 @@
 
 import pytest
 
-from tests.cluster.test_several_gates import RELEASE, api_of
-
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
@@ -15,11 +13,3 @@ def test_a_raw_approval_that_a_proxy_held_back_undoes_no_withdrawal(gate):
     # The proxy delivers it on a new connection, so nothing shows its age.
     status, _ = api.ask("POST", "/v1/changes", held_back)
     assert status != 201, "the withdrawn commit was queued again"
-
-
-def test_a_drain_is_not_confirmed_while_no_cell_can_tell_the_other_gates(gate):
-    gate.project.git("push", "origin", "HEAD:refs/heads/release")
-    gate.up(settings=RELEASE)
-    gate.kill(*(name for name in gate.pids() if name.startswith("cell")))
-    is_confirmed = gate.cli("drain", "machine-1", status=None).returncode == 0
-    assert not is_confirmed or "gate default has drained" in str(api_of(gate, "rel").status()["notices"])

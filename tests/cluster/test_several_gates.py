@@ -1,5 +1,6 @@
 """Several gates on one set of nodes and workers."""
 
+import asyncio
 import json
 import shutil
 import signal
@@ -161,11 +162,6 @@ def test_a_lone_coordinator_takes_on_gates_at_sighup_and_outlasts_the_loss_of_it
 def test_a_stopped_gates_drain_outlasts_a_restart_of_every_node(gate):
     gate.up(settings=RELEASE)
     gate.cli("drain", "machine-1")
-    until(
-        lambda: any(
-            b'"default":["machine-1"]' in each.read_bytes() for each in gate.folder.rglob("*.sqlite*")
-        )
-    )
     gate.cli("down")
     edit(gate, "[repo]\n", "[repo]\nstopped = true\n")
     assert "gate default has drained" in str(api_of(gate, "rel").status()["notices"])
@@ -192,9 +188,6 @@ def test_a_hint_names_the_default_gate_if_the_command_did(gate):
     assert f"`tollgate resume {gate.api.status()['pause_id']} --gate default`" in said
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a gate learns of a drain only from a cell, or a gate that heard of it"
-)
 def test_a_new_gate_knows_the_drain_of_one_that_was_stopped_along_with_every_cell(gate):
     gate.up()
     gate.cli("drain", "machine-1")
@@ -211,13 +204,11 @@ def test_a_folder_named_main_is_no_branch_on_a_gate_of_another(gate):
     assert "main/code" in gate.cli("logs", 1).stdout.splitlines()
 
 
-@pytest.mark.xfail(strict=True, reason="a gate's note of another's drains has no version")
 def test_a_gate_that_was_stopped_brings_back_no_drain_that_has_ended(gate):
     gate.up(settings=RELEASE)
     gate.cli("drain", "machine-1", "--gate", "default")
     release = api_of(gate, "rel")
-    note = b'"others_drains":{"default"'
-    until(lambda: any(note in file.read_bytes() for file in gate.folder.glob("store.sqlite*")))
+    until(lambda: "gate default has drained" in str(release.status()["notices"]))
     edit(gate, RELEASE, f"{RELEASE}stopped = true\n")
     gate.cli("undrain", "machine-1", "--gate", "default")
     gate.cli("down")
@@ -226,3 +217,61 @@ def test_a_gate_that_was_stopped_brings_back_no_drain_that_has_ended(gate):
     edit(gate, "[repo]\n", "[repo]\nstopped = true\n")
     release.endings(release.approve(gate.project.branch("second")))
     assert "has drained" not in str(release.status()["notices"])
+
+
+def test_a_drain_reaches_the_other_gates_though_no_cell_can_tell_them(gate):
+    gate.up(settings=f"[cluster]\nworker_lease_seconds = 300.0\n{RELEASE}")
+    gate.kill(*(name for name in gate.pids() if name.startswith("cell")))
+    gate.cli("drain", "machine-1")
+    until(lambda: "gate default has drained" in str(api_of(gate, "rel").status()["notices"]))
+
+
+def test_a_restore_of_one_gate_brings_no_older_drains_to_the_others(gate, tmp_path):
+    gate.up(settings=RELEASE)
+    where = (tmp_path / "backup", "--config", gate.folder / "tollgate.toml", "--gate", "rel")
+    gate.cli("drain", "machine-1", "--gate", "rel")
+    tollgate("store", "backup", *where)
+    gate.cli("undrain", "machine-1", "--gate", "rel")
+    gate.cli("drain", "machine-2", "--gate", "rel")
+    gate.cli("down")
+    tollgate("store", "restore", *where, "--replace")
+    edit(gate, RELEASE, f"{RELEASE}stopped = true\n")
+    assert "gate rel has drained 1 machine(s), such as machine-2" in gate.api.status()["notices"]
+
+
+def test_up_takes_over_for_a_gate_that_is_refused_only_after_every_node_serves(gate, tmp_path):
+    (tmp_path / "old").mkdir()
+    old = Gate(tmp_path / "old", gate.project)
+    try:
+        old.up("--branch", "release").approve(gate.project.branch("first"))
+    finally:
+        old.cli("down")
+    gate.up(settings=RELEASE)
+    gate.cli("down")
+    away = gate.project.origin.rename(tmp_path / "away")
+
+    def report(waiting_for):
+        if "its branch" in waiting_for and away.exists():
+            away.rename(gate.project.origin)
+
+    (cluster := gate.cluster).takes_over = True
+    asyncio.run(cluster.up(report))
+    assert not away.exists(), "`up` was done before any gate had seen the origin"
+    assert api_of(gate, "rel").change(1)["title"] == "Add first"
+
+
+def test_a_gate_that_cannot_take_over_stops_no_other(gate, tmp_path):
+    gate.up(settings=RELEASE)
+    api_of(gate, "rel").approve(gate.project.branch("own"))
+    gate.cli("down")
+    shutil.rmtree(gate.project.origin)
+    gate.project.git("init", "--bare", str(gate.project.origin))
+    gate.project.git("push", "origin", *(f"HEAD:refs/heads/{name}" for name in ("main", "release")))
+    (tmp_path / "other").mkdir()
+    other = Gate(tmp_path / "other", gate.project)
+    try:
+        other.up("--branch", "release").approve(gate.project.branch("first"))
+    finally:
+        other.cli("down")
+    assert "changes of its own" in gate.refusal("up", "--take-over")
+    assert not gate.cluster.manifest.stopped

@@ -1,5 +1,6 @@
 """How several gates share one pool."""
 
+import math
 import random
 
 import pytest
@@ -163,6 +164,30 @@ def test_an_idle_gate_keeps_off_a_machine_that_another_has_drained(then):
     second.want(20)
     world.wait(1)
     assert world.held == [0, 9]
+
+
+def test_a_gate_places_nothing_while_its_reading_of_the_others_drains_is_old():
+    world = SharedWorld((1, 1), (1, 1))
+    second = world.leaders[1]
+    second.pool.set_stored_drains({}, lasts_until=-math.inf)
+    second.want(20)
+    world.wait(1)
+    assert world.held == [0, 0]
+    second.pool.set_stored_drains({"g0": frozenset({"m0"})}, lasts_until=math.inf)
+    world.wait(1)
+    assert world.held == [0, 9]
+
+
+def test_the_store_ends_a_drain_that_the_cells_still_recall():
+    world = SharedWorld((1, 1), (1, 1))
+    first, second = world.leaders
+    first.pool.set_drained({"m0"})
+    world.settle()
+    first.die()
+    second.pool.set_stored_drains({"g0": frozenset()}, lasts_until=math.inf)
+    second.want(20)
+    world.wait(1)
+    assert world.held == [0, 12]
 
 
 def test_plain_builds_keep_off_the_labelled_workers_of_an_idle_gate():

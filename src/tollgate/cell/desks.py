@@ -74,9 +74,6 @@ class Desks:
                 other.tell(claim)
             elif other is not desk and other.leader:
                 self._untold.setdefault(other, {})[desk.gate] = claim
-        for gate, drained in claim.others_drains.items():
-            if (unheard := self.open(gate)).drained is None and not unheard.leader:
-                self.claimed(unheard, Claim(gate=gate, drained=drained))
 
     def beat(self) -> list[Forward]:
         """Returns the orders that stop builds of absent gates."""

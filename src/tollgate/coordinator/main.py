@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import itertools
+from collections.abc import Callable
 from pathlib import Path
 from typing import NoReturn
 
@@ -38,7 +39,13 @@ FULL_SECONDS, BUSY_FULL_SECONDS, SHORT_QUEUE = 600, 6 * 3600, 1000
 NEVER = 2**30
 
 
-async def run_coordinator(config: Config, name: str, folder: Path, socket_file: str | None = None) -> None:
+async def run_coordinator(
+    config: Config,
+    name: str,
+    folder: Path,
+    socket_file: str | None = None,
+    gates_on_workers: Callable[[], list[str]] = list,
+) -> None:
     """One of several gates listens on a `socket_file`, behind `installation/front.py`."""
     # The policy's arrays are small, so more threads would only spin.
     threadpool_limits(1)
@@ -53,7 +60,9 @@ async def run_coordinator(config: Config, name: str, folder: Path, socket_file: 
         mirror = Mirror(folder / "mirror", config.repo, git_credentials(config))
         merger = Merger(mirror)
         disk = DiskWatch(folder)
-        context = CoordinatorContext(config, folder, tokens, session, store, mirror, merger, Metrics(), disk)
+        context = CoordinatorContext(
+            config, folder, tokens, session, store, mirror, merger, Metrics(), disk, gates_on_workers
+        )
         election = Election(context, name)
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
         url = config.cluster.coordinators[name]

@@ -30,12 +30,14 @@ STOP_SECONDS = 5.0
 
 
 class RunFolder:
-    """Holds each gate's socket, and a file with the id of its process."""
+    """Holds each gate's socket, a file with the id of its process, and the list of gates."""
 
     def __init__(self, folder: Path) -> None:
         self.path = folder / "run"
         self.path.mkdir(mode=0o700, exist_ok=True)
         self._descriptor = os.open(self.path, os.O_PATH)
+        self._list = self.path / "gates-on-workers"
+        self._listed: list[str] = []
 
     def mend(self) -> None:
         """Someone may have cleared the coordinator's folder. The sockets keep their addresses."""
@@ -45,6 +47,20 @@ class RunFolder:
                 each.mkdir(mode=0o700, exist_ok=True)
             os.dup2(fresh := os.open(self.path, os.O_PATH), self._descriptor, inheritable=False)
             os.close(fresh)
+
+    def list_gates_on_workers(self, gates: list[str]) -> None:
+        if gates != self.gates_on_workers() or not self._list.exists():
+            # The disk may be full.
+            with contextlib.suppress(OSError):
+                (draft := self._list.with_suffix(".new")).write_text("\n".join(gates))
+                draft.replace(self._list)
+        self._listed = gates
+
+    def gates_on_workers(self) -> list[str]:
+        """While the file is missing, the last that this process knew."""
+        with contextlib.suppress(OSError):
+            self._listed = self._list.read_text().split()
+        return self._listed
 
     def socket(self, gate: str) -> str:
         """Short enough for a socket's address, wherever the folder is."""
@@ -61,7 +77,7 @@ class _Child:
 
 @contextlib.contextmanager
 def keeper(name: str, folder: Path, run: RunFolder) -> Iterator[Connection]:
-    """Enter it before any thread starts. Send it the gates that should run, by name, whenever they change."""
+    """Enter it before any thread starts. Send it every gate, by name, whenever they change."""
     orders, line = Pipe()
 
     def keep() -> None:
@@ -90,11 +106,13 @@ class _Keeper:
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGHUP])
         log_to_stderr()
         gc.freeze()
-        wanted: Mapping[str, Config] = {}
+        gates: Mapping[str, Config] = {}
         with contextlib.suppress(EOFError):
             while True:
-                wanted = orders.recv() if orders.poll(LOOK_SECONDS) else wanted
+                gates = orders.recv() if orders.poll(LOOK_SECONDS) else gates
+                wanted = {gate: each for gate, each in gates.items() if not each.repo.stopped}
                 self._run.mend()
+                self._run.list_gates_on_workers([gate for gate, each in gates.items() if not each.ci])
                 self._stop_all_but(wanted)
                 for gate, config in wanted.items():
                     if gate not in self._children and time.monotonic() >= self._may_start_at.get(gate, 0):
@@ -132,7 +150,8 @@ class _Keeper:
         # The disk may be full.
         with contextlib.suppress(OSError):
             (self._run.path / f"{gate}.pid").write_text(f"{os.getpid()}\n")
-        run_role(self._name, run_coordinator(config, self._name, folder, self._run.socket(gate)))
+        name, run = self._name, self._run
+        run_role(name, run_coordinator(config, name, folder, run.socket(gate), run.gates_on_workers))
 
 
 def _die_with_parent() -> None:

@@ -58,7 +58,7 @@ def run_gates(config_file: Path, config: Config, name: str, folder: Path) -> Non
 
     async def follow_the_file(line: Connection, file_changed: asyncio.Event) -> None:
         while True:
-            line.send({gate: each for gate, each in front.gates.items() if not each.repo.stopped})
+            line.send(front.gates)
             log.info("running the gates", gates=list(front.gates))
             await file_changed.wait()
             file_changed.clear()

@@ -6,7 +6,7 @@ Only fairness rests on them: a worker takes one order at a time, whoever sends i
 """
 
 import math
-from collections.abc import Iterable, Iterator, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from itertools import islice
 
 from msgspec.structs import replace
@@ -38,8 +38,9 @@ class Fairness:
         self._patience = config.cluster.worker_lease_seconds
         labels = frozenset(label for job in config.jobs for label in job.labels)
         self.claim = Claim(gate=config.gate, version=(epoch, 0), share=config.repo.share, labels=labels)
-        # By gate. They hold until a cell tells of others, and the leader's notes keep them in the store.
-        self.others_drains: dict[str, frozenset[str]] = {}
+        # By gate: what the store says, and that together with what the cells say.
+        self._stored_drains: Mapping[str, frozenset[str]] = {}
+        self._others_drains: dict[str, frozenset[str]] = {}
         # In workers.
         self._part = 0.0
         # Those that it holds on machines that are drained or out of service, and so in nobody's part.
@@ -57,14 +58,14 @@ class Fairness:
     @property
     def drained(self) -> set[str]:
         """By the other gates."""
-        return set().union(*self.others_drains.values())
+        return set().union(*self._others_drains.values())
 
     @property
     def notices(self) -> Iterator[str]:
         most, live = math.ceil(self._part), self._roster.live
         if 0 < most <= min(self.claim.wanted.get(ANY_WORKER, 0), live - self._shards) and self._has_rivals:
             yield f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
-        for gate, drained in sorted(self.others_drains.items()):
+        for gate, drained in sorted(self._others_drains.items()):
             yield f"gate {gate} has drained {len(drained)} machine(s), such as {min(drained)}"
 
     @property
@@ -82,14 +83,20 @@ class Fairness:
             if by_cell.pop(cell, None):
                 self._choose(gate)
 
+    def set_stored_drains(self, drains: Mapping[str, frozenset[str]]) -> None:
+        before, self._stored_drains = self._stored_drains, drains
+        for gate, _ in before.items() ^ drains.items():
+            self._choose(gate)
+
     def _choose(self, gate: str) -> None:
-        claims = self._heard[gate].values()
+        claims = self._heard.get(gate, {}).values()
         latest = max(claims, key=lambda claim: (claim.version, len(claim.drained)), default=Claim(gate=gate))
         self._others[gate] = latest
-        if latest.drained:
-            self.others_drains[gate] = latest.drained
-        elif claims:
-            self.others_drains.pop(gate, None)
+        # What a cell recalls of a past leader may be old, so it counts only if the store has nothing.
+        drained = self._stored_drains.get(gate, latest.drained)
+        self._others_drains[gate] = drained | latest.drained if any(latest.version) else drained
+        if not self._others_drains[gate]:
+            del self._others_drains[gate]
         if not latest.wanted:
             del self._others[gate]
         self._divide()
@@ -172,8 +179,7 @@ class Fairness:
         self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
         usable = max(math.ceil(self._part) if self._can_place else 0, held - self._outside)
         wanted = self._by_label(max(0, min(workers - self._outside, usable)))
-        heard = dict(self.others_drains)
-        return self._amend(replace(self.claim, wanted=wanted, need=self._need, others_drains=heard))
+        return self._amend(replace(self.claim, wanted=wanted, need=self._need))
 
     def drain(self, machines: Set[str]) -> bool:
         """Returns whether `claim` has changed."""

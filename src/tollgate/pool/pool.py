@@ -2,9 +2,10 @@
 
 import asyncio
 import codecs
+import math
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import aiohttp
 from msgspec import Struct
@@ -52,6 +53,7 @@ class Pool:
         self._scheduler = Scheduler(config, epoch, listener, self._cells.send)
         self._reconciler, self._roster = self._scheduler.reconciler, self._scheduler.roster
         self._fairness, self._drained = self._scheduler.fairness, set[str]()
+        self._knows_drains_until = math.inf
         self._cell_names = tuple(config.cluster.cells)
         self._unheard_cells = set(self._cell_names)
         self._age_seconds, self._lease_seconds = 0.0, config.cluster.worker_lease_seconds
@@ -105,10 +107,6 @@ class Pool:
                 notices.append(f"so are {len(found) - MOST_NAMED} more: see `tollgate machines`")
         return notices
 
-    @property
-    def others_drains(self) -> dict[str, frozenset[str]]:
-        return self._fairness.others_drains if self._fairness else {}
-
     def summary(self) -> list[MachineSummary]:
         return self._roster.summary()
 
@@ -133,6 +131,13 @@ class Pool:
             self._send_claim(self._fairness.claim)
         self._woken.set()
 
+    def set_stored_drains(self, by_gate: Mapping[str, frozenset[str]], lasts_until: float) -> None:
+        """Those of the other gates. Past that monotonic time, no build is placed until the next call."""
+        if self._fairness:
+            self._fairness.set_stored_drains(by_gate)
+        self._knows_drains_until = lasts_until
+        self.set_drained(self._drained)
+
     async def read_log(self, build: int, shard: int, worker: str, offset: int) -> LogChunk:
         running = self._reconciler.running_on(build, shard, worker)
         holder = self._roster.workers.get(worker) if running else None
@@ -143,8 +148,6 @@ class Pool:
         return LogChunk(text, offset + used, done)
 
     async def run(self) -> None:
-        # The other gates' drains have been read from the store by now.
-        self.set_drained(self._drained)
         await race(
             self._keep_time(),
             self._work(),
@@ -231,7 +234,8 @@ class Pool:
             self._take_in(*self._inbox.popleft())
         if self._announced is None:
             self._announce()
-        more_to_place = self._announced is not None and self._scheduler.place()
+        may_place = self._announced is not None and time.monotonic() < self._knows_drains_until
+        more_to_place = may_place and self._scheduler.place()
         if self._reconciler.has_results:
             self._results_due.set()
         return more_to_place or bool(self._inbox)

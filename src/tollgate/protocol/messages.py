@@ -189,8 +189,6 @@ class Claim(Message, frozen=True, kw_only=True):
     drained: frozenset[str] = frozenset()
     # Those that its jobs ask for, even while it wants no worker.
     labels: frozenset[str] = frozenset()
-    # What it last heard that each other gate has drained, for a cell that has not heard from that gate.
-    others_drains: dict[str, frozenset[str]] = {}
 
 
 class Ailing(Message, frozen=True):

@@ -26,6 +26,7 @@ from tollgate.store.backend import (
 )
 from tollgate.store.interface import Deposed, StoreReplaced, StoreUnavailable, StoreUnreadable, Term
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
+from tollgate.store.prefixed import prefix_of, whole_of
 from tollgate.store.stride import Stride
 
 ATTEMPTS = 5
@@ -111,13 +112,17 @@ class FencedStore:
             await self._write_in_order(term, put=batch)
 
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
-        values: list[bytes | None] = []
-        for first in range(0, len(keys), BATCH_ROWS):
-            values += await self._backend.get([*map(layout.archive_key, keys[first : first + BATCH_ROWS])])
-        return values
+        return await _get_all(self._backend, [*map(layout.archive_key, keys)])
 
     async def delete(self, term: Term, start: str, end: str) -> None:
         await self._delete(term, layout.archive_key(start), layout.archive_key(end))
+
+    async def save_drains(self, term: Term, machines: frozenset[str]) -> None:
+        await self._write_in_order(term, put=[(layout.DRAINS, encode(machines))])
+
+    async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
+        rows = await _get_all(whole_of(self._backend), [prefix_of(gate) + layout.DRAINS for gate in gates])
+        return {gate: decode(row, type=frozenset[str]) for gate, row in zip(gates, rows, strict=True) if row}
 
     async def save_snapshot(self, term: Term, data: bytes) -> None:
         async with self._saving:
@@ -229,6 +234,13 @@ class FencedStore:
         await self._write_in_order(term)
         async for span in spans_to_delete(self._backend, start, end):
             await self._write_in_order(term, delete=[span])
+
+
+async def _get_all(backend: Backend, keys: Sequence[bytes]) -> list[bytes | None]:
+    values: list[bytes | None] = []
+    for first in range(0, len(keys), BATCH_ROWS):
+        values += await backend.get(keys[first : first + BATCH_ROWS])
+    return values
 
 
 def _fence(term: Term) -> Row:

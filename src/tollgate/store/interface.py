@@ -65,6 +65,12 @@ class Store(Protocol):
     async def delete(self, term: Term, start: str, end: str) -> None:
         """Deletes the archive rows with `start <= key < end`."""
 
+    async def save_drains(self, term: Term, machines: frozenset[str]) -> None:
+        """For the other gates to read."""
+
+    async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
+        """Leaves out those that have never saved any."""
+
     async def save_snapshot(self, term: Term, data: bytes) -> None:
         """Replaces the snapshot, of any size, atomically. Repeated after a failure, it goes on from there."""
 

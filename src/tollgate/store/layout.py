@@ -20,6 +20,8 @@ SNAPSHOT = b"m/snapshot"
 # Never exists. Deleting it makes etcd commit, and changes nothing.
 BARRIER = b"m/barrier"
 LOG_END = b"l0"
+# The machines that a gate has drained. It lies past `EVERY_KEY`, so no restore brings back an older one.
+DRAINS = b"\xff/drains"
 
 
 class Identity(msgspec.Struct, frozen=True):

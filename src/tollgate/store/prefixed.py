@@ -8,27 +8,35 @@ from tollgate.base.gates import DEFAULT_GATE
 from tollgate.store.backend import EVERY_KEY, Backend, Row, Write
 
 
-def rows_of(gate: str, backend: Backend) -> Backend:
+def prefix_of(gate: str) -> bytes:
     """Those of the other gates lie past every key of the default one, whose backups so never meet them."""
-    return backend if gate == DEFAULT_GATE else Prefixed(backend, EVERY_KEY[1] + gate.encode() + b"/")
+    return b"" if gate == DEFAULT_GATE else EVERY_KEY[1] + gate.encode() + b"/"
+
+
+def rows_of(gate: str, backend: Backend) -> Backend:
+    return Prefixed(backend, prefix) if (prefix := prefix_of(gate)) else backend
+
+
+def whole_of(backend: Backend) -> Backend:
+    return backend.whole if isinstance(backend, Prefixed) else backend
 
 
 class Prefixed:
     def __init__(self, backend: Backend, prefix: bytes) -> None:
-        self._backend, self._prefix = backend, prefix
+        self.whole, self._prefix = backend, prefix
 
     async def get(self, keys: Sequence[bytes]) -> list[bytes | None]:
-        return await self._backend.get([self._prefix + key for key in keys])
+        return await self.whole.get([self._prefix + key for key in keys])
 
     async def scan(
         self, start: bytes, end: bytes, limit: int, values: bool = True, *, is_bulk: bool = False
     ) -> list[Row]:
         own = self._prefix
-        return self._bare(await self._backend.scan(own + start, own + end, limit, values, is_bulk=is_bulk))
+        return self._bare(await self.whole.scan(own + start, own + end, limit, values, is_bulk=is_bulk))
 
     async def commit(self, write: Write) -> bool:
         own = self._prefix
-        return await self._backend.commit(
+        return await self.whole.commit(
             replace(
                 write,
                 expect=[(own + key, value) for key, value in write.expect],
@@ -38,11 +46,11 @@ class Prefixed:
         )
 
     async def dump(self, prefix: bytes = b"") -> AsyncIterator[list[Row]]:
-        async for page in self._backend.dump(self._prefix + prefix):
+        async for page in self.whole.dump(self._prefix + prefix):
             yield self._bare(page)
 
     async def close(self) -> None:
-        await self._backend.close()
+        await self.whole.close()
 
     def _bare(self, rows: list[Row]) -> list[Row]:
         return [(key.removeprefix(self._prefix), value) for key, value in rows]

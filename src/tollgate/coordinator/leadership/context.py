@@ -1,5 +1,6 @@
 """What a coordinator keeps from one term to the next."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,3 +26,5 @@ class CoordinatorContext:
     merger: Merger
     metrics: Metrics
     disk: DiskWatch
+    # The names of the gates that share the workers now, stopped or not. They change with no restart.
+    gates_on_workers: Callable[[], list[str]] = list

@@ -28,6 +28,7 @@ from tollgate.coordinator.leadership.making_way import peers_of
 from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.coordinator.leadership.notes import Notes
 from tollgate.coordinator.leadership.pool_reports import PoolReports
+from tollgate.coordinator.leadership.shared_drains import SharedDrains
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.merging.dispatcher import Dispatcher
@@ -63,7 +64,6 @@ from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
 from tollgate.policy.registry import POLICIES
 from tollgate.pool.executor import Executor
-from tollgate.pool.pool import Pool
 from tollgate.runtime.tasks import race
 from tollgate.store.interface import Term
 
@@ -102,6 +102,7 @@ class Leader:
         self._takeover = mode.takeover(
             store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch
         )
+        self._drains = SharedDrains(context, term, engine, self._takeover, self.pool)
         self._lander = Lander(
             config.repo,
             engine,
@@ -143,8 +144,7 @@ class Leader:
         if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
             self.pool.read_from(self.bridge.checks)
         clearance = self.bridge.clearance if self.bridge else None
-        others_drains = self.pool.others_drains if isinstance(self.pool, Pool) else {}
-        self._notes = Notes(store, term, state, self.publisher, clearance, others_drains)
+        self._notes = Notes(store, term, state, self.publisher, clearance)
 
     def _make_executor(self, context: CoordinatorContext, term: Term, archive: Archive) -> Executor:
         config, state, mirror = context.config, self.engine.state, context.mirror
@@ -197,7 +197,17 @@ class Leader:
             lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
             owners := Owners(context.mirror, archive, history),
         )
-        commands = Commands(engine, guard, views, self._lander, takeover, self._pins, pool, owners)
+        commands = Commands(
+            engine,
+            guard,
+            views,
+            self._lander,
+            takeover,
+            self._pins,
+            pool,
+            owners,
+            self._drains.until_known_to_all,
+        )
         return GateService(approvals, commands, queries, pool.inbox if isinstance(pool, CiExecutor) else None)
 
     def _make_bridge(self, context: CoordinatorContext, term: Term) -> Bridge:
@@ -211,6 +221,7 @@ class Leader:
         """Only ends by raising."""
         await self._takeover.load()
         await self._notes.load()
+        await self._drains.load()
         await self._webhooks.load()
         await race(
             self.engine.run(self._act),
@@ -228,6 +239,7 @@ class Leader:
             self._report_content_outages(),
             self._standbys.run(),
             self._notes.run(),
+            self._drains.run(),
             self._webhooks.run(self.service.queries, self.engine.faults),
             *([self.bridge.run()] if self.bridge else []),
         )

@@ -30,8 +30,6 @@ class _Row(Struct):
     added_content: dict[str, set[Confirm]] = {}
     # The trees whose lists are left out, for want of room.
     adding_more: list[str] = []
-    # By gate. One that is stopped can't tell of its own.
-    others_drains: dict[str, frozenset[str]] = {}
 
 
 class Notes:
@@ -42,9 +40,7 @@ class Notes:
         state: State,
         publisher: Publisher,
         clearance: Clearance | None,
-        others_drains: dict[str, frozenset[str]],
     ) -> None:
-        self._drains = others_drains
         self._store, self._term, self._state = store, term, state
         self._blame, self._content, self._clearance = publisher.supplier.blame, publisher.added, clearance
         self._saved = msgspec.json.encode(_Row())
@@ -58,7 +54,6 @@ class Notes:
         for tree, added in row.added_content.items():
             self._content.by_tree.setdefault(tree, set()).update(added)
         self._content.unknown.update(row.adding_more)
-        self._drains.update(row.others_drains)
         self._loaded.set()
         if self._clearance:
             self._clearance.resume(row.holds)
@@ -85,11 +80,9 @@ class Notes:
         if content.by_tree or content.unknown:
             content.keep_only({each.tree for each in self._state.candidates.values() if not each.void})
         holds = self._clearance.held_seconds if self._clearance else {}
-        whole = msgspec.json.encode(
-            _Row(self._blame.lasted, holds, content.by_tree, sorted(content.unknown), self._drains)
-        )
+        whole = msgspec.json.encode(_Row(self._blame.lasted, holds, content.by_tree, sorted(content.unknown)))
         if len(whole) <= BATCH_BYTES:
             return whole
         return msgspec.json.encode(
-            _Row(self._blame.lasted, holds, {}, sorted({*content.unknown, *content.by_tree}), self._drains)
+            _Row(self._blame.lasted, holds, {}, sorted({*content.unknown, *content.by_tree}))
         )

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -37,6 +37,7 @@ class Commands:
     _pins: QueuePins
     _pool: Executor
     _owners: Owners
+    _until_all_know_drains: Callable[[], Awaitable[None]]
 
     async def actions(self, id: int, by: Caller) -> Actions:
         async with self._guard.confirmed():
@@ -138,6 +139,7 @@ class Commands:
                     raise Unavailable(f"the leader has yet to hear from {machine!r}: try again")
                 raise NotFound(f"no machine is named {machine!r}")
             self._engine.request(Requests.drain, machine, drained=drained, by=by.name)
+            await self._until_all_know_drains()
             await self._pins.outbox.require_orders()
 
     def hold(self, changes: Mapping[int, str], outage: str) -> None:
