@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import ENVIRONMENT, Gate
+from tests.cluster.harness import ENVIRONMENT, Gate, run
 from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.base.errors import TollgateError
 from tollgate.runtime.folders import close_folder
@@ -64,6 +64,20 @@ def test_the_served_origin_needs_its_password_even_if_it_had_none(gate):
     for file in (gate.folder / "tollgate.toml", gate.folder / "cluster.json"):
         file.write_text(file.read_text().replace(origin, bare))
     assert [*map(answers, (gate.json("up")["origin"], bare))] == [True, False]
+
+
+def test_a_gate_that_names_the_served_origin_gets_its_new_password_too(gate):
+    bare = shown_url(origin := gate.json("up", "--workers", 1)["origin"])
+    run(["git", "branch", "release", "main"], gate.folder / "origin.git")
+    with (gate.folder / "tollgate.toml").open("a") as settings:
+        settings.write(f'\n[[gates]]\nname = "rel"  # Ours.\nbranch = "release"\nurl = "{origin}"\n')
+    gate.cli("up")
+    gate.cli("down")
+    for file in (gate.folder / "tollgate.toml", gate.folder / "cluster.json"):
+        file.write_text(file.read_text().replace(origin, bare))
+    assert gate.json("up")["origin"] == gate.cluster.config.for_gate("rel").repo.url != bare
+    assert "# Ours." in (gate.folder / "tollgate.toml").read_text()
+    gate.cli("pause", "--gate", "rel")
 
 
 def test_a_folder_that_all_accounts_share_is_refused_and_left_as_it_is(tmp_path):

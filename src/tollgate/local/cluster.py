@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from yarl import URL
 
 from tollgate.api.client import ApiError, Client
-from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, load_config
+from tollgate.base.config import CONFIG_FILE, SQLITE_FILE, Config, OtherGate, load_config
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.gates import DEFAULT_GATE, gate_path, repository_of
 from tollgate.local import layout, processes, readiness
@@ -265,7 +265,7 @@ class LocalCluster:
         config, port = self.config, reserve_ports()
         node.url = str(URL(str(node.url)).with_port(port))
         if node.role == "git":
-            config = replace(config, repo=replace(config.repo, url=str(URL(config.repo.url).with_port(port))))
+            config = _with_served_origin(config, URL(config.repo.url).with_port(port))
         self._write_config(config)
 
     async def down(self) -> None:
@@ -386,10 +386,13 @@ class LocalCluster:
             return "the other gate's queue"
 
     async def _take_over_refused(self) -> str | None:
-        refused = await readiness.refused_gates(self.manifest) if self.takes_over else {}
+        """A gate that shows no refusal may not have looked at the origin yet, so each must also serve."""
+        if not self.takes_over:
+            return None
+        refused = await readiness.refused_gates(self.manifest)
         for gate, refusal in refused.items():
             await self._take_over(refusal, gate)
-        return "the other gate's queue" if refused else None
+        return "the other gate's queue" if refused else await readiness.missing_branch(self.manifest)
 
     async def _take_over(self, refusal: str, gate: str | None = None) -> None:
         if not self.takes_over:
@@ -400,7 +403,8 @@ class LocalCluster:
                 with contextlib.suppress(Unavailable):
                     await client.call("POST", "/v1/take-over")
             except ApiError as error:
-                raise BranchTaken(str(error)) from None
+                # `BranchTaken` stops every node, which one gate among several must not cause.
+                raise (TollgateError(f"gate {gate}: {error}") if gate else BranchTaken(str(error))) from None
 
     def _hosts(self, nodes: Iterable[Node]) -> dict[str, list[Node]]:
         """For each process that runs one of `nodes`, all the nodes that it runs."""
@@ -443,13 +447,19 @@ class LocalCluster:
             config.cluster, coordinators=urls("coordinator"), cells=urls("cell"), stores=urls("store")
         )
         config = replace(config, cluster=members)
-        if self.nodes("git") and not (origin := URL(config.repo.url)).password:
-            password = URL(self.manifest.origin).password or secrets.token_hex(24)
-            url = origin.with_user("git").with_password(password)
-            config = replace(config, repo=replace(config.repo, url=str(url)))
+        config = self.with_origins_password(config)
         create_tokens(Path(config.security.tokens_dir), with_ci=any(each.ci for each in config.every_gate))
         save_config(self.folder / CONFIG_FILE, config)
         self._write_manifest(config)
+
+    def with_origins_password(self, config: Config) -> Config:
+        """The origin that `up` serves had none before 0.6.0."""
+        if not self.nodes("git"):
+            return config
+        if not (origin := URL(config.repo.url)).password:
+            password = URL(self.manifest.origin).password or secrets.token_hex(24)
+            origin = origin.with_user("git").with_password(password)
+        return _with_served_origin(config, origin)
 
     def _write_manifest(self, config: Config) -> None:
         self.manifest.api = [str(node.url) for node in self.nodes("coordinator")]
@@ -466,6 +476,22 @@ def _with_data_in(folder: Path, config: Config, sqlite_file: str) -> Config:
         config,
         cluster=replace(config.cluster, sqlite_file=sqlite_file),
         security=replace(config.security, tokens_dir=str(folder / "tokens")),
+    )
+
+
+def _with_served_origin(config: Config, origin: URL) -> Config:
+    """Gives its new port or password to every gate that names it."""
+    served = repository_of(config.repo.url)
+    spellings = {served, served.replace("127.0.0.1", "localhost")}
+
+    def following(gate: OtherGate) -> OtherGate:
+        if not gate.url or repository_of(gate.url) not in spellings:
+            return gate
+        url = URL(gate.url).with_port(origin.port).with_user(origin.user).with_password(origin.password)
+        return replace(gate, url=str(url))
+
+    return replace(
+        config, repo=replace(config.repo, url=str(origin)), gates=tuple(map(following, config.gates))
     )
 
 

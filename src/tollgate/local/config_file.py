@@ -36,8 +36,8 @@ def _edit(table: Any, old: dict[str, Any], new: dict[str, Any]) -> None:
             continue
         if key in table and isinstance(value, dict):
             _edit(table[key], old.get(key, {}), value)
-        elif key == "jobs" and len(value) == len(old.get(key, ())):
-            for jobs in zip(table[key], old[key], value, strict=True):
-                _edit(*jobs)
+        elif key in ("jobs", "gates") and len(value) == len(old.get(key, ())):
+            for tables in zip(table[key], old[key], value, strict=True):
+                _edit(*tables)
         else:
             table[key] = value

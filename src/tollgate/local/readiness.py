@@ -70,6 +70,17 @@ async def refused_gates(manifest: Manifest) -> dict[str, str]:
     return refusals
 
 
+async def missing_branch(manifest: Manifest) -> str | None:
+    """The first gate that has yet to take hold of its branch, in words. Until then it lists no changes."""
+    for gate in manifest.running_gates:
+        async with client_of(manifest, manifest.api, gate) as client:
+            try:
+                await client.get("/v1/changes", limit=1)
+            except TollgateError as error:
+                return f"gate {gate} to take its branch: {error}"
+    return None
+
+
 async def missing_workers(manifest: Manifest, gate: str = DEFAULT_GATE) -> str | None:
     """A worker counts once it has joined, or while the process that it replaces finishes a shard."""
     draining = [node for node in manifest.draining if processes.find(node)]
