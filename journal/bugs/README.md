@@ -471,6 +471,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-a-tmpfs-was-refused-as-a-folder](new-a-tmpfs-was-refused-as-a-folder.md): A worker refused a tmpfs of its own as its folder
 - [new-audit-of-a-held-back-record](new-audit-of-a-held-back-record.md): The audit reported a breach while a push got no reply
 - [new-author-withdraws-in-outage](new-author-withdraws-in-outage.md): An author could not withdraw while the origin was down
+- [new-cancel-lost-with-its-push](new-cancel-lost-with-its-push.md): A twin lost a `/cancel` if the log lacked the push that followed it
 - [new-control-lacks-mains-history](new-control-lacks-mains-history.md): A control lacked main's history, so main was called red
 - [new-damaged-store-refused-a-restore](new-damaged-store-refused-a-restore.md): A damaged store asked for a restore, and refused it
 - [new-dashboard-behind-plain-proxy](new-dashboard-behind-plain-proxy.md): The dashboard's buttons failed behind a plain-HTTP proxy

@@ -281,6 +281,28 @@ def test_a_cancel_counts_for_a_twin_though_its_own_pull_request_leaves_at_once(w
     stays_out(world, second)
 
 
+def test_so_it_does_if_the_log_of_pushes_lacks_that_push(world):
+    first = queued(world)
+    (second := world.open(first.head)).review()
+    with world.busy():
+        first.say("/cancel")
+        first.push()
+        first.log.clear()
+    assert first.states == ["withdrawn"]
+    stays_out(world, second)
+
+
+@pytest.mark.parametrize("is_logged", [True, False])
+def test_a_cancel_of_a_later_head_does_not_count_for_a_former_twin(world, is_logged):
+    former = world.open((pull := queued(world)).head)
+    former.push()
+    if not is_logged:
+        former.log.clear()
+    world.now += 1
+    former.say("/cancel")
+    assert world.may_land(pull.changes[0])
+
+
 def test_a_request_for_changes_on_a_twin_voids_the_approval_though_it_is_dismissed(world):
     twin = world.open((pull := waiting(world)).head)
     with world.busy():

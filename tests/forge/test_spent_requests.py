@@ -6,7 +6,9 @@ These need a real forge, store or git. `test_requests.py` has the rest.
 import pytest
 
 from tests.cluster.harness import tollgate, until
+from tests.forge.conftest import on_one_forge
 from tests.forge.github import model
+from tests.forge.github.team import next_second
 from tests.forge.team import seconds_pass
 
 
@@ -186,6 +188,26 @@ def test_a_cancel_counts_for_a_twin_though_its_own_pull_request_is_pushed_to_at_
         until(lambda: "refused" in team.notices())
         first.say("/cancel")
         first.push({"fix": "1"}, on=first.commit)
+    assert team.api.endings(change["id"]) == ["withdrawn"]
+    stays_out(second)
+
+
+@on_one_forge
+def test_so_it_does_if_that_push_falls_in_the_second_of_the_opening(team, monkeypatch):
+    commit = team.project.branch("hasty-1")
+    next_second(team.repo)
+    stamp = team.repo.clock.stamp()
+    with monkeypatch.context() as patch:
+        patch.setattr(team.repo.clock, "stamp", lambda later=0: stamp)
+        first, second = team.propose("hasty-1", commit), team.open_at("hasty-2", commit)
+        team.report(commit, "lint", "success")
+        first.review()
+        change = first.queued()
+        second.review()
+        with team.api_refusing():
+            until(lambda: "refused" in team.notices())
+            first.say("/cancel")
+            first.push({"fix": "1"}, on=commit)
     assert team.api.endings(change["id"]) == ["withdrawn"]
     stays_out(second)
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from tollgate.forge.blind_spells import ASK_AGAIN, MERGED_UNSEEN
 from tollgate.forge.claims import Claims
-from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Ruling
+from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
 from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms
@@ -85,8 +85,11 @@ class Eligibility:
             return []
         # It has moved on since, which it may have done before the gate had read the cancel.
         (pushes,) = await self._forge.pushes([other], cancels[0].at)
-        left_at = max((each.at for each in pushes if each.before == pull.head), default=0)
-        return [replace(each, twin=other.number) for each in cancels if each.at <= left_at]
+        return [
+            replace(each, twin=other.number)
+            for each in cancels
+            if _may_have_had(other, pull.head, each.at, pushes)
+        ]
 
     async def ruling_if_asked_for(self, number: int) -> Ruling | None:
         (judged,) = await self.judge([number])
@@ -143,3 +146,12 @@ class Eligibility:
 
     def _is_asked_for(self, judged: Judged) -> bool:
         return any(not each.void for each in self._requests.current_signals(judged))
+
+
+def _may_have_had(pull: Pull, past_head: str, moment: float, log: Sequence[Push]) -> bool:
+    """Unless the forge shows that it had another head then. A log of pushes can be late, cut or hidden."""
+    if any(each.before == past_head and each.at >= moment for each in log):
+        return True
+    listed = (Push(each.at, each.before, each.commit) for each in pull.events if each.kind == "push")
+    earlier = [each for each in (*log, *listed) if each.at < moment]
+    return not earlier or max(reversed(earlier), key=lambda each: each.at).after == past_head
