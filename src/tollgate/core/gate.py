@@ -553,7 +553,8 @@ class Gate:
 
     def _keep_urgent_changes_first(self) -> None:
         """A parent that is no longer urgent would hold them behind any pause."""
-        if self._urgency_may_have_lapsed and not self.state.landing:
+        # Until main is read the store may be an old copy, and this would pass for its latest order.
+        if self._urgency_may_have_lapsed and not (self.state.landing or self.pauses.find("main_unread")):
             if changes := urgency.held_back(self.state):
                 self.write(r.Promoted(self._ledger.now, changes, urgent=False))
                 self._note_records()
