@@ -23,7 +23,7 @@ None of these was timed. They were weighed by what can go wrong.
 | Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, and archive rows under `owed/` |
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
-| Restores | `RestoreMark.may_replace`, `State.restored_at`, and the row `was-live` |
+| Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` |
 | Several gates | `repository` and `named_since` in the row `identity`, and each gate's row `drains`, which is in no backup |
 | Objections on a forge | `earliest` in a pull request's row |
 

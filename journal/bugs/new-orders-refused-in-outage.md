@@ -13,6 +13,8 @@
 | Keep them in memory | A failover in the same outage would lose them. |
 | Record them at once | An old copy would then have its own ending of a merged change. |
 
+**Found later, by reading it again.** A leader that caught up just as a request's time ran out still held the order, though a landing might have begun. It now answers as usual. And on a very slow store, an order that came before the row was read was written over the earlier ones. Such an order now gets a plain 503.
+
 **Tests.** `tests/coordinator/test_held_orders.py`.
 
 **Cost.** Two more reads in each term. `status` lists such a pause only once the origin is back.

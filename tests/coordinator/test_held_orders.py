@@ -1,5 +1,8 @@
 """A leader that starts while the origin is away keeps withdrawals and pauses for when it is back."""
 
+import asyncio
+import contextlib
+
 import pytest
 
 from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
@@ -102,3 +105,42 @@ async def test_an_old_disk_catches_up_first(site):
     await lead_until_caught_up(site)
     assert await reasons(site) == ["earlier", "later"]
     assert (await site.change(merged.id)).state == "merged"
+
+
+async def test_a_leader_that_catches_up_as_the_time_runs_out_gives_a_firm_answer(site, monkeypatch):
+    change = await one_queued(site)
+    await elect_without_origin(site)
+
+    async def just_too_late(takeover):
+        (site.folder / "away").rename(site.host.path)
+        await until(lambda: takeover.may_answer)
+        raise TimeoutError
+
+    monkeypatch.setattr(Takeover, "until_may_answer", just_too_late)
+    monkeypatch.setattr("tollgate.coordinator.landing.outbox.ENDING_SECONDS", 60)
+    assert (await site.current.service.withdraw(change.id)).state == "withdrawn"
+
+
+async def test_an_order_that_comes_before_the_row_is_read_leaves_the_earlier_ones(site, monkeypatch):
+    change = await one_queued(site)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(change.id))
+    await site.current.kill()
+    may_load, load = asyncio.Event(), Takeover.load
+
+    async def load_late(takeover):
+        await may_load.wait()
+        await load(takeover)
+
+    with monkeypatch.context() as slow:
+        slow.setattr(Takeover, "load", load_late)
+        # This leader dies before it gets any further.
+        slow.setattr(Takeover, "run", lambda *_: asyncio.Event().wait())
+        await site.elect()
+        asyncio.get_running_loop().call_soon(may_load.set)
+        with contextlib.suppress(Unavailable):
+            await site.current.service.pause("a freeze")
+        await site.current.kill()
+    bring_origin_back(site)
+    await lead_until_caught_up(site)
+    assert site.current.leader.engine.state.queue == []

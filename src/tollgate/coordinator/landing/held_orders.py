@@ -43,14 +43,16 @@ class HeldOrders:
         self._orders: dict[HeldOrder, int] = {}
         self._saved = self._row
         self._saving = asyncio.Lock()
+        self._is_loaded = False
 
     @property
     def _row(self) -> bytes:
         return msgspec.json.encode(list(self._orders.items()))
 
     @property
-    def is_full(self) -> bool:
-        return len(self._row) > BATCH_BYTES // 2
+    def takes_more(self) -> bool:
+        """Until the row is read, a new order would be written over those of earlier terms."""
+        return self._is_loaded and len(self._row) <= BATCH_BYTES // 2
 
     async def load(self, backups_epoch: int) -> None:
         """A pause that came with a backup may have begun and ended since."""
@@ -60,6 +62,7 @@ class HeldOrders:
                 if isinstance(order, HeldWithdrawal) or epoch > backups_epoch:
                     self._orders[order] = epoch
             await self._put(self._row)
+        self._is_loaded = True
 
     def add(self, order: HeldOrder) -> None:
         self._orders[order] = self._term.epoch

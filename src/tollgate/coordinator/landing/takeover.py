@@ -114,7 +114,7 @@ class Takeover:
 
     async def hold(self, order: HeldOrder) -> bool:
         """For a leader that may not answer yet. Returns whether the order will precede any new landing."""
-        if self._branch is BranchState.REFUSED or self._held.is_full:
+        if self._branch is BranchState.REFUSED or not self._held.takes_more:
             return False
         self._held.add(order)
         await self._release_orders()

@@ -65,8 +65,10 @@ class Commands:
 
     async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:
         change = self._engine.state.changes.get(id)
+        if not change or change.state != "queued" or self._takeover.may_answer:
+            return None
         with contextlib.suppress(Unavailable):
-            if change and not (self._takeover.may_answer or await self._owners.objection(by, change)):
+            if not await self._owners.objection(by, change):
                 return HeldWithdrawal(id, change.commit, note, by.name)
         return None
 

@@ -57,6 +57,9 @@ class AnswerGuard:
             async with self._promptly(CATCHING_UP):
                 await self._takeover.until_may_answer()
         except Unavailable:
+            # It caught up just as the time ran out, and a landing may have begun.
+            if self._takeover.may_answer:
+                return
             async with self._promptly("the store does not answer"):
                 if order and await self._takeover.hold(order):
                     raise Unavailable(HELD) from None
