@@ -22,7 +22,7 @@ So if the leader's own test has not failed, but only had no answer, the peer mus
 Another such tester had the origin's connections time out after 12 s, for all alike, and the leader changed in 4 of 10 outages. A test that had failed during the outage let the peer's lead be the short one, while the leader's next test still hung.
 Now only a failed test that began after the peer's first pass counts (`test_a_failure_from_before_an_outage_ended_does_not_cost_a_leader_its_place`). While no peer passes, the leader also tests itself only once a second: it had opened 15 connections a second to a read-only origin.
 
-Since 0.6.0, a leader that [can't merge the first change](bugs/new-starved-leader.md) also makes way, for a peer that has just made that merge.
+Since 0.6.0, a leader that [can't merge or pack the first change](bugs/new-starved-leader.md) also makes way, for a peer that has just done both.
 
 ## The rules of 0.5.0, in full
 

@@ -10,6 +10,8 @@
 
 `Assembler.trouble` could not serve for this, since any other build's success clears it. Resigning without a trial would let equally tight coordinators take turns for ever.
 
-**Test.** `test_a_leader_that_cant_merge_pauses_and_makes_way_only_for_one_that_can`.
+At first the trial only merged, so a leader that could merge but not pack passed it, and stayed. It now also packs what the merge adds to main.
 
-**Cost.** While the pause lasts, each standby tries the merge every 15 s. The trial covers only the merge, so a leader that can merge but not pack pauses and stays. A standby of 0.5.0 does not know the trial, and gets no turn.
+**Tests.** `test_a_leader_that_cant_merge_pauses_and_makes_way_only_for_one_that_can` and `tests/coordinator/test_failed_packs.py`.
+
+**Cost.** While the pause lasts, each standby tries the merge and its pack every 15 s. A standby of 0.5.0 does not know the trial, and gets no turn.

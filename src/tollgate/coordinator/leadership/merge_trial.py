@@ -1,4 +1,4 @@
-"""A leader that can't merge the first change, as for want of memory, makes way for one that can."""
+"""A leader that can't merge or pack the first change, as for want of memory, makes way for one that can."""
 
 import asyncio
 from functools import partial
@@ -8,6 +8,8 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.making_way import make_way_for_better_peer, peer_passes, works
+from tollgate.git.merge.merger import Merged
+from tollgate.packs.publish.packer import Packer
 
 MERGE_TRIAL_PATH = "/internal/merge-trial"
 CHECK_SECONDS = 1.0
@@ -24,7 +26,7 @@ async def make_way_for_merges(context: CoordinatorContext, name: str, leader: Co
                 context,
                 name,
                 partial(_only_peer_merges, context, commit),
-                lambda peer: f"this coordinator can't merge the first change, and {peer} has merged it",
+                lambda peer: f"this coordinator can't merge and pack the first change, and {peer} has",
             )
             await asyncio.sleep(REST_SECONDS)
 
@@ -36,9 +38,14 @@ async def _only_peer_merges(context: CoordinatorContext, commit: str, url: str) 
 
 
 async def try_merge(context: CoordinatorContext, commit: str) -> None:
-    """Into main. The result is thrown away, and a conflict is as good as any other."""
-    history, merger = (await context.mirror.last_main()).history, context.merger
+    """Into main. The result is packed and thrown away, and a conflict is as good as any other."""
+    mirror, merger = context.mirror, context.merger
+    main = await mirror.last_main()
     try:
-        await merger.merge(merger.start_from(history), commit, history, shared=set())
+        merged = await merger.merge(merger.start_from(main.history), commit, main.history, shared=set())
+        # Only workers are sent packs.
+        if isinstance(merged, Merged) and not context.config.ci:
+            async for _ in Packer(mirror.git, mirror.scratch).snapshot(merged.tree, main.tree, verify=False):
+                pass
     except (MemoryError, OSError) as error:
         raise Unavailable(f"can't merge {commit}: {error!r}") from None
