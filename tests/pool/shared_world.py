@@ -70,15 +70,15 @@ class Leader(Recorder):
     def running(self):
         return [build for build in self.live if build in self.started]
 
-    def want(self, count, avoid=()):
+    def want(self, count, **wishes):
         for build in itertools.islice(self._ids, count):
             self.live.append(build)
-            self._dispatch(build, priority=build, avoid=avoid)
+            self._dispatch(build, priority=build, **wishes)
 
-    def _dispatch(self, build, priority, avoid=()):
+    def _dispatch(self, build, priority, **wishes):
         self._priorities[build] = priority
         order = Dispatch(
-            build, f"tree {priority}", self.config.shards, attempt=1, priority=priority, avoid=avoid
+            build, f"tree {priority}", self.config.shards, attempt=1, priority=priority, **wishes
         )
         self.pool.dispatch(order, Ticket("", "", "", 0, ""))
 

@@ -17,6 +17,10 @@ CATCH_UP_BEATS = 3
 NEEDED_BEATS, FORGOTTEN_BEATS = 3 * BEATS_PER_LEASE, 60 * BEATS_PER_LEASE
 
 
+def _standing(claim: Claim) -> object:
+    return claim.drained, claim.labels, claim.reserved
+
+
 class Desks:
     def __init__(
         self, workers: Mapping[str, Presence], lease_seconds: float, coordinators: Collection[str]
@@ -64,7 +68,7 @@ class Desks:
 
     def claimed(self, desk: Desk, claim: Claim) -> None:
         # An idle gate places its first build before it claims anything, so it must know these by then.
-        is_urgent = claim.drained != desk.drained or not desk.claim or claim.labels != desk.claim.labels
+        is_urgent = not desk.claim or _standing(claim) != _standing(desk.claim)
         was_attentive, desk.claim, desk.drained = desk.is_attentive, claim, claim.drained
         if desk.is_attentive and not was_attentive:
             self._catch_up(desk)

@@ -32,6 +32,8 @@ class Dispatch(Struct, frozen=True):
     # The shard that failed the last try, which should not run on a machine to `avoid`.
     failed_shard: int | None = None
     focus: Focus | None = None
+    # Machines keep going down under its tree, so it must share none with another gate.
+    may_be_deadly: bool = False
 
 
 class Release(Struct, frozen=True):

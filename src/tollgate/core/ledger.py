@@ -235,6 +235,7 @@ class Ledger:
                 is_hint=build.kind == "scout" and not build.is_of_ladder,
                 failed_shard=failures[-1].shard if failures else None,
                 focus=build.focus,
+                may_be_deadly=losses.may_be_deadly(self.state, candidate),
             )
         )
 

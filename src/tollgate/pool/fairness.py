@@ -60,6 +60,9 @@ class Fairness:
         """By the other gates."""
         return set().union(*self._others_drains.values())
 
+    def reserved_by_others(self) -> dict[str, frozenset[str]]:
+        return {gate: claim.reserved for gate, claim in self._others.items() if claim.reserved}
+
     @property
     def notices(self) -> Iterator[str]:
         most, live = math.ceil(self._part), self._roster.live
@@ -67,6 +70,11 @@ class Fairness:
             yield f"this gate's share is {most:,} of the {live:,} workers, while other gates want theirs"
         for gate, drained in sorted(self._others_drains.items()):
             yield f"gate {gate} has drained {len(drained)} machine(s), such as {min(drained)}"
+        for gate, machines in sorted(
+            {**self.reserved_by_others(), self.claim.gate: self.claim.reserved}.items()
+        ):
+            if machines:
+                yield f"gate {gate} keeps {len(machines)} machine(s) to itself, after repeated losses"
 
     @property
     def _has_rivals(self) -> bool:
@@ -97,7 +105,7 @@ class Fairness:
         self._others_drains[gate] = drained | latest.drained if any(latest.version) else drained
         if not self._others_drains[gate]:
             del self._others_drains[gate]
-        if not latest.wanted:
+        if not (latest.wanted or latest.reserved):
             del self._others[gate]
         self._divide()
 
@@ -171,7 +179,7 @@ class Fairness:
 
     # For the pool.
 
-    def revise(self, now: float, held: int, workers: int) -> bool:
+    def revise(self, now: float, held: int, workers: int, reserved: frozenset[str]) -> bool:
         """`workers` are those that its builds hold or wait for. Returns whether `claim` has changed."""
         self._divide()
         # A wrong clock must not put this gate ahead of those that already wait.
@@ -179,7 +187,7 @@ class Fairness:
         self._outside = len(self._roster.busy) - self._roster.busy_in_service if held else 0
         usable = max(math.ceil(self._part) if self._can_place else 0, held - self._outside)
         wanted = self._by_label(max(0, min(workers - self._outside, usable)))
-        return self._amend(replace(self.claim, wanted=wanted, need=self._need))
+        return self._amend(replace(self.claim, wanted=wanted, need=self._need, reserved=reserved))
 
     def drain(self, machines: Set[str]) -> bool:
         """Returns whether `claim` has changed."""

@@ -183,7 +183,9 @@ class Pool:
             self._cells.claim(cell, claim)
 
     def _share(self, fairness: Fairness, time_of_day: float) -> None:
-        if fairness.revise(time_of_day, self._scheduler.held, self._scheduler.wanted):
+        scheduler = self._scheduler
+        scheduler.seclusion.tick(TICK_SECONDS)
+        if fairness.revise(time_of_day, scheduler.held, scheduler.wanted, scheduler.seclusion.reserved):
             self._send_claim(fairness.claim)
         # Until it has heard of them all, its part seems smaller than it is.
         if not self.knows_all_machines:

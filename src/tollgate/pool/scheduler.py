@@ -10,6 +10,7 @@ from tollgate.pool.fairness import Fairness
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
+from tollgate.pool.seclusion import Seclusion
 from tollgate.pool.stock import Worker
 from tollgate.protocol.abilities import OWN, Abilities
 
@@ -24,6 +25,8 @@ class Scheduler:
         self.reconciler = WorkerReconciler(config, epoch, listener, send)
         self.roster = self.reconciler.roster
         self.fairness = Fairness(config, epoch, self.roster) if config.tenant else None
+        rivals = self.fairness.reserved_by_others if self.fairness else dict
+        self.seclusion = Seclusion(config.gate, self.roster, self.reconciler.placements, rivals)
         self._queued: dict[int, Request] = {}
         # By what their builds need.
         self._lines: dict[tuple[Abilities, ...], Line] = {}
@@ -42,6 +45,7 @@ class Scheduler:
 
     def release(self, build: int) -> None:
         self._queued.pop(build, None)
+        self.seclusion.released(build)
         self.reconciler.release(build)
 
     def unmet_needs(self) -> Abilities:
@@ -63,6 +67,7 @@ class Scheduler:
         fairness, waits = self.fairness, False
         if not self._queued:
             self._lines.clear()
+            self.seclusion.end_round()
             if fairness:
                 fairness.ends_wait()
             return False
@@ -78,9 +83,20 @@ class Scheduler:
                 heapq.heappop(line)
                 served += 1
                 continue
-            stock = self.roster.stock(withheld)
+            is_secluded = fairness and queued.dispatch.may_be_deadly
+            if is_secluded and not (own_workers := self.seclusion.workers_for(queued)):
+                heapq.heappop(line)
+                passed_over.append(queued)
+                continue
+            stock = self.roster.stock(withheld | self.seclusion.off_limits if fairness else withheld)
             if fairness and fairness.has_its_part(self.held):
                 break
+            if is_secluded:
+                heapq.heappop(line)
+                self.seclusion.placed(build, own_workers)
+                withheld = withheld.difference(own_workers)
+                reconciler.offer(self._queued.pop(build), own_workers)
+                continue
             if fairness:
                 stock = fairness.left_by_others(stock, queued, self.held)
             copies = reconciler.placements.of_tree(queued.dispatch.tree)
@@ -101,6 +117,7 @@ class Scheduler:
                     fairness.waits(queued, barred_machines(queued.dispatch, self.roster, copies), self.held)
         if fairness and not waits:
             fairness.ends_wait()
+        self.seclusion.end_round()
         for request in passed_over:
             self._enqueue(request)
         return served == BUILDS_PER_CALL

@@ -189,6 +189,8 @@ class Claim(Message, frozen=True, kw_only=True):
     drained: frozenset[str] = frozenset()
     # Those that its jobs ask for, even while it wants no worker.
     labels: frozenset[str] = frozenset()
+    # Machines on which other gates must start nothing. See `pool/seclusion.py`.
+    reserved: frozenset[str] = frozenset()
 
 
 class Ailing(Message, frozen=True):

@@ -24,6 +24,8 @@ ABORTS_ON_ONE_MACHINE = 6
 CONTROL_BUILDS = 3
 # A tree is deadly after at least so many losses in a row, if a harmless one has at most this chance of them.
 DEADLY_LOSSES, DEADLY_CHANCE = 5, 1e-5
+# And it may be after so many.
+TELLING_LOSSES = 2
 
 
 def aborts(state: State, candidate: Candidate, kind: str) -> list[Build]:
@@ -98,6 +100,10 @@ def machines_to_prove(state: State) -> list[str]:
     return sorted(_unproven(state, aborts(state, head, "chain"))) if head else []
 
 
+def may_be_deadly(state: State, candidate: Candidate) -> bool:
+    return len(_rounds(_deaths(state, candidate))) >= TELLING_LOSSES and not _has_passed(state, candidate)
+
+
 def deadly_pause(state: State, candidate: Candidate, machines: int, now: float) -> Paused | None:
     """The pause that is due, if the pool's own losses can't explain those of the candidate's builds."""
     deaths = _deaths(state, candidate)
@@ -122,7 +128,7 @@ def _pause_over(state: State, candidate: Candidate, since: Build, now: float) ->
     for ahead in [*state.lineage(candidate, state.root.depth), state.root][1:]:
         if _has_passed(state, ahead) or _longest_run(state, [ahead], since, now) > 2 * lasted:
             break
-        if len(_rounds(_deaths(state, ahead))) >= 2:
+        if len(_rounds(_deaths(state, ahead))) >= TELLING_LOSSES:
             candidate, untried = ahead, []
         elif ahead is not state.root:
             untried.append(ahead.change or MAIN)
