@@ -25,6 +25,8 @@ None of these was timed. They were weighed by what can go wrong.
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` |
 | Several gates | `repository` and `named_since` in the row `identity`, and each gate's row `drains`, which is in no backup |
+| People | The rows `signed-out` and `signed-out-serial`, which all gates share and no backup has, and `also_by` in a pin |
+| Webhooks | `News.inherited` and `Item.is_inherited` |
 | Objections on a forge | `earliest` in a pull request's row |
 
 The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).

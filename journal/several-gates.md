@@ -32,6 +32,8 @@ A cell shows a leader its own shards, and of any other only that the worker is t
 The policy is told that part as the pool's size, so it plans less speculation before anything is cancelled. Builds are cancelled only when another gate has waited a whole lease for one and the same build.
 Two leaders may offer a build to one worker. The loser's build goes back to its queue, as when a worker leaves.
 
+Since 0.6.0, [drains go through the store](bugs/207-drain-other-gates.md), and a claim can [reserve whole machines](bugs/new-deadly-change-pauses-another-gate.md).
+
 ## What went wrong
 
 - Sending a configuration to a gate's process by `pickle` changed the jobs' digest, and voided every build when the first gate was added. The digest leaves out only the very objects that are defaults.

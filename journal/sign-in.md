@@ -10,7 +10,7 @@
 | --- | --- | --- |
 | The provider's ID token, with a refresh token | The provider can end it soon. | It may last minutes, so an outage of the provider locks out the admin who must pause the gate. Both clients need code to refresh. A long list of groups outgrows a header. |
 | A cookie, and a session in the store | One session can be ended. | Each gate has its own rows, and `status` must answer without a quorum. A cookie does not follow a page to another coordinator, and other sites can make a browser send it. |
-| **A session that the gate signs** | Any coordinator of any gate checks it alone. Both clients send it as they send a token. | It can't be ended singly before `session_hours`. |
+| **A session that the gate signs** | Any coordinator of any gate checks it alone. Both clients send it as they send a token. | Ending one early takes [a list in the store](bugs/240-sign-out-leaves-tabs.md), which 0.6.0 added. |
 
 Only the last was built. Its key is derived from the `cluster` token, whose holders can already write the store, so there is no new secret to copy. A session holds names and groups, and not a right, so an edit of `[oidc]` applies at the next restart. ID tokens are accepted too, for a proxy or a script that has one.
 

@@ -6,8 +6,8 @@
 
 **Cause.** `Owners` read only the first approver of that one change.
 
-**Fix.** A change keeps its further approvers in `also_by`, and the approvers of earlier changes of the same commit count too. The pin of a second key names nobody, so a second approval that only a restore brings back still gives no right. The first attempt read the history before it was indexed.
+**Fix.** A change keeps its further approvers in `also_by`, and the approvers of earlier changes of the same commit count too. The pin of a further key names them too, so they outlast a restore. The first attempt read the history before it was indexed.
 
-**Test.** `tests/coordinator/test_owners.py`, with an expected failure for the restore.
+**Test.** `tests/coordinator/test_owners.py`.
 
 **Cost.** While a leader indexes its history, someone who is not on the change's record gets 503 in place of 403.

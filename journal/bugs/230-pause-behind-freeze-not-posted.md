@@ -6,8 +6,8 @@
 
 **Cause.** `PauseChanged` named only the most pressing pause, and not its id.
 
-**Fix.** The record lists one pause of each kind, with its id. New kinds are recorded one at a time, since a pause without an id takes its event's index. A take-over still gives a pause a new id.
+**Fix.** The record lists one pause of each kind, with its id. New kinds are recorded one at a time, since a pause without an id takes its event's index.
 
-**Test.** `test_pauses_of_the_gates_own_are_told_behind_an_admins` and `test_a_restores_pause_is_told_under_the_id_that_ends_it`, with an expected failure for the take-over.
+**Test.** `test_pauses_of_the_gates_own_are_told_behind_an_admins` and `test_a_restores_pause_is_told_under_the_id_that_ends_it`.
 
 **Cost.** One more record when a hidden pause begins or ends.

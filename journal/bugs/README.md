@@ -455,13 +455,16 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [230-pause-behind-freeze-not-posted](230-pause-behind-freeze-not-posted.md): Webhooks hid the gate's own pause behind an admin's
 - [231-webhook-repeats-after-200](231-webhook-repeats-after-200.md): A webhook that got 200 with a slow body was repeated for ever
 - [232-providers-habits](232-providers-habits.md): Sign-in failed with the habits of common providers
+- [233-retried-parent-fails-child](233-retried-parent-fails-child.md): Withdrawing and retrying a parent failed its queued child
 - [234-wait-gives-up](234-wait-gives-up.md): `--wait` gave up though the change merged
 - [235-pause-laid-at-rebuilds](235-pause-laid-at-rebuilds.md): The report laid a pause's wait at rebuilds
 - [236-pages-name-no-gate](236-pages-name-no-gate.md): Pages and dialogs named no gate
+- [237-backlog-and-countdown](237-backlog-and-countdown.md): The backlog's trend and a suspect's countdown misled
 - [238-red-main-advises-withdrawal](238-red-main-advises-withdrawal.md): A red main's pause advised a useless withdrawal
 - [239-openapi-is-incomplete](239-openapi-is-incomplete.md): `/openapi.json` lacked several requests
-- [240-sign-out-leaves-tabs](240-sign-out-leaves-tabs.md): Signing out left the gate's data in other tabs
+- [240-sign-out-leaves-tabs](240-sign-out-leaves-tabs.md): Signing out did not end the sign-in
 - [241-page-at-another-name](241-page-at-another-name.md): A page whose coordinator died said that no coordinator answers
+- [242-authors-link-and-retry-advice](242-authors-link-and-retry-advice.md): An author's link listed others, and a landed retry still advised a retry
 
 ## Found while making 0.6.0
 
@@ -476,6 +479,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-damaged-store-refused-a-restore](new-damaged-store-refused-a-restore.md): A damaged store asked for a restore, and refused it
 - [new-dashboard-behind-plain-proxy](new-dashboard-behind-plain-proxy.md): The dashboard's buttons failed behind a plain-HTTP proxy
 - [new-dead-reader-hides-commits](new-dead-reader-hides-commits.md): A reader that had died made commits count as missing
+- [new-deadly-change-pauses-another-gate](new-deadly-change-pauses-another-gate.md): One gate's deadly change paused another gate
 - [new-far-date-in-a-workflow](new-far-date-in-a-workflow.md): A far-dated edit of a workflow kept every build on Gitea Actions from passing
 - [new-freeze-time-misread](new-freeze-time-misread.md): `pause` misread some times
 - [new-frozen-through-a-restore](new-frozen-through-a-restore.md): A coordinator that was frozen through one gate's restore never served that gate again
@@ -512,4 +516,5 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-unconfirmed-pass-blames-change](new-unconfirmed-pass-blames-change.md): An outage of Gitea's webhooks failed a change whose jobs all passed
 - [new-upgrade-locks-out-a-gate](new-upgrade-locks-out-a-gate.md): The upgrade locked a second gate out of the origin that `up` serves
 - [new-webhook-address-not-as-written](new-webhook-address-not-as-written.md): A webhook's address was not used as written
+- [new-webhooks-after-take-over](new-webhooks-after-take-over.md): Webhooks told of an inherited pause under a new id, and of a refusal late
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store

@@ -12,9 +12,8 @@ from itertools import takewhile
 
 import pytest
 
-from tests.coordinator.rig import Site, until
+from tests.coordinator.rig import Site
 from tests.git.rig import LINES
-from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.service.commands import THE_GATE
 
@@ -238,16 +237,3 @@ async def test_exactly_the_approved_work_lands(site, methods, seed):
             await authors.play()
     assert authors.seen["merged"] > ROUNDS / 3, authors.seen
     await site.check()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a queued child stays tied to the old approval")
-async def test_a_parent_that_is_withdrawn_and_retried_in_a_pause_keeps_its_child(site):
-    await site.elect()
-    await site.ask(lambda service: service.pause("freeze"))
-    parent = await site.approve(site.host.change("A"))
-    await site.approve(site.host.change("B", parent.commit))
-    await site.ask(lambda service: service.withdraw(parent.id))
-    await site.ask(lambda service: service.retry(RetryRequest(changes=[parent.id], key="again"), THE_GATE))
-    await site.ask(lambda service: service.resume())
-    await until(lambda: not site.current.leader.engine.state.queue)
-    assert "".join(site.titles()) == "AB"

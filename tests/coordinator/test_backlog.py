@@ -115,7 +115,6 @@ def test_a_wait_in_a_pause_is_not_laid_at_the_rebuild_that_follows_it():
     assert delays[0].cause == "paused" and delays[0].share > 0.9
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the direction is that of two whole run times")
 def test_a_backlog_that_has_only_grown_since_the_queue_was_empty_is_not_shrinking():
     gate = Story()
     gate.world.state.trend.run_seconds = 600

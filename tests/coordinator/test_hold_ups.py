@@ -28,6 +28,7 @@ def test_it_is_told_of_the_suspect_and_of_the_builds_that_decide_it():
     told = describe_hold_up(gate, forecast, 1, story.world.now)
     assert (told.change, set(told.builds)) == (story.ids["A"], {run.build for run in story.workers.runs})
     assert f"build {told.builds[0]}" in told.summary and told.expected_at > story.world.now
+    assert "More rounds may follow" in told.summary and "should end" not in told.summary
     assert describe_hold_up(gate, forecast, 0, story.world.now) is None
 
 

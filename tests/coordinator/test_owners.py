@@ -54,12 +54,12 @@ async def test_a_second_approver_withdraws_after_a_failover_and_after_anothers_r
     assert await withdraws(site, "bob", 2)
 
 
-@pytest.mark.xfail(strict=True, raises=Forbidden, reason="the pin of a second key does not name its approver")
 async def test_a_second_approver_withdraws_after_a_restore(site):
     await lead_until_caught_up(site)
     await take_backup(site)
-    await approved_by(site, "ann", "bob")
+    await approved_by(site, "ann", "bob", "cy", "di")
     await catch_up_from(site, site.folder / "backup")
+    assert sorted(site.current.leader.engine.state.changes[1].also_by) == ["bob", "cy", "di"]
     assert await withdraws(site, "bob", 1)
 
 

@@ -251,7 +251,6 @@ async def test_a_restores_pause_is_told_under_the_id_that_ends_it(site, hook, mo
     assert pauses_heard(receiver, "paused")["restored"]["pause"]["id"] == status.pause_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a take-over gives each pause a new id")
 async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, other, hook):
     before, leader = hook(), await site.elect()
     await end(site, "A")
@@ -266,3 +265,12 @@ async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, 
     await until(lambda: "admin" in pauses_heard(after, "resumed"))
     began, ended = pauses_heard(before, "paused")["admin"], pauses_heard(after, "resumed")["admin"]
     assert began["pause"]["id"] == ended["pause"]["id"]
+
+
+async def test_a_gate_tells_that_it_is_refused_before_any_take_over(site, other, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    await site.elect()
+    await end(site, "A")
+    receiver = hook(gate=other)
+    await other.elect()
+    await until(lambda: "another gate holds" in str(pauses_heard(receiver, "paused")))

@@ -2,7 +2,6 @@
 
 import signal
 
-import pytest
 from playwright.sync_api import expect
 
 from tests.cluster.harness import Api
@@ -11,10 +10,6 @@ from tests.dashboard.test_browser import gate  # noqa: F401
 from tests.signin.provider import running_provider
 
 # ruff: noqa: F811
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def test_signing_out_clears_every_tab_and_its_title(gate, page):
@@ -31,7 +26,6 @@ def test_signing_out_clears_every_tab_and_its_title(gate, page):
         expect(tab.locator(".summary")).to_have_count(0)
 
 
-@open_bug("a session is stored nowhere, so nothing can end it")
 def test_signing_out_ends_the_sign_in_at_every_coordinator(gate, page, tmp_path):
     with running_provider(tmp_path) as provider:
         api = provider.serve(gate, "--workers", 1, "--coordinators", 2)
@@ -40,7 +34,8 @@ def test_signing_out_ends_the_sign_in_at_every_coordinator(gate, page, tmp_path)
         press(page, "ada")
         page.get_by_text("ada@example.com").wait_for()
     session = page.evaluate("localStorage.getItem('tollgate.token')")
-    press(page, "Sign out")
+    with page.expect_response(lambda response: response.request.method == "DELETE"):
+        press(page, "Sign out")
     page.get_by_label("Token").wait_for()
     assert Api(api.urls[1:], session).send("POST", "/v1/pause", {})[0] == 401
 
@@ -70,7 +65,6 @@ def test_a_page_at_another_name_whose_coordinator_died_says_where_to_act(gate, p
         expect(page.locator("#me")).to_have_text("ada@example.com")
 
 
-@open_bug("the link searches for a part of a name")
 def test_an_authors_link_lists_nobody_elses_changes(gate, page):
     api = gate.up("--workers", 1)
     gate.hold()
@@ -81,7 +75,6 @@ def test_an_authors_link_lists_nobody_elses_changes(gate, page):
     assert rows.count() == 1
 
 
-@open_bug("a change's page knows nothing of later approvals of its commit")
 def test_a_change_whose_retry_has_landed_advises_no_retry(gate, page, tmp_path):
     gate.job = f"test ! -e broken || test -e {tmp_path / 'mended'}"
     api = gate.up("--workers", 4)
@@ -90,3 +83,4 @@ def test_a_change_whose_retry_has_landed_advises_no_retry(gate, page, tmp_path):
     gate.cli("retry", change, "--wait")
     page.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
     assert "tollgate retry" not in page.locator(".summary").inner_text()
+    expect(page.locator(".summary")).to_contain_text(f"approved again, as change {change + 1}")

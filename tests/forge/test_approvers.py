@@ -84,6 +84,19 @@ def test_a_tokens_retry_of_a_stack_queues_all_of_it(team):
         until(lambda pull=pull: [each["state"] for each in pull.changes()] == ["withdrawn", "merged"])
 
 
+def test_a_tokens_retry_of_a_parent_brings_its_queued_child_along(team):
+    first, bottom = team.open("held-first"), team.open("held-bottom")
+    pulls = [first, bottom, team.open("held-top", on=bottom.commit)]
+    for pull in pulls:
+        pull.review()
+    ids = [approve(team, pull.commit, pull.branch)[1]["id"] for pull in pulls]
+    team.gate.cli("withdraw", ids[1])
+    tollgate("retry", ids[1], **as_approver(team))
+    team.gate.release()
+    for pull in pulls[1:]:
+        until(lambda pull=pull: [each["state"] for each in pull.changes()] == ["withdrawn", "merged"])
+
+
 def test_a_token_is_nobody_on_a_list_of_those_who_may_merge(team):
     team.require(mergers=("rob",))
     pull = team.open("listed")

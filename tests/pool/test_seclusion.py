@@ -7,23 +7,27 @@ import pytest
 from tests.pool.shared_world import SharedWorld
 from tests.stories.story import Story
 from tollgate.core.verdicts.lost_builds import DEADLY_LOSSES, TELLING_LOSSES
+from tollgate.pool.scheduler import Scheduler
 
 
 def gates_on(world, machines):
     return {each.held.gate for each in world.reports.values() if each.held and each.machine in machines}
 
 
-def test_the_last_losses_before_a_pause_are_of_secluded_builds():
+def test_the_last_losses_before_a_pause_are_of_secluded_builds(monkeypatch):
     gate, asked = Story(workers=2, machines=2, shards=2), {}
-    dispatch = gate.workers.scheduler.dispatch
-    gate.workers.scheduler.dispatch = lambda order, ticket: dispatch(
-        asked.setdefault(order.build, order), ticket
-    )
+    dispatch = Scheduler.dispatch
+
+    def noting(scheduler, order, ticket):
+        asked[order.build] = order
+        dispatch(scheduler, order, ticket)
+
+    monkeypatch.setattr(Scheduler, "dispatch", noting)
     gate.approve("K")
     secluded = []
     while not gate.paused:
-        secluded.append(asked[(build := gate.run("K")).id].may_be_deadly)
-        gate.workers.restart(gate.workers.nodes[build.seats[0].worker])
+        secluded.append(asked[(run := gate.run("K")).build].may_be_deadly)
+        gate.workers.restart(gate.workers.nodes[run.seats[0].worker])
         gate.settle()
         gate.wait(30)
     assert len(secluded) >= DEADLY_LOSSES

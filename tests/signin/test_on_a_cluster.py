@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 
-from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Api, Gate, Project, refusal, tollgate
+from tests.cluster.harness import ENVIRONMENT, TOLLGATE, Api, Gate, Project, refusal, tollgate, until
 from tests.signin.provider import consent, running_provider
 from tollgate.local.ports import reserve_url
 
@@ -62,3 +62,7 @@ def test_people_sign_in_act_under_their_names_and_outlast_the_provider(gate, tmp
 
     tollgate("logout", **as_("ada", 0))
     assert "tollgate login" in refusal("status", **as_("ada"))
+    for url in api.urls:
+        assert Api([url], tokens["ada"]).ask("POST", "/v1/pause", {})[0] == 401
+        until(lambda url=url: Api([url], tokens["ada"]).send("GET", "/v1/status")[0] == 401)
+    tollgate("status", **as_("bob"))

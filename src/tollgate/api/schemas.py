@@ -48,6 +48,10 @@ class RetryRequest(Request, frozen=True):
     ]
     key: Annotated[str, Meta(min_length=1, max_length=128, description="Makes the request safe to repeat.")]
     alone: Annotated[bool, Meta(description="Leave out the changes that failed because these did.")] = False
+    replace_queued: Annotated[
+        bool,
+        Meta(description="Also withdraw and retry the queued changes that would fail because of these."),
+    ] = False
 
 
 class RevertRequest(Request, frozen=True):
@@ -277,6 +281,8 @@ class Story(Struct, kw_only=True):
     causes: list[ChangeView] = []
     # The same as the change's.
     evidence: list[str]
+    # If it did not merge: the latest change of the same commit, if that is a later one.
+    approved_again_as: int | None = None
 
 
 class ChangePage(Struct, kw_only=True):

@@ -73,12 +73,17 @@ async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -
     """Approve the commits of ended changes again, as new changes at the back of the queue.
 
     A stack goes in one go: name any change in it. Its failed parents come along, and so do the changes that
-    failed because it did.
+    failed because it did. Any that are still queued, and bound to fail, are withdrawn and approved again.
     """
     async with gate.client(patience=math.inf if wait else 120) as client:
-        reply = await client.call(
-            "POST", "/v1/retries", {"changes": changes, "key": uuid.uuid4().hex, "alone": alone}
-        )
+        request = {"changes": changes, "key": uuid.uuid4().hex, "alone": alone}
+        try:
+            reply = await client.call("POST", "/v1/retries", request | {"replace_queued": True})
+        except ApiError as error:
+            # A gate before 0.6.0 refuses that field.
+            if "replace_queued" not in str(error):
+                raise
+            reply = await client.call("POST", "/v1/retries", request)
     made = reply["changes"]
     for change in () if gate.as_json else made:
         say(f"Approved {change['commit'][:12]} again as change {change['id']}: {change['title']}")

@@ -24,6 +24,8 @@ from tollgate.cli.sessions import forget_sessions, save_session
 from tollgate.cli.wording import local_time
 
 WAIT_MINUTES = 10
+# The session has expired, or the gate no longer signs people in.
+ALREADY_ENDED = (401, 404)
 
 
 @click.command()
@@ -41,9 +43,25 @@ def login(no_browser: bool, folder: Path | None, as_json: bool) -> None:
 @click.command()
 @folder_option
 def logout(folder: Path | None) -> None:
-    """Delete this machine's sign-in to the gate in TOLLGATE_URL."""
-    had_any = forget_sessions(find_gate(folder, needs_token=False).urls)
-    say("Signed out." if had_any else "You were not signed in.")
+    """End and delete this machine's sign-in to the gate in TOLLGATE_URL."""
+    gate = find_gate(folder, needs_token=False).named(DEFAULT_GATE)
+    for token in (sessions := forget_sessions(gate.urls)):
+        try:
+            gate.run(_end_session(gate._replace(token=token)))
+        except TollgateError as error:
+            raise TollgateError(
+                f"the sign-in is deleted here, but a copy of it would still work: {error}"
+            ) from None
+    say("Signed out." if sessions else "You were not signed in.")
+
+
+async def _end_session(gate: Gate) -> None:
+    async with gate.client() as client:
+        try:
+            await client.call("DELETE", "/v1/sessions")
+        except ApiError as error:
+            if error.status not in ALREADY_ENDED:
+                raise
 
 
 async def _sign_in(gate: Gate, no_browser: bool) -> None:

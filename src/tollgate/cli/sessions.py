@@ -32,10 +32,12 @@ def save_session(urls: list[str], token: str) -> None:
         Path(draft.name).replace(file)
 
 
-def forget_sessions(urls: list[str]) -> bool:
-    """Under every address of that gate. Returns whether there were any."""
+def forget_sessions(urls: list[str]) -> set[str]:
+    """Under every address of that gate. Returns their tokens."""
     lines = {line for file in map(_file, urls) if file.exists() for line in file.read_text().split()}
+    tokens = set()
     for file in _file(urls[0]).parent.glob("http*"):
-        if lines.intersection(file.read_text().split()):
+        if lines.intersection(its_lines := file.read_text().split()):
+            tokens.add(its_lines[0])
             file.unlink()
-    return bool(lines)
+    return tokens

@@ -147,6 +147,14 @@ class Change(Approval, kw_only=True):
     candidates: list[int] = field(default_factory=list)
 
 
+# The note of a change that was bound to fail for its parent, and that a retry withdrew to queue it again.
+REPLACED_BY_RETRY = "its parent was retried, so its commit has to be queued behind that"
+
+
+def fell_with_parent(change: Change) -> bool:
+    return change.reason == "parent" or change.note == REPLACED_BY_RETRY
+
+
 class LandedWork(Struct, frozen=True, gc=False):
     """A change in main's history, or a commit that was pushed from outside."""
 

@@ -120,6 +120,11 @@ class Trend(Struct, dict=True):
                 total.add(period)
         return total
 
+    @property
+    def emptied_at(self) -> float:
+        """The end of the last period that left the queue empty, or 0."""
+        return max((each.start + self.period_seconds for each in self.periods if each.queued == 0), default=0)
+
     def caught_up(self, at: float, queued: int) -> None:
         """Works the queue's earlier lengths back from this one, where a restore brought only the counts."""
         self._add(Period(int(at), queued=queued))

@@ -7,7 +7,7 @@ decides when a standby tries to replace that row, so no clock can cause a wrong 
 import asyncio
 import hashlib
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -25,11 +25,24 @@ from tollgate.store.backend import (
     spans_to_delete,
 )
 from tollgate.store.interface import Deposed, StoreReplaced, StoreUnavailable, StoreUnreadable, Term
-from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
+from tollgate.store.layout import (
+    HEAD,
+    IDENTITY,
+    LEASE,
+    SERIAL,
+    SIGNED_OUT,
+    SIGNED_OUT_SERIAL,
+    SNAPSHOT,
+    TERM,
+    decode,
+    encode,
+)
 from tollgate.store.prefixed import prefix_of, whole_of
 from tollgate.store.stride import Stride
 
 ATTEMPTS = 5
+# Of a session that was ended. Another coordinator's clock may be behind.
+EXPIRED_KEPT_SECONDS = 24 * 3600
 # Of a snapshot, in one request.
 MOST_CHUNKS = BATCH_BYTES // PIECE_BYTES
 
@@ -47,6 +60,7 @@ class FencedStore:
         # are written, and for the last load, the chunks that were read.
         self._written: tuple[tuple[Term, layout.Snapshot] | None, int] = (None, 0)
         self._fetched: tuple[layout.Snapshot | None, list[bytes]] = (None, [])
+        self._sign_outs: tuple[bytes | None, dict[str, float]] = (None, {})
 
     async def leader(self) -> Term | None:
         rows, live = await self._observe()
@@ -123,6 +137,29 @@ class FencedStore:
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
         rows = await _get_all(whole_of(self._backend), [prefix_of(gate) + layout.DRAINS for gate in gates])
         return {gate: decode(row, type=frozenset[str]) for gate, row in zip(gates, rows, strict=True) if row}
+
+    async def sign_out(self, session: str, expires_at: float) -> None:
+        while True:
+            serial, ended = await self._read_sign_outs()
+            if session in ended:
+                return
+            kept = {each: at for each, at in ended.items() if at > time.time() - EXPIRED_KEPT_SECONDS}
+            rows = [
+                (SIGNED_OUT_SERIAL, layout.nonce().encode()),
+                (SIGNED_OUT, encode(kept | {session: expires_at})),
+            ]
+            await whole_of(self._backend).commit(Write(expect=[(SIGNED_OUT_SERIAL, serial)], put=rows))
+
+    async def signed_out(self) -> Collection[str]:
+        return (await self._read_sign_outs())[1]
+
+    async def _read_sign_outs(self) -> tuple[bytes | None, dict[str, float]]:
+        whole, known = whole_of(self._backend), self._sign_outs
+        if await whole.get([SIGNED_OUT_SERIAL]) == [known[0]]:
+            return known
+        serial, row = await whole.get([SIGNED_OUT_SERIAL, SIGNED_OUT])
+        self._sign_outs = serial, decode(row, type=dict[str, float]) if row else {}
+        return self._sign_outs
 
     async def save_snapshot(self, term: Term, data: bytes) -> None:
         async with self._saving:

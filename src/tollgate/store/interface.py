@@ -1,6 +1,6 @@
 """What the coordinator needs from a store. It holds bytes, and knows nothing of changes or builds."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
@@ -70,6 +70,11 @@ class Store(Protocol):
 
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
         """Leaves out those that have never saved any."""
+
+    async def sign_out(self, session: str, expires_at: float) -> None:
+        """For every gate. It needs no term."""
+
+    async def signed_out(self) -> Collection[str]: ...
 
     async def save_snapshot(self, term: Term, data: bytes) -> None:
         """Replaces the snapshot, of any size, atomically. Repeated after a failure, it goes on from there."""

@@ -22,6 +22,8 @@ BARRIER = b"m/barrier"
 LOG_END = b"l0"
 # The machines that a gate has drained. It lies past `EVERY_KEY`, so no restore brings back an older one.
 DRAINS = b"\xff/drains"
+# So do these, which all gates share: when each ended session expires, and a nonce that changes with that.
+SIGNED_OUT, SIGNED_OUT_SERIAL = b"\xff/signed-out", b"\xff/signed-out-serial"
 
 
 class Identity(msgspec.Struct, frozen=True):

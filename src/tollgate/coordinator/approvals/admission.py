@@ -396,11 +396,15 @@ class Admission:
     async def _pin_and_record(
         self, accepted: list[tuple[_Applicant, Approval]], repeats: list[_Applicant], queued: list[Change]
     ) -> None:
-        other_keys = [(each.queued_as, each.request.key) for each in repeats if each.queued_as]
+        other_keys = [
+            (change, each.request.key, (*change.also_by, each.by))
+            for each in repeats
+            if (change := each.queued_as)
+        ]
         owed = await self._archive.owed_by([approval for _, approval in accepted], self._author_and_title)
         approvals = self._with_needs([approval for _, approval in accepted])
         await self._pins.add(approvals, other_keys)
-        for applicant, (change, key) in zip(repeats, other_keys, strict=True):
+        for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
             if change.state == "queued":
                 self._engine.request(Requests.repeat, change.commit, key, applicant.by)

@@ -10,7 +10,7 @@ from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retr
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
-from tollgate.core.model import Change
+from tollgate.core.model import Change, fell_with_parent
 from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
 from tollgate.git.mirror.lost import Lost
@@ -130,6 +130,29 @@ class Retry:
             raise self._refusals[0]
         return Retried(changes=list(self._made.values()), skipped=list(map(str, self._refusals)))
 
+    async def stranded_children(self, objection: Objection) -> tuple[list[int], list[str]]:
+        """After `approve`: the queued changes that can only fail, but could land behind what it queued.
+
+        Also returns why the caller may not replace others.
+        """
+        state, first_made = self._state, min(each.id for each in self._made.values())
+        queued = list(map(state.changes.__getitem__, state.queue))
+        may_land = {each.id for each in not_doomed(state, queued)}
+        renewed = {commit for commit, each in self._made.items() if each.id in may_land}
+        children, refusals = list[int](), list[str]()
+        for child in (each for each in queued if each.id < first_made and each.id not in may_land):
+            parents = await self._changes(child.needs)
+            if renewed.isdisjoint(each.commit for each in parents):
+                continue
+            if not all([await self._is_met(each) for each in parents if each.id not in children]):
+                continue
+            if refusal := await objection(child):
+                refusals.append(f"change {child.id} will fail, since it is ahead of its parent: {refusal}")
+            elif len(renewed) < MOST_RETRIED:
+                renewed.add(child.commit)
+                children.append(child.id)
+        return children, refusals
+
     async def _changes(self, ids: Sequence[int]) -> list[Change]:
         """Each member of a stack needs all those below it, so each is read only once."""
         unread = await self._archive.changes([id for id in ids if id not in self._read])
@@ -153,7 +176,7 @@ class Retry:
         waiting, seen = list(self._chosen.values()), set[int]()
         for child in waiting:
             for parent in await self._unmet_parents(child):
-                if parent.state == "withdrawn":
+                if parent.state == "withdrawn" and not fell_with_parent(parent):
                     raise Conflict(
                         f"change {child.id} depends on change {parent.id}, which was withdrawn:"
                         " name that one too, if it is to land"
@@ -181,7 +204,7 @@ class Retry:
             ids = sorted({id for id in children if id < first_made} - seen)
             for child in await self._changes(ids):
                 latest = await self._latest(child)
-                orphaned = latest.reason == "parent" and not await self._is_met(child)
+                orphaned = fell_with_parent(latest) and not await self._is_met(child)
                 is_meant = answered.isdisjoint(child.needs) and (orphaned or self._is_ours(latest))
                 if child.commit in self._chosen or not is_meant:
                     seen.add(child.id)

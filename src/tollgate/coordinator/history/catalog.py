@@ -20,7 +20,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.base.projects import projects_of
 from tollgate.coordinator.status.describe import because_of
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
-from tollgate.core.model import Change
+from tollgate.core.model import Change, fell_with_parent
 from tollgate.core.trend import has_hung, worker_seconds
 
 T = TypeVar("T")
@@ -166,8 +166,12 @@ class Catalog:
         )
         db.execute("UPDATE progress SET total = total + ? WHERE name = 'endings'", [len(changes)])
         _insert(db, "commits", [(each[:DIGITS], change.id) for change in changes for each in hashes(change)])
-        orphans = [change for change in changes if change.reason == "parent"]
-        _insert(db, "children", [(parent, change.id) for change in orphans for parent in because_of(change)])
+        orphans = filter(fell_with_parent, changes)
+        _insert(
+            db,
+            "children",
+            [(parent, each.id) for each in orphans for parent in because_of(each) or each.needs],
+        )
 
     def _ending(self, change: Change, final: bool) -> tuple[Any, ...]:
         projects = Counter(

@@ -25,13 +25,14 @@ class Word(NamedTuple):
 
 
 class Search(NamedTuple):
-    """A change must match all the words, and `author` must be part of its author's name."""
+    """A change must match all the words, and `author` must be part of its author's name, or all of it."""
 
     words: tuple[Word, ...]
     author: str
+    is_whole_name: bool = False
 
     @classmethod
-    def parse(cls, query: str, author: str) -> Self:
+    def parse(cls, query: str, author: str, *, is_whole_name: bool = False) -> Self:
         texts, words = dict.fromkeys(query.casefold().replace("\0", " ").split()), []
         for text in texts:
             id = ID.fullmatch(text)
@@ -39,7 +40,7 @@ class Search(NamedTuple):
             commit = text[:DIGITS] if COMMIT.fullmatch(text) else None
             wanted = (short_ref(text) or text) if text.startswith("refs/") else text
             words.append(Word(None if only_id else wanted, commit, int(id[1]) if id else None))
-        return cls(tuple(words), author.casefold().replace("\0", " "))
+        return cls(tuple(words), author.casefold().replace("\0", " "), is_whole_name and bool(author))
 
     @property
     def narrows(self) -> bool:
@@ -47,7 +48,8 @@ class Search(NamedTuple):
 
     def matches(self, change: Change) -> bool:
         title, author = searched_text(change)
-        return self.author in author and all(
+        is_its_author = self.author == author if self.is_whole_name else self.author in author
+        return is_its_author and all(
             word.id == change.id
             or (word.text and (word.text in title or word.text in author))
             or (word.commit and any(each.startswith(word.commit) for each in hashes(change)))
@@ -94,6 +96,9 @@ class Search(NamedTuple):
         elif self.author:
             values["author"] = self.author
             conditions.append("instr(author, :author)")
+        if self.is_whole_name:
+            values["name"] = self.author
+            conditions.append("author = :name")
         return " AND ".join(conditions), values
 
 

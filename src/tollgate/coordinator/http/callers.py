@@ -13,15 +13,17 @@ from tollgate.base.config import Config
 from tollgate.base.errors import NotFound
 from tollgate.coordinator.http.routes import READ
 from tollgate.coordinator.signin.people import People, way_back
+from tollgate.coordinator.signin.sign_outs import SignOuts
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Caller, Right, Tokens, Unauthorized
+from tollgate.store.interface import Store
 
 _JWT = re.compile(r"Bearer ([\w-]+\.[\w-]+\.[\w-]*)", re.ASCII)
 
 
 class Callers:
-    def __init__(self, config: Config, tokens: Tokens) -> None:
-        self._tokens = tokens
+    def __init__(self, config: Config, tokens: Tokens, store: Store) -> None:
+        self._tokens, self._sign_outs = tokens, SignOuts(store)
         self._people = People(config, config.oidc, tokens) if config.oidc else None
 
     def add_routes(self, app: web.Application) -> None:
@@ -30,6 +32,7 @@ class Callers:
         app.router.add_post("/v1/sign-in", self._begin)
         app.router.add_get(SIGN_IN_PATH, self._come_back)
         app.router.add_post("/v1/sessions", self._finish)
+        app.router.add_delete("/v1/sessions", self._sign_out)
         if self._people:
             app.cleanup_ctx.append(self._following_provider)
 
@@ -40,7 +43,9 @@ class Callers:
         except Unauthorized:
             if not (self._people and (token := _JWT.fullmatch(shown))):
                 raise
-        return await self._people.identify(token[1], *allowed)
+        person = await self._people.identify(token[1], *allowed)
+        await self._sign_outs.require_absent(token[1], only_reads=request.method == "GET")
+        return person
 
     def _require_people(self) -> People:
         if not self._people:
@@ -73,3 +78,10 @@ class Callers:
     async def _finish(self, request: web.Request) -> web.Response:
         asked = msgspec.json.decode(await request.read(), type=SessionRequest)
         return json_response(await self._require_people().finish(asked))
+
+    async def _sign_out(self, request: web.Request) -> web.Response:
+        people, token = self._require_people(), _JWT.fullmatch(request.headers.get("Authorization", ""))
+        if not token:
+            raise Unauthorized("that token is no sign-in to this gate")
+        await self._sign_outs.add(token[1], people.expiry_of(token[1]))
+        return json_response({})

@@ -36,6 +36,7 @@ _OTHERS = (
     _Operation("GET", "/v1/sign-in", "get_sign_in", "Whether people can sign in.", SignInWays),
     _Operation("POST", "/v1/sign-in", "begin_sign_in", "Begin a sign-in.", SignInStart, body=SignInRequest),
     _Operation("POST", "/v1/sessions", "finish_sign_in", "Finish a sign-in.", Session, body=SessionRequest),
+    _Operation("DELETE", "/v1/sessions", "sign_out", "End the session that this is sent with.", None, READ),
     _Operation("POST", WEBHOOKS + "/{forge}", "notify", "A forge's signed webhook.", None, parameters=_Forge),
 )
 

@@ -44,6 +44,7 @@ class Page(Parameters, frozen=True):
         str, Meta(max_length=256, description="Words of a title or an author, a commit, or an id.")
     ] = ""
     author: Annotated[str, Meta(max_length=256)] = ""
+    exact_author: Annotated[bool, Meta(description="`author` must match the whole name.")] = False
     offset: Index = 0
     limit: Annotated[int, Meta(ge=0, le=1000)] = 100
 
@@ -115,7 +116,9 @@ async def approve(service: GateService, _: Parameters, body: views.ApprovalReque
 async def list_changes(service: GateService, page: Page, _: None) -> object:
     """Search the queue, front first, or all that ever ended, latest first, or one and then the other."""
     ended = {"queued": False, "ended": True, "all": None}[page.state]
-    return await service.queries.changes(page.author, page.offset, page.limit, ended, page.q)
+    return await service.queries.changes(
+        page.author, page.offset, page.limit, ended, page.q, exact_author=page.exact_author
+    )
 
 
 @route("POST /v1/retries", APPROVE, views.Retried)

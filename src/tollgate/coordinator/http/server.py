@@ -43,7 +43,7 @@ class Api:
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         watch_freezes(self.app)
-        self._callers = Callers(context.config, context.tokens)
+        self._callers = Callers(context.config, context.tokens, context.store)
         self._callers.add_routes(self.app)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))

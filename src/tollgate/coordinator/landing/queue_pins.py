@@ -103,7 +103,7 @@ class QueuePins:
             return
         log.warning("pinning queued changes that have no current pin", count=len(missing))
         approvals = [change for change, key in missing if key == change.key]
-        other_keys = [(change, key) for change, key in missing if key != change.key]
+        other_keys = [(change, key, change.also_by) for change, key in missing if key != change.key]
         mark = self._engine.mark
         await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
 

@@ -186,17 +186,7 @@ class Leader:
         )
         history = HistoryQueries(self._indexer)
         queries = Queries(config, engine, guard, views, archive, history, pool)
-        approvals = Approvals(
-            guard,
-            views,
-            queries,
-            self._admission,
-            Reverts(
-                engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
-            ),
-            lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
-            owners := Owners(context.mirror, archive, history),
-        )
+        owners = Owners(context.mirror, archive, history)
         commands = Commands(
             engine,
             guard,
@@ -207,6 +197,18 @@ class Leader:
             pool,
             owners,
             self._drains.until_known_to_all,
+        )
+        approvals = Approvals(
+            guard,
+            views,
+            queries,
+            self._admission,
+            Reverts(
+                engine.state, archive, history, self._assembler, context.mirror, context.merger, self._kept
+            ),
+            lambda request: Retry(request, engine.state, archive, history, self._lander.forced_off),
+            owners,
+            commands,
         )
         return GateService(approvals, commands, queries, pool.inbox if isinstance(pool, CiExecutor) else None)
 

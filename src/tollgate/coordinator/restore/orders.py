@@ -94,6 +94,7 @@ def _catching_up_pauses(
     state: State, told: Sequence[Freeze], now: float, time_of_day: float
 ) -> Iterator[r.Record]:
     own = _freezes(state)
+    used = {each.id for each in (*state.pauses, *state.planned_pauses)}
     # Another gate's admins have not ended a pause that was given to this one.
     ended = [] if state.took_over else [pause for freeze, pause in own.items() if freeze not in told]
     yield from (r.PauseCancelled(now, each.id) for each in ended if each in state.planned_pauses)
@@ -101,7 +102,7 @@ def _catching_up_pauses(
         yield r.Resumed.of(now, begun)
     for freeze in itertools.filterfalse(own.__contains__, told):
         # Another gate's id may be in use here.
-        id = 0 if state.took_over else freeze.id
+        id = 0 if state.took_over and freeze.id in used else freeze.id
         if freeze.until and freeze.until <= time_of_day:
             continue
         if freeze.start:

@@ -276,9 +276,11 @@ class Recovery:
         known = await self._archive.by_keys([pin.other_key for pin in pins if pin.other_key])
         for pin in pins:
             change = state.changes.get(state.keys.get(pin.approval.key, 0))
-            is_queued = change and change.state == "queued" and change.commit == pin.approval.commit
-            if is_queued and pin.other_key and pin.other_key not in known and pin.other_key not in state.keys:
-                self._engine.request(Requests.repeat, pin.approval.commit, pin.other_key)
+            if not (change and change.state == "queued" and change.commit == pin.approval.commit):
+                continue
+            if pin.other_key and pin.other_key not in known and pin.other_key not in state.keys:
+                unnamed = (by for by in reversed(pin.also_by) if by not in ("", change.by, *change.also_by))
+                self._engine.request(Requests.repeat, change.commit, pin.other_key, next(unnamed, ""))
 
 
 def _as_of_now(pinned: Approval, known: Mapping[int, Change], landed_before: Mapping[str, float]) -> Approval:

@@ -1,20 +1,23 @@
 """The requests that put a commit in the queue: approve, retry and revert."""
 
+import contextlib
 from collections.abc import Awaitable, Callable, Sequence, Set
 from dataclasses import dataclass
 from functools import partial
 
 from tollgate.api.schemas import ApprovalRequest, ChangeView, Retried, RetryRequest
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Renewal, Retry
 from tollgate.coordinator.approvals.reverts import KEY_PREFIX, Reverts
-from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.coordinator.service.commands import THE_GATE, Commands
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
+from tollgate.core.model import REPLACED_BY_RETRY
 from tollgate.forge.bridge import Bridge
+from tollgate.runtime.tasks import all_of
 from tollgate.runtime.tokens import Caller, Forbidden
 
 
@@ -27,6 +30,7 @@ class Approvals:
     _reverts: Reverts
     _make_retry: Callable[[RetryRequest], Retry]
     _owners: Owners
+    _commands: Commands
     # Set if a forge is connected.
     bridge: Bridge | None = None
 
@@ -86,11 +90,26 @@ class Approvals:
                 each.request, by, each.pull, needs=each.needs, within=each.within, asked_at=each.asked_at
             )
 
-        retry = self._make_retry(request)
+        async def carry_out(retry: Retry) -> Retried:
+            await retry.choose(objection)
+            return await retry.approve(renew, vetted=bool(self.bridge) and by.right != "admin")
+
+        async def withdraw(id: int) -> None:
+            # It may have failed meanwhile, which serves as well.
+            with contextlib.suppress(Conflict):
+                await self._commands.withdraw(id, REPLACED_BY_RETRY, by)
+
+        objection = partial(self._owners.objection, by)
         async with self._guard.changing():
-            await retry.choose(partial(self._owners.objection, by))
-            vetted = bool(self.bridge) and by.right != "admin"
-            return await retry.approve(renew, vetted=vetted)
+            retried = await carry_out(first := self._make_retry(request))
+            if request.alone or not request.replace_queued:
+                return retried
+            children, refusals = await first.stranded_children(objection)
+            if children:
+                await all_of(map(withdraw, children))
+                # As a repeat of the request, which now finds them ended.
+                retried = await carry_out(self._make_retry(request))
+            return Retried(changes=retried.changes, skipped=[*retried.skipped, *refusals])
 
     async def last_revert(self, id: int) -> ChangeView:
         async with self._guard.confirmed():

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from tollgate.api.schemas import Actions, ChangeView, Status
-from tollgate.base.errors import NotFound, Unavailable
+from tollgate.base.errors import Conflict, NotFound, Unavailable
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -17,6 +17,7 @@ from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.model import REPLACED_BY_RETRY
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller
@@ -55,6 +56,8 @@ class Commands:
             change = await self._guard.find_change(id)
             if refusal := await self._owners.objection(by, change):
                 raise refusal
+            if change.note == REPLACED_BY_RETRY != note:
+                raise Conflict(f"a retry has replaced change {id}: withdraw the new change of its commit")
             if change.state in ("merged", "failed"):
                 await self._guard.settled_change(id)
             await self._between_landings(

@@ -1,6 +1,7 @@
 """Questions about the gate. None of them changes it."""
 
 import asyncio
+import contextlib
 import math
 from bisect import insort
 from collections.abc import Sequence
@@ -20,6 +21,7 @@ from tollgate.api.schemas import (
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.ci.wording import log_of
+from tollgate.coordinator.history.catalog import CatalogError
 from tollgate.coordinator.history.search import QueueText, Search
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
@@ -81,12 +83,15 @@ class Queries:
     async def latest_of(self, commits: Sequence[str]) -> list[ChangeView]:
         """`latest`, for each that has one."""
         async with self._guard.confirmed():
-            state = self._engine.state
-            holders = ((commit, id) for commit in commits for id in state.holders.get(commit, ()))
-            queued = {commit: id for commit, id in holders if state.changes[id].commit == commit}
-            others = [commit for commit in commits if commit not in queued]
-            ids = [*queued.values(), *(await self._history.last_endings_of(others) if others else ())]
+            ids = await self._latest_ids(commits)
             return [self._views.change(await self._guard.saved_change(id)) for id in ids]
+
+    async def _latest_ids(self, commits: Sequence[str]) -> list[int]:
+        state = self._engine.state
+        holders = ((commit, id) for commit in commits for id in state.holders.get(commit, ()))
+        queued = {commit: id for commit, id in holders if state.changes[id].commit == commit}
+        others = [commit for commit in commits if commit not in queued]
+        return [*queued.values(), *(await self._history.last_endings_of(others) if others else ())]
 
     async def bringers(self, commits: Sequence[str], ahead_of: int | None) -> dict[str, int]:
         """By commit, the first queued change that holds it and may land."""
@@ -108,10 +113,12 @@ class Queries:
         limit: int = 100,
         ended: bool | None = False,
         query: str = "",
+        *,
+        exact_author: bool = False,
     ) -> ChangePage:
         """With `ended` as None, the queued ones come first and the ended ones follow."""
         async with self._guard.confirmed():
-            search, state = Search.parse(query, author or ""), self._engine.state
+            search, state = Search.parse(query, author or "", is_whole_name=exact_author), self._engine.state
             queued = [] if ended else await self._shown_as_queued(search)
             page = ChangePage(
                 changes=list(map(self._views.change, queued[offset : offset + limit])), total=len(queued)
@@ -164,7 +171,16 @@ class Queries:
                 causes=causes,
                 evidence=list(view.evidence),
                 held_up_by=self._views.hold_up(view),
+                approved_again_as=None
+                if view.state in ("queued", "merged")
+                else await self._later_approval(change),
             )
+
+    async def _later_approval(self, change: Change) -> int | None:
+        # The page must load without the catalog too.
+        with contextlib.suppress(CatalogError):
+            return next((id for id in await self._latest_ids([change.commit]) if id > change.id), None)
+        return None
 
     async def build(self, id: int) -> BuildView:
         async with self._guard.confirmed():

@@ -43,13 +43,14 @@ class People:
     async def finish(self, request: SessionRequest) -> Session:
         with _refusals():
             claims = await self.provider.redeem(request.code, request.redirect_uri, request.verifier)
-        facts = self._facts(claims) | {"exp": int(time.time() + 3600 * self._settings.session_hours)}
+        expires_at = int(time.time() + 3600 * self._settings.session_hours)
+        facts = self._facts(claims) | {"exp": expires_at, "jti": secrets.token_urlsafe(8)}
         person = self._person(facts)
         return Session(
             token=jwt.encode(facts, self._key(self._tokens.own("cluster")), SESSION_ALGORITHM),
             name=person.name,
             right=person.right,
-            expires_at=facts["exp"],
+            expires_at=expires_at,
             api=list(self._config.cluster.coordinators.values()),
         )
 
@@ -64,6 +65,10 @@ class People:
                 f"this needs the {allowed[0]} right, and {person.name} has the {person.right} right"
             )
         return person
+
+    def expiry_of(self, session: str) -> float:
+        with _refusals():
+            return float(self._read_session(session)["exp"])
 
     def _read_session(self, token: str) -> Claims:
         for secret in self._tokens.lines("cluster") or [self._tokens.own("cluster")]:

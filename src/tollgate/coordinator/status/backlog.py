@@ -42,12 +42,19 @@ def backlog(gate: GateView, forecast: Forecast, now: float, stalled: bool = Fals
     # An ending is not shown until the origin has it.
     seconds, ended = now - recent.start, max(0, recent.ended - len(state.unsaved))
     direction = _direction(recent.approved, ended)
-    facts = f"{recent.approved:,} approved and {ended:,} ended in the last {duration(seconds)}"
+    facts = _counts(recent.approved, ended, seconds)
     # What would be approved in as long again. A burst that has ended says nothing about that.
     coming, lately = float(recent.approved), latest.approved * seconds / (now - latest.start)
     if coming and (not lately or _direction(lately, coming) == "shrinking"):
         coming = lately
         facts += f", with {latest.approved:,} approved in the last {duration(now - latest.start)}"
+    # Those endings may belong to a backlog that has cleared, or has turned since.
+    later = trend.since(max(trend.emptied_at, recent.start))
+    has_turned = _direction(latest.approved, latest.ended) == "growing"
+    if direction == "shrinking" and (has_turned or later.start > recent.start):
+        later = latest if has_turned else later
+        direction = _direction(later.approved, shown := max(0, later.ended - len(state.unsaved)))
+        facts = _counts(later.approved, shown, max(1, now - later.start))
     # Endings show the gate's pace only if it had a line to work off all that time.
     was_busy = len(state.queue) > max(recent.approved, forecast.at_once)
     clears_at, outlook = None, "There is no estimate while the queue is stalled."
@@ -60,6 +67,10 @@ def backlog(gate: GateView, forecast: Forecast, now: float, stalled: bool = Fals
         clears_at=clears_at,
         summary=f"{facts}. {outlook}",
     )
+
+
+def _counts(approved: int, ended: int, seconds: float) -> str:
+    return f"{approved:,} approved and {ended:,} ended in the last {duration(seconds)}"
 
 
 def _direction(approved: float, ended: float) -> Direction:
@@ -85,7 +96,8 @@ def _outlook(gate: GateView, forecast: Forecast, flow: Flow, now: float) -> tupl
         arrivals = flow.coming / flow.seconds
         gains = flow.coming <= LEVEL_SHARE * flow.ended or _direction(flow.coming, flow.ended) == "shrinking"
         if (gain := queued / wait - arrivals) <= 0 or not gains:
-            return None, f"At these rates it will not clear. What is queued now needs about {duration(wait)}."
+            need = f"What is queued now needs about {duration(wait)}."
+            return None, f"{need} If approvals go on at this rate, the backlog will not clear."
         # Even a gate that keeps up holds the approvals of one run time.
         wait = max(wait, (queued - arrivals * run) / gain)
         return now + wait, f"The backlog should clear in about {duration(wait)}."

@@ -4,14 +4,14 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
 from tollgate.base.config import Config
-from tollgate.base.wording import duration, failure_cause
+from tollgate.base.wording import failure_cause
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.hold_ups import suspicion
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.core.gate_view import GateView
-from tollgate.core.model import EVERYTHING, Build, Change
+from tollgate.core.model import EVERYTHING, REPLACED_BY_RETRY, Build, Change
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
@@ -83,10 +83,8 @@ def describe_hold_up(gate: GateView, forecast: Forecast, ahead: int, now: float)
     own, controls = ([each.id for each in first.builds if bool(each.subject) == kind] for kind in (0, 1))
     runs = [f"{_builds(ids)} {what}" for ids, what in ((own, "with it"), (controls, "without it")) if ids]
     summary = f"Change {first.suspect.id} is ahead of it, and is a suspect. To decide it, the tests run in "
-    summary += ", and in ".join(runs) + "."
+    summary += ", and in ".join(runs) + ". More rounds may follow."
     expected = forecast.expect(first.ahead, current_build(gate, first.suspect, first.ahead), now)
-    if expected:
-        summary += f" That should end in about {duration(max(1, expected.likely - now))}."
     return HoldUpView(
         change=first.suspect.id,
         builds=own + controls,
@@ -111,6 +109,8 @@ def _verdict(change: Change) -> str:
     if change.reason:
         cause = note or failure_cause(change.reason, because_of(change), bool(change.passed_alone))
         return f"{name} failed in build {change.build}: {cause}"
+    if note == REPLACED_BY_RETRY:
+        return f"{name} was withdrawn: {note}"
     # A person gives no reason. The gate and the forge give one, and have no name.
     return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
 

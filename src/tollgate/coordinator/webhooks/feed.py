@@ -137,7 +137,9 @@ class Feed:
     def _read(self, index: int, record: Record) -> None:
         # Another gate's whole history is no news.
         if not (isinstance(record, Recovered) and self._state.took_over):
-            self._add(*self._head.news.read(self._state.event_index(index), record))
+            self._add(
+                *self._head.news.read(self._state.event_index(index), record, took_over=self._state.took_over)
+            )
 
     def _add(self, *items: Item) -> None:
         for item in items:

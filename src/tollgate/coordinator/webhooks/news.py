@@ -28,6 +28,8 @@ class Item(Struct, frozen=True, omit_defaults=True):
     pause: Pause | None = None
     # Another pause holds after this one has ended.
     still_paused: bool = False
+    # Another gate gave the pause its id, which an earlier pause of this one may have had too.
+    is_inherited: bool = False
 
 
 class News(Struct):
@@ -38,13 +40,15 @@ class News(Struct):
     # Those whose end will be news, and those that have yet to last.
     pauses: list[Pause]
     young: list[Pause] = []
+    # The ids of the pauses that a take-over brought.
+    inherited: list[int] = []
 
     @classmethod
     def after(cls, state: State) -> Self:
         landing = _own_changes(state.landing) if state.landing else []
         return cls(landing, [each for each in state.pauses if each.kind == "admin"])
 
-    def read(self, index: int, record: r.Record) -> Iterator[Item]:
+    def read(self, index: int, record: r.Record, *, took_over: bool = False) -> Iterator[Item]:
         """`index` is that of its event."""
         yield from self.lasting(record.at)
         match record:
@@ -65,7 +69,9 @@ class News(Struct):
                 self.pauses.append(
                     Pause("admin", record.reason, None, record.by, id, since, until=record.until)
                 )
-                yield Item("paused", record.at, pause=self.pauses[-1])
+                if took_over and record.first_id:
+                    self.inherited.append(id)
+                yield Item("paused", record.at, pause=self.pauses[-1], is_inherited=id in self.inherited)
             case r.Resumed():
                 ended = [each for each in self.pauses if each.kind == "admin" and each.id in record.ids]
                 yield from self._end(ended, record.at)
@@ -96,7 +102,9 @@ class News(Struct):
     def _end(self, pauses: list[Pause], at: float) -> Iterator[Item]:
         for pause in pauses:
             self.pauses.remove(pause)
-            yield Item("resumed", at, pause=pause, still_paused=bool(self.pauses))
+            if is_inherited := pause.kind == "admin" and pause.id in self.inherited:
+                self.inherited.remove(pause.id)
+            yield Item("resumed", at, pause=pause, still_paused=bool(self.pauses), is_inherited=is_inherited)
 
 
 def _own_changes(landing: Landing) -> list[int]:

@@ -66,9 +66,14 @@ class Sender:
 
     async def _send_some(self, session: aiohttp.ClientSession, queries: Queries, receiver: Receiver) -> None:
         items, events = await self._feed.next_for(receiver.name, ITEMS_AT_ONCE), receiver.settings.events
-        changes = await queries.for_webhooks(
-            [each.change for each in items if each.change and each.event in events]
-        )
+        if items[0].pause and not self._config.repo.dry_run:
+            # A gate that is refused, or has yet to reach the origin, can tell of that but of no change.
+            items, changes = list(takewhile(lambda item: item.pause, items)), dict[int, ChangeView]()
+            await queries.status()
+        else:
+            changes = await queries.for_webhooks(
+                [each.change for each in items if each.change and each.event in events]
+            )
         # A restore could undo an ending that the API still shows as queued. All that follows waits for it.
         hidden = {id for id, change in changes.items() if change.state == "queued"}
         ready = list(takewhile(lambda item: item.change not in hidden, items))
@@ -87,8 +92,9 @@ class Sender:
 
     def _notice(self, item: Item, change: ChangeView | None) -> Notice:
         config = self._config
+        subject = f"{item.pause.id}{'-inherited' * item.is_inherited}" if item.pause else item.change
         return Notice(
-            id=f"{self._gate_id(item.at)}-{item.event}-{item.pause.id if item.pause else item.change}",
+            id=f"{self._gate_id(item.at)}-{item.event}-{subject}",
             event=item.event,
             at=item.at,
             gate=config.gate,

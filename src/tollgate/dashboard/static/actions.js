@@ -26,9 +26,9 @@ const ACTIONS = {
   }),
   retry: (id, key = newKey()) => ({
     question: `Retry change ${id}?`,
-    about: "Its commit goes to the back of the queue, with its failed parents and the changes that failed because of it.",
+    about: "Its commit goes to the back of the queue, with its failed parents and the changes that failed because of it. Any that are still queued, and bound to fail, are withdrawn and approved again.",
     async run() {
-      const { changes, skipped } = await send("POST", "retries", { changes: [id], key });
+      const { changes, skipped } = await send("POST", "retries", { changes: [id], key, replace_queued: true });
       location.assign(changeUrl(changes[0].id));
       return skipped;
     },

@@ -69,6 +69,12 @@ export async function send(method, path, body) {
   return request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body) });
 }
 
+// It takes the token before it first waits. A pasted one is no session, and is only forgotten.
+export async function endSession() {
+  if (token.get()?.split(".").length !== 3) return;
+  await send("DELETE", "sessions").catch((error) => [401, 404].includes(error.status) || Promise.reject(error));
+}
+
 // Nothing waits for this, since a frozen coordinator would hold up every refresh.
 async function askHome() {
   askingHome = true;

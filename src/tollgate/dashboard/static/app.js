@@ -1,7 +1,7 @@
 // Signs in, picks the page that the address names, and keeps it fresh.
 
 import { actionButton, listenForActions } from "./actions.js";
-import { ApiError, get, getStatus, query, standIn, token } from "./api.js";
+import { ApiError, endSession, get, getStatus, query, standIn, token } from "./api.js";
 import { buildPage } from "./build.js";
 import { changePage } from "./change.js";
 import { h, patch } from "./dom.js";
@@ -224,6 +224,8 @@ signIn.addEventListener("submit", (event) => {
 provider.addEventListener("click", () => (standIn() ? location.assign(standIn().url + location.hash) : beginSignIn().catch(showRefusal)));
 listenForActions(refresh);
 signOut.addEventListener("click", () => {
+  const unconfirmed = () => token.get() || showSignIn("You are signed out here, but the gate did not confirm it. Sign out at any other address that you have used.");
+  do endSession().catch(unconfirmed);
   while (token.forget());
   showSignIn();
 });

@@ -25,7 +25,7 @@ export function changePage(id) {
   }
 
   async function load(status, parameters) {
-    const { change, builds, causes, held_up_by: holdUp } = await get(`changes/${id}/story`);
+    const { change, builds, causes, held_up_by: holdUp, approved_again_as: later } = await get(`changes/${id}/story`);
     if (change.state !== allowed.state) await Promise.race([askAllowed(change.state), new Promise((done) => setTimeout(done, ACTIONS_MS))]);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
     const rungs = builds.filter((build) => isRung(build) && build.id !== change.build);
@@ -33,7 +33,7 @@ export function changePage(id) {
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
-      patch(top, summary(change, causes, holdUp, status, allowed.actions), history(change, own, shown));
+      patch(top, summary(change, causes, holdUp, status, later ? [] : allowed.actions, later), history(change, own, shown));
       patch(bottom, ladder(change, rungs, shown), search(change, probes, shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
@@ -56,7 +56,8 @@ function reasons(change, causes) {
   );
 }
 
-function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }) {
+function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }, later) {
+  if (later) return linked(`Its commit was approved again, as change ${later}.`);
   // Such a note says what to do.
   if (state !== "failed" || (reason === "conflict" && note)) return null;
   const retry = h("code", {}, `tollgate retry ${id}${GATE_FLAG}`);
@@ -66,7 +67,7 @@ function nextStep({ id, state, reason, note, because_of: others, passes_alone: p
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
 }
 
-function summary(change, causes, holdUp, status, actions) {
+function summary(change, causes, holdUp, status, actions, later) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
   const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : verdictOf(change);
   return h(
@@ -77,7 +78,7 @@ function summary(change, causes, holdUp, status, actions) {
     h("p.where", {}, linked(where, adminsWords(status)), "."),
     holdUp && h("p.banner.amber.hold-up", {}, linked(holdUp.summary)),
     reasons(change, causes),
-    nextStep(change) && h("p.dim", {}, nextStep(change)),
+    nextStep(change, later) && h("p.dim", {}, nextStep(change, later)),
     facts({
       Author: change.author && authorLink(change.author),
       Position: change.position && count(change.position),

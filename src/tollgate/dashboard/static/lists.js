@@ -8,7 +8,7 @@ import { authorLink, card, empty, indexing, linked, pill, row, standing, table, 
 const PAGE_ROWS = 20;
 const LAST_PAGE = 10 ** 9;
 
-export const filterOf = (parameters) => ({ q: parameters.get("q")?.trim(), author: parameters.get("author") });
+export const filterOf = (parameters) => ({ q: parameters.get("q")?.trim(), author: parameters.get("author"), exact_author: parameters.has("author") });
 export const narrows = (filter) => Boolean(filter.q || filter.author);
 
 // `name` is the parameter that holds this list's page number. `firstPage` is given if it has been read.

@@ -210,10 +210,10 @@ class Origin:
         self, epoch: int, index: int, approvals: Sequence[Approval], other_keys: Sequence[OtherKey] = ()
     ) -> list[str]:
         """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
-        wanted = [*((approval, None) for approval in approvals), *other_keys]
-        await self._mirror.require(approval.commit for approval, _ in wanted)
+        wanted = [*((approval, None, ()) for approval in approvals), *other_keys]
+        await self._mirror.require(approval.commit for approval, *_ in wanted)
         gate = self._owner().gate
-        pins = [Pin(epoch, index, _facts_of(each), gate, key, _time_of(each)) for each, key in wanted]
+        pins = [Pin(epoch, index, _facts_of(each), gate, key, _time_of(each), by) for each, key, by in wanted]
         if edits := self.pins.adding(pins):
             try:
                 await self.push_refs(self.pins.refspecs(edits))

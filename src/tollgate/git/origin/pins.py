@@ -47,6 +47,8 @@ class Pin(Struct, frozen=True, omit_defaults=True, gc=False):
     # A queued commit that is approved again under another key gets one more pin, for that key.
     other_key: str | None = None
     approved_at: float | None = None
+    # With `other_key`: the further approvers so far. The last may be that key's.
+    also_by: tuple[str, ...] = ()
 
     @property
     def key(self) -> str:
@@ -60,8 +62,8 @@ class Pin(Struct, frozen=True, omit_defaults=True, gc=False):
         )
 
 
-# A queued change, and a further key for it.
-OtherKey = tuple[Approval, str]
+# A queued change, a further key for it, and `Pin.also_by`.
+OtherKey = tuple[Approval, str, tuple[str, ...]]
 
 
 class _Message(Struct):

@@ -1,0 +1,13 @@
+# Webhooks told of an inherited pause under a new id, and of a refusal late
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** A receiver never heard of the end of a pause that the old gate had told of. It heard that the new gate was refused only after the take-over.
+
+**Cause.** A take-over gave every pause a new id, since the old one might be in use. And nothing was posted until the gate could answer about changes, which also silenced a leader that began during an outage of the origin.
+
+**Fix.** A pause keeps its id unless one of the new gate's own has it. Its notices' ids are marked, so that they can't repeat those of a pause that has ended here. Notices of pauses need only a confirmed leader, except in a dry run, which may be a backup that is being looked at.
+
+**Test.** The last two tests of `tests/coordinator/test_webhooks.py`.
+
+**Cost.** None is known. A pause's notice still waits behind that of an ending, since events come in order.

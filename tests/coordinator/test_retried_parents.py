@@ -1,0 +1,76 @@
+"""A parent is retried while its children are still queued."""
+
+import pytest
+
+from tests.coordinator.test_owners import person
+from tests.coordinator.test_what_is_approved import drain, held, stack, withdraw  # noqa: F401
+from tollgate.api.schemas import RetryRequest
+from tollgate.base.errors import Conflict
+from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.core.model import REPLACED_BY_RETRY
+
+# ruff: noqa: F811
+
+
+async def retry(site, *changes, by=THE_GATE, **fields):
+    request = RetryRequest(changes=[each.id for each in changes], key="again", replace_queued=True, **fields)
+    return await site.ask(lambda service: service.retry(request, by))
+
+
+@pytest.fixture
+async def paused(held):
+    await held.ask(lambda service: service.pause("freeze"))
+    return held
+
+
+async def landed(site):
+    await site.ask(lambda service: service.resume(every=True))
+    return "".join(await drain(site))
+
+
+async def test_a_parent_that_is_withdrawn_and_retried_in_a_pause_keeps_its_children(paused):
+    parent, *children = await stack(paused, "ABC")
+    await withdraw(paused, parent)
+    first, repeat = await retry(paused, parent), await retry(paused, parent)
+    assert [each.id for each in first.changes] == [each.id for each in repeat.changes] == [5, 6, 7]
+    assert await landed(paused) == "ABC"
+    assert [(await paused.change(each.id)).state for each in children] == ["withdrawn"] * 2
+
+
+async def test_a_repeat_finishes_a_retry_that_was_cut_short_after_a_withdrawal(paused):
+    parent, child, _ = await stack(paused, "ABC")
+    await withdraw(paused, parent)
+    assert len((await retry(paused, parent, alone=True)).changes) == 1
+    await paused.ask(lambda service: service.withdraw(child.id, REPLACED_BY_RETRY))
+    await paused.current.kill()
+    await paused.elect()
+    await retry(paused, parent)
+    assert await landed(paused) == "ABC"
+
+
+async def test_nothing_comes_back_that_a_person_withdrew_or_that_is_built_on_it(paused):
+    parent, child, grandchild = await stack(paused, "ABC")
+    await withdraw(paused, parent, child)
+    await retry(paused, parent)
+    assert await landed(paused) == "A"
+    assert (await paused.change(grandchild.id)).reason == "parent"
+
+
+async def test_a_withdrawal_of_the_replaced_child_is_refused_and_one_of_its_successor_holds(paused):
+    parent, child = await stack(paused, "AB")
+    await withdraw(paused, parent)
+    successor = (await retry(paused, parent)).changes[1]
+    with pytest.raises(Conflict, match="withdraw the new change"):
+        await withdraw(paused, child)
+    await withdraw(paused, successor)
+    await retry(paused, parent)
+    assert await landed(paused) == "A"
+
+
+async def test_the_child_of_someone_else_is_named_and_left_alone(paused):
+    parent = await paused.approve(paused.host.change("A"), author="ann@example.com")
+    child = await paused.approve(paused.host.change("B", parent.commit))
+    await withdraw(paused, parent)
+    [refusal] = (await retry(paused, parent, by=person("ann@example.com"))).skipped
+    assert f"change {child.id} will fail" in refusal
+    assert (await paused.change(child.id)).state == "queued"
