@@ -181,7 +181,8 @@ def test_a_failed_change_leads_to_its_cause_and_a_phone_shows_verdicts_at_once(g
     expect(verdict).to_contain_text(f"it depends on change {parent}, which did not land")
     expect(verdict).to_be_in_viewport(ratio=1)
 
-    page.get_by_role("link", name="Add child").click()
+    # The chain may be a second behind, and have that link too.
+    page.locator(".ended").get_by_role("link", name="Add child").click()
     expect(page.locator(".summary")).to_contain_text(f"tollgate retry {child}")
     page.locator(".because a").click()
     expect(page.locator("h1 bdi")).to_contain_text("Break it")

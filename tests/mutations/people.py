@@ -25,7 +25,18 @@ LISTED = {
     ],
     ("coordinator/approvals/retry.py", OWNERS): [
         ("only an owner retries", "await objection(change)", "None"),
-        ("a retry leaves others' children", "await objection(child)", "None"),
+        (
+            "a retry leaves others' children",
+            "await objection(child):\n                        seen",
+            "None:\n                        seen",
+        ),
+    ],
+    ("coordinator/approvals/retry.py", "tests/coordinator/test_retried_parents.py"): [
+        (
+            "nor does it withdraw them",
+            "await objection(child):\n                refusals",
+            "None:\n                refusals",
+        ),
     ],
     ("dashboard/other_sites.py", "tests/dashboard/test_routes.py"): [
         ("another site changes nothing", "not may_send(request, asked or request.method)", "False")
