@@ -62,7 +62,7 @@ async def test_status_0_after_a_signal_from_outside_is_no_pass(tmp_path, isolati
     [
         f"threading.Thread(target=time.sleep, args=[600]).start(); {BLOCKS}\n{WAITS}",
         pytest.param(f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])", marks=UNSEEN),
-        pytest.param(f"subprocess.Popen(['sleep', '600']); {WAITS}", marks=UNSEEN),
+        f"subprocess.Popen(['sleep', '600']); {WAITS}",
     ],
     ids=["another thread", "sigwait", "parent that ignores SIGCHLD"],
 )
@@ -138,3 +138,19 @@ child.terminate(); assert child.wait() == -15"""
 async def test_a_job_may_signal_and_trace_its_own_processes(tmp_path, isolation, command):
     job, output = start(tmp_path, command, isolation)
     assert await job == Verdict(True), output
+
+
+async def test_a_write_that_tracing_cut_short_fails_no_job(tmp_path):
+    code = """import fcntl, termios
+source, sink = os.pipe(); size = 2 * fcntl.fcntl(sink, fcntl.F_GETPIPE_SZ)
+if not (helper := os.fork()):
+    while fcntl.ioctl(source, termios.FIONREAD, bytes(4)) == bytes(4): time.sleep(0.02)
+    os._exit(0)
+if not os.fork():
+    while open(f'/proc/{helper}/stat').read().split()[2] != 'Z': time.sleep(0.02)
+    while 'TracerPid:\\t0' not in open(f'/proc/{helper}/status').read(): time.sleep(0.02)
+    time.sleep(0.1)
+    while True: os.read(source, size)
+assert os.write(sink, bytes(size)) == size"""
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, python(code)))
+    assert verdict == Verdict(True), output

@@ -5,12 +5,14 @@ A worker names each precaution, such as a port that the job must have to itself.
 
 from collections.abc import Iterable
 
-from tollgate.protocol.messages import ALL_THE_ROOM
+from tollgate.protocol.messages import ALL_THE_ROOM, LEFT_IN_PEACE
 
 # What so many trees have needed is the job's habit, and no chance meeting on a port that was picked freely.
 HABITUAL_TREES = 3
 # A job that has a precaution never shows that it no longer needs it.
 KEPT_SECONDS = 4 * 3600.0
+# A tree that is simply broken may ask for these, so they show no habit.
+AFTER_ANY_FAILURE = (ALL_THE_ROOM, LEFT_IN_PEACE)
 
 
 class Precautions:
@@ -32,5 +34,5 @@ class Precautions:
         return tuple(
             name
             for name, trees in self._trees.get(job, {}).items()
-            if tree in trees or (len(trees) >= HABITUAL_TREES and name != ALL_THE_ROOM)
+            if tree in trees or (len(trees) >= HABITUAL_TREES and name not in AFTER_ANY_FAILURE)
         )

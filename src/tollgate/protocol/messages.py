@@ -35,6 +35,8 @@ LOG_CHUNK_BYTES = 256 * 1024
 PREPARING_SECONDS = 1.0
 # Stands in the place of a label.
 ANY_WORKER = ""
+# The precaution for a job that failed when being watched may have disturbed it: it is watched less closely.
+LEFT_IN_PEACE = "peace"
 # The precaution for a job that failed while its machine was short of disk or memory: it runs alone.
 ALL_THE_ROOM = "room"
 

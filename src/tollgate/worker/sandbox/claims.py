@@ -22,8 +22,8 @@ PORTS = 2**16
 EVERY_ADDRESS, MACHINE = 2**46, 2**47
 # A name's bytes in the file: one for a job that wants it to itself, one for its users, and one for deciding.
 # Two more ranges mark each socket that a job has bound, by its inode, and each job that wants the whole
-# machine, by when it asked.
-_RESERVED, _USED, _DECIDING, _SOCKET, _IN_LINE = range(5)
+# machine, by when it asked. The last two are for the temporary folder, and what is being made in it.
+_RESERVED, _USED, _DECIDING, _SOCKET, _IN_LINE, _TEMPORARY, _MAKING = range(7)
 # How long a neighbour that was just allowed a port takes to bind it, and how long one may take to decide.
 SETTLE_SECONDS = 0.05
 DECIDE_SECONDS = 2.0
@@ -41,7 +41,9 @@ def name_of(socket_address: bytes) -> int:
 class Claims:
     """One job's locks. The file's content says when a job last had each port, or was refused each socket."""
 
-    def __init__(self, file: Path) -> None:
+    def __init__(self, file: Path, team: int = 0) -> None:
+        """`team` is a name that only the shards of one start share."""
+        self.file, self.team = file, team
         self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT, 0o600)
         self._used: set[int] = set()
         self._has_all = self._is_first = False
@@ -88,6 +90,16 @@ class Claims:
             and not self._held_by_another(_USED, MACHINE)
             and int.from_bytes(os.pread(self._descriptor, 8, _LAST_END)) < self._began_ns
         )
+
+    def take_temporary_folder(self, *, alone: bool) -> bool:
+        """Each job shares it while it runs."""
+        return self._try_lock(fcntl.F_WRLCK if alone else fcntl.F_RDLCK, _TEMPORARY, 0)
+
+    def announce(self, path: Path, *, is_making: bool) -> None:
+        self._try_lock(fcntl.F_RDLCK if is_making else fcntl.F_UNLCK, _MAKING, name_of(bytes(path)))
+
+    def is_announced(self, path: Path) -> bool:
+        return self._held_by_another(_MAKING, name_of(bytes(path)))
 
     def bind(self, name: int, inode: int, family: int, kind: int, host: str) -> bool:
         """Returns False if the name is another job's for now."""

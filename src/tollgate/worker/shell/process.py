@@ -66,13 +66,13 @@ def _take() -> _Reaper:
 class JobProcess:
     """Asks for a turn in which the job has `names` to itself. The caller must always await `close`."""
 
-    def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float) -> None:
+    def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float, run: str) -> None:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = self.catches_sigterm = False
         # As `CachingTools` reports them.
         self.tools: set[str] = set()
-        self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
+        self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds, run]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
         self._is_reusable = False
@@ -82,13 +82,16 @@ class JobProcess:
         await race(self._has_turn.wait(), self.ended())
         return self._has_turn.is_set()
 
-    async def start(self, launch: Launch, check: str, job: Job, env: dict[str, str], output: int) -> None:
+    async def start(
+        self, launch: Launch, check: str, job: Job, env: dict[str, str], output: int, *, is_gentle: bool
+    ) -> None:
         """Runs `job` as `launch` says, if `check` passes in its shell."""
         order = {
             "launcher": launch.launcher,
             "steps": launch.steps,
             "own": [launch.own_home, launch.not_copied] if job.locks_in_home else [],
             "is_closed": launch.is_closed,
+            "is_gentle": is_gentle,
             "cwd": str(launch.checkout),
             "check": check,
             "command": job.command,

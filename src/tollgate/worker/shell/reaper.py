@@ -23,14 +23,15 @@ from itertools import filterfalse
 from pathlib import Path
 
 from tollgate.worker.sandbox.caching_tools import CachingTools
-from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
+from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims, name_of
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
+from tollgate.worker.sandbox.temporary import TemporaryFolder
 from tollgate.worker.sandbox.tracer import Tracer, catches
 
-# From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
-# the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
-# ends the turn, once the worker has deleted what the job left.
+# From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, the
+# lease, and the id of its start. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its
+# output. DONE ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
 GO = b"g"
@@ -47,6 +48,8 @@ PASSED_IN_DOUBT = b"q"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
 # count. After this one, nothing does.
 TAKEN = b"t"
+# In place of a name: the job should be watched less closely.
+PEACE = -2
 # By exit status. A shell adds 128 to the signal that ended its command.
 ENDINGS = {0: PASSED} | {
     status: SIGNALLED
@@ -223,13 +226,24 @@ def kill_all(job: int, tracer: Tracer) -> None:
             time.sleep(0.001)
 
 
+def clear_and_share(temporary: TemporaryFolder, worker: Worker, claims: Claims, *, sweeps: bool) -> None:
+    if sweeps and temporary.has_marks() and claims.take_temporary_folder(alone=True):
+        temporary.sweep()
+    while not claims.take_temporary_folder(alone=False):
+        worker.wait(time.monotonic() + TURN_POLL_SECONDS)
+
+
 def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: int) -> bytes:
     line, its_input = line_to_init()
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
+        is_gentle = given["is_gentle"]
+        temporary = TemporaryFolder(claims, given["env"].values())
+        # What it makes gets no marks, so the old ones had better stay.
+        clear_and_share(temporary, worker, claims, sweeps=not is_gentle)
         tools = CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
-        tracer = Tracer(tools, partial(descendants, os.getpid()))
+        tracer = Tracer(tools, partial(descendants, os.getpid()), is_gentle=is_gentle)
         addresses = stack.enter_context(contextlib.closing(AddressWatch(claims, tracer)))
         launch = partial(
             subprocess.Popen,
@@ -247,6 +261,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 "clients": is_watched and widest_name < EVERY_ADDRESS,
                 "servers": is_watched,
                 "accounts": is_closed,
+                "files": not is_gentle,
             }
             job = addresses.start(launch, **calls, sudo=not given["steps"])
         ending = INTERRUPTED
@@ -265,7 +280,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 tracer.begin(shell)
             if not tracer.is_tracing:
                 tools.may_be_any()
-            addresses.begin()
+            addresses.begin(temporary, is_alone=widest_name == MACHINE)
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
             ending = watch(job.pid, worker, addresses, tracer)
@@ -279,6 +294,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             kill_all(job.pid, tracer)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
+            addresses.look_at_leftovers(has_result=ending != INTERRUPTED)
         if addresses.taken:
             name, why = addresses.taken
             return TAKEN + f"{name} {why}".encode()
@@ -289,13 +305,17 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 ending
                 + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
             )
+        if not is_gentle and (tracer.may_have_disturbed or addresses.missed_a_call()):
+            return (
+                ending + b"%d the job failed, and being watched may have cut one of its calls short" % PEACE
+            )
         return ending
 
 
-def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> None:
+def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float, start: str) -> None:
     """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
-    with contextlib.closing(Claims(Path(claims_file))) as claims:
+    with contextlib.closing(Claims(Path(claims_file), name_of(start.encode() or os.urandom(8)))) as claims:
         ending = INTERRUPTED
         with contextlib.suppress(Interrupted):
             while not claims.take_turn(names):

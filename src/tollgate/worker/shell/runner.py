@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
-from tollgate.protocol.messages import ALL_THE_ROOM
+from tollgate.protocol.messages import ALL_THE_ROOM, LEFT_IN_PEACE
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
@@ -65,7 +65,7 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # Each is a number that the reaper has named, a tool that replays, `SIGNALS_ITSELF` or `ALL_THE_ROOM`.
+        # Each is a number that the reaper has named, a tool that replays, or a word such as `ALL_THE_ROOM`.
         self._precautions = set(assignment.precautions)
         self._job: JobProcess | None = None
         self._check = ""
@@ -109,7 +109,9 @@ class ShellRunner(Runner):
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        self._job = job = JobProcess(claims_file(), self._needs, self.assignment.lease_seconds)
+        self._job = job = JobProcess(
+            claims_file(), self._needs, self.assignment.lease_seconds, self.assignment.run
+        )
         try:
             if not await job.turn():
                 raise MachineFault("the job lost its turn: its worker froze, or the process that waits died")
@@ -250,7 +252,8 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
-                await job.start(launch, first, given.job, environment, write_end)
+                is_gentle = LEFT_IN_PEACE in self._precautions
+                await job.start(launch, first, given.job, environment, write_end, is_gentle=is_gentle)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             try:
@@ -273,7 +276,7 @@ class ShellRunner(Runner):
         passed = ending == reaper.PASSED and not watch.failed
         if ending == reaper.TAKEN or (doubt and has_ended and not passed):
             # Each loss must add a precaution, or there would be no end to them.
-            for lacked in (name, str(MACHINE)):
+            for lacked in (LEFT_IN_PEACE if name == str(reaper.PEACE) else name, str(MACHINE)):
                 if lacked not in self._precautions:
                     raise self._disturbed(doubt, lacked)
             raise MachineFault(doubt)
