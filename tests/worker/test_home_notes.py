@@ -7,7 +7,6 @@ from tests.worker.test_neighbours import neighbour, own_turns  # noqa: F401
 from tollgate.worker.runner import Disturbed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mount of the sandbox is taken for the job's")
 async def test_a_lost_builds_note_names_what_the_job_wrote(tmp_path, monkeypatch):
     (tmp_path / "home/.config").mkdir(parents=True)
     monkeypatch.setenv("HOME", str(tmp_path / "home"))

@@ -240,6 +240,17 @@ async def test_a_job_gets_lfs_content_that_the_cache_had_dropped_without_git_lfs
     assert in_shell("git archive origin/main | tar -xO a.bin b.bin", machine.workdir) == "a.binb.bin"
 
 
+async def test_a_job_can_check_out_all_of_a_submodule_that_the_change_removes(
+    machine, server, tmp_path, home
+):
+    host, machine = machine.host, Machine(machine.network, tmp_path / "other")
+    Project(host, server, tmp_path)
+    change = host.commit(host.main, dict.fromkeys(("vendor", "gone", ".gitmodules")))
+    command = """git checkout -q origin/main && git submodule -q update --init --recursive &&
+    cat vendor/a.bin vendor/inner/README"""
+    assert await machine.run(command, change) == (Verdict(True), "1hello\n")
+
+
 async def test_nothing_is_fetched_for_a_base_that_a_clone_would_not_fill(machine, server):
     files = {"huge/a.bin": server.upload("origin.git", b"a"), "b.txt": server.upload("origin.git", b"b")}
     machine.host.set_main(

@@ -17,8 +17,8 @@ from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 SECRETS = ["made-up-token", "two words", "two words more", "test-secret", "/ends+as+it+begins/"]
 
 
-def masked(chunks, secrets=SECRETS):
-    mask = Mask(secrets)
+def masked(chunks, secrets=SECRETS, **options):
+    mask = Mask(secrets, **options)
     return b"".join([*map(mask.feed, chunks), mask.end()])
 
 
@@ -151,6 +151,14 @@ def test_so_is_one_in_a_file_that_only_its_trace_names(tmp_path, shell, use):
     assert_hidden_wherever_the_chunks_end(tmp_path, command, "user: ann\nword: hidden\n")
 
 
+@pytest.mark.parametrize("way", ["true", "cd ..; cd job", "(cd /)"])
+def test_so_is_one_in_a_file_that_is_read_by_a_relative_path(tmp_path, way):
+    (folder := tmp_path / "job").mkdir()
+    command = f"dash -xc '{way}; DB_CREDENTIALS=$(cat file); echo the end'"
+    start = tmp_path / "other" if "job" in way else folder
+    assert_hidden_wherever_the_chunks_end(folder, command, "user: ann\nword: hidden\n", start=start)
+
+
 def test_other_files_are_not_taken_for_secrets(tmp_path):
     (folder := tmp_path / "tools").mkdir()
     for file in (folder / "notes", folder / "token.py", tmp_path / "outside"):
@@ -184,7 +192,7 @@ PRINTERS = {
 }
 
 
-def assert_hidden_wherever_the_chunks_end(folder, command, secret):
+def assert_hidden_wherever_the_chunks_end(folder, command, secret, **options):
     (folder / "file").write_text(secret)
     printed = subprocess.check_output(f"({command}) 2>&1", shell=True, cwd=folder)
     parts = [part.encode() for part in ("hidden", *KEY_LINES) if part in secret]
@@ -193,7 +201,7 @@ def assert_hidden_wherever_the_chunks_end(folder, command, secret):
         [bytes([byte]) for byte in printed],
         *([printed[:n], printed[n:]] for n in range(len(printed))),
     ):
-        shown = masked(chunks)
+        shown = masked(chunks, **options)
         assert shown.endswith(b"\nthe end\n") and not any(part[:8] in shown for part in parts), chunks
 
 
@@ -205,7 +213,12 @@ def test_a_secret_from_a_file_is_masked(tmp_path, command, secret):
 
 @pytest.mark.parametrize(
     "shell",
-    ["bash", pytest.param("dash", marks=pytest.mark.xfail(strict=True, reason="it quotes nothing"))],
+    [
+        "bash",
+        pytest.param(
+            "dash", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it quotes nothing")
+        ),
+    ],
 )
 def test_so_is_one_with_lines_of_any_form(tmp_path, shell):
     command = f"{shell} -xc 'DB_CREDENTIALS=$(cat file); echo the end'"
@@ -274,6 +287,22 @@ def test_an_endless_word_is_neither_held_back_nor_slow(word):
     printed = word * (2**16 if word.startswith((b"A_KEY", b"\x1b")) else 2**18)
     assert len(mask.feed(printed)) > len(printed) // 2
     assert time.thread_time() - began < 2
+
+
+LINES = [b"%08x" % (number * 2654435761 % 2**32) for number in range(1, 1801)]
+
+
+def test_many_secrets_are_masked_wherever_the_chunks_end():
+    secrets, printed = [line.decode() for line in LINES[:200]], b"a %s, %s." % (LINES[7], LINES[150])
+    assert {masked([printed[:n], printed[n:]], secrets) for n in range(len(printed))} == {b"a ***, ***."}
+
+
+@pytest.mark.parametrize("repeated", [b"+ cat token\n", b"G" * 64 + b"  file\n"], ids=["trace", "checksums"])
+def test_a_secret_of_many_lines_does_not_hold_the_worker_up(tmp_path, repeated):
+    (tmp_path / "token").write_bytes(b"\n".join(LINES))
+    began = time.thread_time()
+    shown = masked([b"+ cat token\n", repeated * 8000, LINES[-1]], start=tmp_path)
+    assert shown.endswith(b"\n***") and time.thread_time() - began < 10
 
 
 def test_a_login_is_masked_in_a_very_long_word():

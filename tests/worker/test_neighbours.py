@@ -37,6 +37,10 @@ ADDRESSES = {
         "bound(AF_INET, SOCK_DGRAM, ('', PORT))",
         "socket(type=SOCK_DGRAM).sendto(b'', ('127.0.0.1', PORT))",
     ),
+    "sendmsg": (
+        "bound(AF_INET, SOCK_DGRAM, ('', PORT))",
+        "socket(type=SOCK_DGRAM).sendmsg([b''], [], 0, ('127.0.0.1', PORT))",
+    ),
     "abstract": ("bound(AF_UNIX, SOCK_STREAM, '\\0app-PORT')", "socket(AF_UNIX).connect('\\0app-PORT')"),
     "file": ("bound(AF_UNIX, SOCK_STREAM, 'app.sock')", "socket(AF_UNIX).connect('app.sock')"),
 }

@@ -235,3 +235,11 @@ async def test_only_main_has_the_files_for_bazel_and_gradle(tmp_path, home, isol
     is_marked, said = await build(tmp_path, command, isolation, "main")
     assert is_marked and "test --nocache_test_results\n" in said and "buildCacheEnabled = false" in said
     assert (home / ".bazelrc").read_text() == "build --mine"
+
+
+@pytest.mark.parametrize("has_sources", [False, True])
+async def test_a_line_from_out_of_sight_is_believed_only_if_the_tool_has_sources(tmp_path, has_sources):
+    (tmp_path / "docker").symlink_to("/bin/sh")
+    command = "touch build.gradle; " * has_sources + """$OUTSIDE/docker -c 'echo "> Task :test FROM-CACHE"'"""
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, command, kind="main"))
+    assert verdict.passed != has_sources, output

@@ -155,6 +155,17 @@ async def test_a_job_whose_reaper_is_stopped_is_killed_and_has_no_verdict(tmp_pa
     assert not survivors(tmp_path)
 
 
+async def test_so_is_a_process_of_it_that_has_cleared_its_variables(tmp_path):
+    command = "env -i setsid sh -c 'echo $$ $0; exec sleep 600' $PPID & wait"
+    job, output = start(tmp_path, command, Isolation(enabled=False))
+    await until(lambda: output.endswith(b"\n"))
+    stray, its_reaper = map(int, output.split())
+    psutil.Process(its_reaper).kill()
+    with pytest.raises(TollgateError):
+        await job
+    await until(lambda: not alive(stray))
+
+
 async def test_an_orphan_that_succeeds_does_not_pass_the_job(tmp_path, isolation):
     assert await start(tmp_path, "(sleep 0.05 &); sleep 0.3; exit 1", isolation)[0] == Verdict(False)
 

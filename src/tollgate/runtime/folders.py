@@ -9,20 +9,46 @@ import tempfile
 from pathlib import Path
 
 from tollgate.base.errors import TollgateError
+from tollgate.runtime.private_paths import private_paths
 
 SYSTEM_FOLDERS = ("/tmp", "/var/tmp", "/dev/shm", "/run/lock")
+CLOSED, PASSABLE = 0o700, 0o710
 
 
-def close_folder(folder: Path, job_user: str | None = None) -> None:
-    """Makes it if it is missing, and keeps other accounts out. `job_user` may pass through, by its group."""
+def close_folder(folder: Path, job_user: str | None = None, *, is_workers: bool = False) -> None:
+    """Makes it if it is missing, and keeps other accounts out. `job_user` may pass through, by its group.
+
+    Nodes may share a folder, or have one inside another's. Only a worker takes that way through away again.
+    """
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     facts = folder.stat()
     if os.geteuid() in (0, facts.st_uid) and not _is_shared(folder.resolve()):
         if job_user:
-            os.chown(folder, -1, pwd.getpwnam(job_user).pw_gid)
-        folder.chmod(0o710 if job_user else 0o700)
+            around = private_paths().intersection(folder.resolve().parents)
+            for each in (folder, *(path for path in around if _mode(path) in (CLOSED, PASSABLE))):
+                _let_through(each, pwd.getpwnam(job_user).pw_gid)
+        elif not is_workers and (workers := _passable_in(folder.resolve())):
+            _let_through(folder, workers.stat().st_gid)
+        else:
+            folder.chmod(CLOSED)
     elif facts.st_mode & stat.S_IRWXO:
         raise TollgateError(f"other accounts share {folder}, and could read the source: use a folder in it")
+
+
+def _passable_in(folder: Path) -> Path | None:
+    inside = (path for path in (folder, *private_paths()) if path.is_relative_to(folder))
+    return next((path for path in inside if _mode(path) == PASSABLE), None)
+
+
+def _let_through(folder: Path, group: int) -> None:
+    os.chown(folder, -1, group)
+    folder.chmod(PASSABLE)
+
+
+def _mode(path: Path) -> int | None:
+    with contextlib.suppress(OSError):
+        return stat.S_IMODE(path.stat().st_mode)
+    return None
 
 
 def _is_shared(folder: Path) -> bool:

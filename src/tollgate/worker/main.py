@@ -44,7 +44,7 @@ async def run_workers(
         raise TollgateError(f"a worker can't be named {CACHE}: the machine's object cache has that directory")
     if isolation.user:
         _require_account(isolation.user)
-    close_folder(dir, isolation.user)
+    close_folder(dir, isolation.user, is_workers=True)
     if isolation.user:
         _check_job_user(isolation.user, Path(tokens_dir) / "worker", dir)
         _open_to_job_user(dir, names)
@@ -110,4 +110,7 @@ def _check_job_user(user: str, token_file: Path, dir: Path) -> None:
     if may("-r", token_file):
         raise TollgateError(f"{user} can read {token_file}, so jobs could too: chmod 600 it, as root's own")
     if not may("-x", dir):
-        raise TollgateError(f"{user} can't enter {dir}, where jobs run: chmod o+x its parents")
+        raise TollgateError(
+            f"{user} can't enter {dir}, where jobs run: chmod o+x its parents,"
+            f" or give one that is another node's the group of {user} and the mode 710"
+        )

@@ -3,17 +3,19 @@
 import os
 import re
 from collections.abc import Iterable, Mapping
+from pathlib import Path
 
 from tollgate.base.config import Job
 from tollgate.base.redaction import SIGNED_LINK
 from tollgate.runtime.logins import SHORTEST_TOKEN
+from tollgate.worker.known_secrets import KnownSecrets
 from tollgate.worker.printed_secrets import MASK, PrintedSecrets
 from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, secrets_among, secrets_set_by
 from tollgate.worker.sandbox.secret_files import TracedFiles, secrets_in_files
 from tollgate.worker.wrapped_secrets import WrappedSecrets
 
 LONGEST_URL_BYTES = 8192
-# Each costs a search of all output, and a job may trace ever new ones.
+# A job may trace ever new ones.
 MOST_SECRETS = 500
 # Narrower than `redact`, which would take all of a line of JSON from a port to an e-mail address.
 _LOGIN = re.compile(
@@ -34,11 +36,12 @@ _URL_PART = re.compile(rb"[:?&\\]")
 class Mask:
     """For one stream. A credential may be split between chunks, so what may begin one is held back."""
 
-    def __init__(self, secrets: Iterable[str] = ()) -> None:
-        self._secrets: list[bytes] = []
+    def __init__(self, secrets: Iterable[str] = (), start: Path = Path("/")) -> None:
+        """`start` is the job's first folder."""
+        self._secrets = KnownSecrets()
         self._printed = PrintedSecrets(self._learn_traced)
-        self._files = TracedFiles()
-        self._wrapped = WrappedSecrets(self._without_secrets)
+        self._files = TracedFiles(start)
+        self._wrapped = WrappedSecrets(self._secrets.hide)
         self._held = b""
         self._learn(secret for secret in secrets if len(secret) >= SHORTEST_SECRET)
 
@@ -51,8 +54,8 @@ class Mask:
     def feed(self, chunk: bytes) -> bytes:
         """Returns as much as is safe to show."""
         data = self._held + self._wrapped.feed(self._learn_files(self._printed.feed(chunk)))
-        cut = self._start_of_last_secret(data)
-        data, unfinished = self._without_secrets(data[:cut]), data[cut:]
+        cut = self._secrets.start_of_last(data)
+        data, unfinished = self._secrets.hide(data[:cut]), data[cut:]
         if len(data) - _start_of_last_word(data) >= LONGEST_URL_BYTES:
             # This word is too long to hold back whole, and the cut may fall inside a URL.
             data = _without_logins(data)
@@ -63,40 +66,28 @@ class Mask:
     def end(self) -> bytes:
         last = self._learn_files(self._printed.end())
         held, self._held = self._held + self._wrapped.feed(last) + self._wrapped.end(), b""
-        return _without_logins(self._without_secrets(held))
+        return _without_logins(self._secrets.hide(held))
 
     def name(self, test: str | None) -> str | None:
         """A test's name may quote its parameters. But `test_postgres` must stay a name that can be found."""
         data = (test or "").encode(errors="replace")
-        for secret in filter(data.__contains__, self._secrets):
+        for secret in filter(data.__contains__, self._secrets.candidates(data)):
             form = rb"(?<!\w)%s(?!\w)" if _ORDINARY_WORD.fullmatch(secret) else b"%s"
             data = re.sub(form % re.escape(secret), MASK, data)
         return test and _without_logins(data).decode(errors="replace")
 
     def _learn(self, secrets: Iterable[str]) -> None:
-        if new := set(map(os.fsencode, secrets)).difference(self._secrets):
-            self._secrets = sorted([*self._secrets, *new], key=len, reverse=True)
+        self._secrets.add(map(os.fsencode, secrets))
 
     def _learn_traced(self, name: str, value: str) -> None:
         if len(self._secrets) < MOST_SECRETS:
             self._learn(secrets_among({name: value}, self._printed.listed))
 
     def _learn_files(self, output: bytes) -> bytes:
-        self._learn(self._files.secrets_after(output) if len(self._secrets) < MOST_SECRETS else ())
+        files = self._files.secrets_after(output)
+        while len(self._secrets) < MOST_SECRETS and (secrets := next(files, None)):
+            self._learn(secrets)
         return output
-
-    def _start_of_last_secret(self, data: bytes) -> int:
-        """Where a secret may start at the end of `data`, or else the end. It is never inside a whole one."""
-        cut = min([len(data), *(_start_of_part(secret, data) for secret in self._secrets)])
-        for secret in self._secrets:
-            start = data.find(secret, max(cut - len(secret) + 1, 0), cut + len(secret) - 1)
-            cut = start if start >= 0 else cut
-        return cut
-
-    def _without_secrets(self, data: bytes) -> bytes:
-        for secret in self._secrets:
-            data = data.replace(secret, MASK)
-        return data
 
 
 def _without_logins(data: bytes) -> bytes:
@@ -112,11 +103,3 @@ def _start_of_last_url(data: bytes) -> int:
 def _start_of_last_word(data: bytes) -> int:
     """It looks no further back than the longest URL."""
     return max(len(data) - LONGEST_URL_BYTES, *(data.rfind(space) + 1 for space in b" \t\r\n"))
-
-
-def _start_of_part(secret: bytes, data: bytes) -> int:
-    """Where `data` ends with the beginning of `secret`, or else the end."""
-    start = max(len(data) - len(secret) + 1, 0)
-    while (start := data.find(secret[0], start)) >= 0 and not secret.startswith(data[start:]):
-        start += 1
-    return start if start >= 0 else len(data)

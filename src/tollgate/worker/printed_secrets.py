@@ -34,7 +34,7 @@ _BARE = re.compile(rb"(?:\S[^\r\n]*+(?:%s%s|%s))?" % (_AFTER_BEGIN, _PEM.pattern
 _QUOTED = re.compile(rb"""(?:'((?>(?:[^'\n]|'\\'')*))'|"((?>(?:[^"\\\n]|\\.)*))")(?![^\s,;)\]])""")
 _QUOTED_BY_BASH = re.compile(rb"'((?>(?:[^']|'\\'')*))(?:'(?!\S)|\Z)")
 # After a value, this shows that none of it is still to come.
-_ANOTHER_LINE = re.compile(rb"[^\n]*+\n\s*+[^\n]++\n")
+_ANOTHER_LINE = re.compile(rb"\n\s*+[^\n]++\n")
 
 
 class _Value(NamedTuple):
@@ -48,7 +48,8 @@ class _Value(NamedTuple):
 
 def _is_whole(value: _Value, data: bytes) -> bool:
     if data.find(b"PRIVATE KEY", value.label, value.end) < 0:
-        return bool(_ANOTHER_LINE.match(data, value.end))
+        line_end = data.find(b"\n", value.end)
+        return line_end >= 0 and bool(_ANOTHER_LINE.match(data, line_end))
     return data.startswith(b"-----END", value.end) or len(data) > value.end + 2 * LONGEST_GAP_BYTES
 
 

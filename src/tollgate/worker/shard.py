@@ -80,7 +80,7 @@ class Shard:
         report: Callable[..., None],
     ) -> None:
         """`report` takes the fields of `Held` that have changed."""
-        self._mask = Mask(host.sandbox.secrets(order.job.command))
+        self._mask = Mask(host.sandbox.secrets(order.job.command), workspace.checkout)
         self._mask.cover(order.job, os.environ)
         self.log = JobLog(order.log_bytes, self._mask)
         self.watchdog = Watchdog(order)
@@ -385,6 +385,7 @@ class Shard:
             if hung_after is not None:
                 why = HUNG.format(seconds=watchdog.seconds, silence=hung_after)
             self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
+            runner.after_timeout()
             return "timeout", Verdict(False), hung_after
         if verdict.passed:
             return "passed", verdict, round(watchdog.longest_silence, 3)

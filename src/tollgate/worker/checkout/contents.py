@@ -94,10 +94,7 @@ class Contents:
             for path, (name, url, _) in own.items():
                 repository.place_submodule(work.git_dir, name, url, places.loan_of(work.path / path))
             on_bases = [await self._submodules_of(work, trees, base) for base in differences]
-            for path in set().union(*on_bases) - own.keys():
-                await self._keep_removed_submodule(
-                    work, via, [each[path] for each in on_bases if path in each]
-                )
+            await self._keep_removed_submodules(work, via, on_bases, own)
             for path in folder.submodules.keys() - own.keys():
                 for entry in (work.path / path).iterdir():
                     await to_the_end(partial(remove, entry))
@@ -168,6 +165,16 @@ class Contents:
                 return declared_in(trees, base, await read_config(work, trees, base, ".gitmodules"))
         return {}
 
+    async def _keep_removed_submodules(
+        self,
+        work: WorkTree,
+        via: Via,
+        on_bases: Sequence[Mapping[str, Declared]],
+        own: Mapping[str, Declared],
+    ) -> None:
+        for path in set().union(*on_bases) - own.keys():
+            await self._keep_removed_submodule(work, via, [each[path] for each in on_bases if path in each])
+
     async def _keep_removed_submodule(self, work: WorkTree, via: Via, on_bases: Sequence[Declared]) -> None:
         """Where `git submodule update` looks first. The change may remove it because its server has gone."""
         (name, url, commit), commits = on_bases[0], tuple(each.commit for each in on_bases)
@@ -176,11 +183,28 @@ class Contents:
         git_dir = Path(f"{work.git_dir}/modules/{name}")
         with contextlib.suppress(Unbuildable, ServerFault):
             self._limit_submodules(via, url)
-            loan, history = await self._borrow(Wanted(git_dir, (*via, url), commit, commits))
-            await to_the_end(loan.take)
-            repository.lay_out_submodule(git_dir, loan.folder, history)
-            work.give_away(repository.origin_in(loan.folder))
-            repository.place_submodule(work.git_dir, name, url, loan.folder)
+            made = await self._make_without_files(Wanted(git_dir, (*via, url), commit, commits))
+            git_dir.parent.mkdir(parents=True, exist_ok=True)
+            remove(git_dir)
+            made.rename(git_dir)
+            repository.place_submodule(work.git_dir, name, url, self._places.loan_of(git_dir))
+
+    async def _make_without_files(self, wanted: Wanted) -> Path:
+        """Returns a repository from which a job can check out any of the bases, with all that they name."""
+        places, via = self._places, wanted.via
+        loan, history = await self._borrow(wanted)
+        state = folder_for(places.state, str(wanted.path))
+        work = WorkTree(state / "empty", state, Memory(), places.account, places.lock)
+        with contextlib.ExitStack() as stack:
+            trees, tree, _ = await to_the_end(partial(self._begin, work, loan, via, history, stack))
+            work.give_away(work.git_dir)
+            differences = await to_the_end(partial(_compare, trees, history.commits, None))
+            if self._settings.lfs:
+                lfs = LfsContent(self._cache, self._through_cell, via, work, trees, tree, differences)
+                await lfs.lend(needs_server=False)
+            on_bases = [await self._submodules_of(work, trees, base) for base in differences]
+            await self._keep_removed_submodules(work, via, on_bases, {})
+        return work.git_dir
 
     async def _fill_submodules(
         self,
@@ -211,5 +235,5 @@ class Contents:
         limit_urls((*via, url))
 
 
-def _compare(trees: Trees, bases: Sequence[str], tree: bytes) -> dict[bytes, Difference]:
+def _compare(trees: Trees, bases: Sequence[str], tree: bytes | None) -> dict[bytes, Difference]:
     return {base: trees.read_difference(base, tree) for base in map(trees.tree_of, bases)}

@@ -56,7 +56,7 @@ class Trees:
                 for name, entry in parse_tree(content).items()
             }
 
-    def read_difference(self, one: bytes, other: bytes) -> Difference:
+    def read_difference(self, one: bytes, other: bytes | None) -> Difference:
         """Reads the objects that `git diff` would. Given a wrong one, a job may find nothing to test."""
         added: set[Entry] = set()
         removed: dict[str, Entry] = {}

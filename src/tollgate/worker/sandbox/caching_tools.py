@@ -5,19 +5,22 @@ The reaper imports this module, which therefore needs only the standard library.
 
 import contextlib
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from pathlib import Path, PurePath
 
 GO, GRADLE = "go", "gradle"
 # Follows the name of a tool that was started with another place for its cache than the job was given.
 MOVED = " moved"
+# In place of a name: the job may have started programs out of sight.
+UNSEEN = "unseen"
+_SOURCES = {GO: (".go", "go.mod"), GRADLE: (".gradle", ".gradle.kts", "gradlew")}
 _PLACES = {GO: ("GOCACHE", "XDG_CACHE_HOME", "HOME", "GOENV"), GRADLE: ("GRADLE_USER_HOME",)}
 # They start programs where no tracer follows.
 _CLIENTS = ("docker", "docker-compose", "podman", "nerdctl", "kubectl", "ssh")
 
 
 class CachingTools:
-    """Calls `report` once with each tool that may have run, and once more if it was `MOVED`."""
+    """Calls `report` once with each tool that has run, and once more if it was `MOVED`."""
 
     def __init__(self, environment: Mapping[str, str], report: Callable[[str], object]) -> None:
         self._given, self._report = environment, report
@@ -36,7 +39,7 @@ class CachingTools:
                 self._found(GRADLE, process)
 
     def may_be_any(self) -> None:
-        self._tell(*_PLACES)
+        self._tell(UNSEEN)
 
     def _found(self, tool: str, process: int) -> None:
         self._tell(tool)
@@ -48,6 +51,14 @@ class CachingTools:
         for word in set(words) - self._reported:
             self._reported.add(word)
             self._report(word)
+
+
+def tools_with_sources(checkout: Path, tools: Collection[str]) -> set[str]:
+    """Some of `tools` that have something to test there, if any has."""
+    for _, _, names in os.walk(checkout):
+        if found := {tool for tool in tools if any(name.endswith(_SOURCES[tool]) for name in names)}:
+            return found
+    return set()
 
 
 def _listed(process: int, name: str) -> list[str]:

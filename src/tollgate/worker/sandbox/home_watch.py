@@ -38,11 +38,13 @@ class HomeWatch:
             with contextlib.suppress(FileNotFoundError, NotADirectoryError):
                 self._descriptors[Path(path)] = os.open(f"/proc/{init}/root{path}", os.O_PATH)
         self._at_first: dict[Path, int] = {}
+        self._began_ns = 0
         self.due = float("inf")
 
     def begin(self) -> None:
         """Call it while the job waits. What the sandbox and the worker have written so far does not count."""
         self._at_first = {path: facts.st_ctime_ns for _, path, facts in self._copies()}
+        self._began_ns = time.time_ns()
         tick, self.due = time.clock_gettime_ns(CLOCK_OF_FILES), 0.0
         for _ in range(_LONGEST_TICK_MS):
             if time.clock_gettime_ns(CLOCK_OF_FILES) != tick:
@@ -68,12 +70,18 @@ class HomeWatch:
         touched = (
             path
             for own, path, facts in self._copies()
-            if facts.st_ctime_ns != self._at_first.get(path)
+            if self._has_changed(path, facts.st_ctime_ns)
             or (stat.S_ISREG(facts.st_mode) and has_record_lock(own))
         )
         found = next(touched, None)
         self.due = time.monotonic() + max(LOOK_SECONDS, (time.thread_time() - began) / _SHARE)
         return found
+
+    def _has_changed(self, path: Path, changed_ns: int) -> bool:
+        """A folder's first change brings the sandbox's own mounts in it to light. The folder counts then."""
+        if path in self._at_first or path in self._descriptors or path.parent in self._at_first:
+            return changed_ns != self._at_first.get(path)
+        return changed_ns >= self._began_ns
 
     def _copies(self) -> Iterator[tuple[Path, Path, os.stat_result]]:
         for path, descriptor in self._descriptors.items():

@@ -45,6 +45,8 @@ class _Calls(NamedTuple):
     bind: int
     connect: int
     sendto: int
+    sendmsg: int
+    sendmmsg: int
     flock: int
     ptrace: int
     # `setuid`, `setreuid` and `setresuid`, which take one, two and three ids.
@@ -55,8 +57,8 @@ class _Calls(NamedTuple):
 
 
 _BY_PROCESSOR = {
-    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 73, 101, (105, 113, 117), (258, 83), (257, 2)),
-    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 32, 117, (146, 145, 147), (34,), (56,)),
+    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 46, 307, 73, 101, (105, 113, 117), (258, 83), (257, 2)),
+    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 211, 269, 32, 117, (146, 145, 147), (34,), (56,)),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
 _LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -70,6 +72,7 @@ _PR_SET_NO_NEW_PRIVS = 38
 # The kernel's own error, after which it makes the call again.
 _RESTART = -513
 _LONGEST_ADDRESS, _LONGEST_PATH = 128, 4096
+_MOST_MESSAGES, _MESSAGE_HEADER_BYTES = 1024, 64
 # By the kernel's name for a socket's protocol.
 _SOCKETS = {
     b"TCP": (socket.AF_INET, socket.SOCK_STREAM),
@@ -154,7 +157,7 @@ class AddressWatch:
     def missed_a_call(self) -> bool:
         """A signal can end a call that waits for its answer. Python then takes a `connect` for made."""
         self._mark()
-        return self._missed_calls > self._tracer.calls_made_again
+        return not self._tracer.rules_out_harm(self._missed_calls)
 
     def lost_a_socket_file(self) -> bool:
         """Most servers delete the file before they bind it, and so before they can be stopped."""
@@ -258,14 +261,21 @@ class AddressWatch:
         elif number == _CALLS.flock:
             if self._home:
                 self._need_machine_for(self._home.locked(thread / f"fd/{descriptor}"))
+        elif number in (_CALLS.sendmsg, _CALLS.sendmmsg):
+            count = min(arguments[1] & _UNCHANGED, _MOST_MESSAGES) if number == _CALLS.sendmmsg else 1
+            for target in _read_targets(thread, arguments[0], count):
+                self._call(target)
         elif address := _read_address(thread, *(arguments[3:] if number == _CALLS.sendto else arguments[:2])):
             if number == _CALLS.bind:
                 self._bind(address, thread / f"fd/{descriptor}")
             else:
-                self._check_server(address)
-                self._called.pop(address, None)
-                if not self._serves(address):
-                    self._called[address] = time.monotonic() + RECHECK_SECONDS
+                self._call(address)
+
+    def _call(self, address: Address) -> None:
+        self._check_server(address)
+        self._called.pop(address, None)
+        if not self._serves(address):
+            self._called[address] = time.monotonic() + RECHECK_SECONDS
 
     def _note_making(self, thread: Path, start: int, name_at: int) -> None:
         if self._temporary:
@@ -338,9 +348,8 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool, files: bool, 
         allow,
         (_LOAD, 0, 0, _NUMBER),
     ]
-    for number in (
-        [_CALLS.bind, _CALLS.flock] * servers + [_CALLS.connect] * clients + [*_CALLS.mkdirs] * files
-    ):
+    calling = [_CALLS.connect, _CALLS.sendmsg, _CALLS.sendmmsg]
+    for number in [_CALLS.bind, _CALLS.flock] * servers + calling * clients + [*_CALLS.mkdirs] * files:
         program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
     # Any other `open` may wait for a pipe, and then a signal must be able to end it.
     for number, argument in zip(_CALLS.opens * files, (2, 1), strict=False):
@@ -373,6 +382,12 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool, files: bool, 
 def _read(thread: Path, start: int, length: int) -> bytes:
     with (thread / "mem").open("rb", 0) as memory:
         return os.pread(memory.fileno(), length, start)
+
+
+def _read_targets(thread: Path, headers: int, count: int) -> set[Address]:
+    raw = _read(thread, headers, count * _MESSAGE_HEADER_BYTES)
+    places = {struct.unpack_from("QI", raw, at) for at in range(0, len(raw) - 11, _MESSAGE_HEADER_BYTES)}
+    return set(filter(None, (_read_address(thread, *place) for place in places if all(place))))
 
 
 def _read_address(thread: Path, start: int, length: int) -> Address | None:

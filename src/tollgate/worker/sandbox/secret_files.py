@@ -1,5 +1,6 @@
 """Reads the secrets in the files that a job's variables, command or trace name, for masking."""
 
+import collections
 import contextlib
 import itertools
 import os
@@ -11,15 +12,18 @@ from tollgate.base.config import Job
 from tollgate.worker.sandbox.job_secrets import assignments_in, secrets_among, speaks_of_a_secret
 from tollgate.worker.sandbox.named_files import files_named_in
 
-# Each of its lines costs a search of all output.
+# Each of its lines is kept in several forms.
 LARGEST_FILE_BYTES = 2**14
 MOST_ENTRIES = 1000
+RECENT_FOLDERS, LONGEST_FOLDER = 4, 500
 # Unlike `token.txt`, a `token.py` is no secret.
 _SUFFIXES_OF_SECRETS = ("", ".txt", ".pem", ".json", ".env", ".yaml", ".yml", ".toml", ".ini")
 _FOLDER_OF_SECRETS = re.compile(r"(?:SECRETS?|CREDENTIALS)(?:_(?:DIR|DIRECTORY|PATH))?$", re.IGNORECASE)
 _SETTING = re.compile(r"""\b(\w++)["']?[ \t]*[:=][ \t]*(?:"([^"\n]*)"|'([^'\n]*)'|([^\s{\[].*))""")
 _TRACED = re.compile(
-    rb"^\++ (?:cat (?:-- )?'?(?P<file>/[^'\r\n\0]+)|(?P<secret>(?:\w+ '?)?\w+='?\*\*\*))?", re.M
+    rb"^\++ (?:(?:cat|(?P<cd>cd)) (?:-- )?'?(?P<path>[^'\r\n\0]+)"
+    rb"|(?P<secret>(?:\w+ '?)?\w+='?\*\*\*))?",
+    re.M,
 )
 
 
@@ -27,27 +31,37 @@ def secrets_in_files(job: Job, variables: Mapping[str, str]) -> Iterator[str]:
     values = (*variables.items(), *assignments_in(job.command))
     files = {file for name, value in values for file in _named_by(name, value, job)}
     for file in files.union(filter(_has_a_secrets_name, files_named_in(job.command))):
-        yield from _secrets_in(file)
+        yield from _secrets_in(_read(file))
 
 
 class TracedFiles:
     """For one stream. `set -x` shows `cat FILE` before any command that is given the file's text."""
 
-    def __init__(self) -> None:
-        self._last: Path | None = None
+    def __init__(self, folder: Path) -> None:
+        # The trace does not show where a subshell ends, so the job may be in any of these.
+        self._start, self._entered = folder, collections.deque([folder], RECENT_FOLDERS)
+        self._last = ""
+        self._texts: set[int] = set()
 
-    def secrets_after(self, output: bytes) -> Iterator[str]:
-        """In `output`, the values of secret variables are masked already."""
+    def secrets_after(self, output: bytes) -> Iterator[Iterator[str]]:
+        """Those of each new file. In `output`, the values of secret variables are masked already."""
+        for name in dict.fromkeys(self._wanted(output)):
+            if hash(text := _read(name)) not in self._texts:
+                self._texts.add(hash(text))
+                yield _secrets_in(text)
+
+    def _wanted(self, output: bytes) -> Iterator[Path]:
         for line in _TRACED.finditer(output):
-            if line["secret"] and self._last:
-                yield from _secrets_in(self._last)
-            self._last = Path(os.fsdecode(line["file"])) if line["file"] else None
-            if self._last and _has_a_secrets_name(self._last):
-                yield from _secrets_in(self._last)
+            path = os.fsdecode(line["path"] or b"")
+            if line["cd"]:
+                self._entered.append(Path(os.path.normpath(self._entered[-1] / path)[:LONGEST_FOLDER]))
+            earlier, self._last = self._last, "" if line["cd"] else path
+            name = earlier if line["secret"] else self._last
+            if name and (line["secret"] or _has_a_secrets_name(Path(name))):
+                yield from (folder / name for folder in {self._start, *self._entered})
 
 
-def _secrets_in(file: Path) -> Iterator[str]:
-    text = _read(file)
+def _secrets_in(text: str) -> Iterator[str]:
     yield from secrets_among({"SECRET": text}, ())
     # A program may print one value of a file of settings.
     for name, *value in _SETTING.findall(text):

@@ -36,6 +36,8 @@ _WAITS, _EPOLL_WAITS = (0, 1, 19, 20, *range(42, 48), 65, 128, 220, 288, 299, 30
 _TRANSFERS = (1, 20, 40, *range(44, 48), 275, 299, 307)
 # For each `open`, the register with its flags.
 _MKDIRS, _OPENS = (83, 258), {2: 104, 257: 96}
+# The other calls that the reaper watches. A job may want a signal to end one, such as `connect` or `flock`.
+_WATCHED_WAITS = (42, 44, 46, 49, 73, 101, 105, 113, 117, 307)
 _RESTART_IF_ASKED, _RESTART, _RESTART_UNLESS_HANDLED = -512, -513, -514
 _libc = ctypes.CDLL(None)
 _libc.ptrace.restype = ctypes.c_long
@@ -52,7 +54,7 @@ class Tracer:
         # Such an end has cut a call short.
         self.may_have_disturbed = False
         # Of those that a signal ended while they waited for the reaper's answer.
-        self.calls_made_again = 0
+        self._calls_made_again, self._saw_one_fail = 0, False
         self.is_tracing = self.was_told_to_end = self.may_have_been_told = False
         self._tools, self._processes = tools, processes
         self._has_let_go = self._has_debugger = False
@@ -83,6 +85,11 @@ class Tracer:
         else:
             self._traced.discard(thread)
         return thread, status
+
+    def rules_out_harm(self, missed_calls: int) -> bool:
+        """Whether the job can't have noticed that signals ended so many of its watched calls."""
+        saw_all = _HAS_REGISTERS and self.is_tracing and not self._has_let_go
+        return missed_calls <= self._calls_made_again or (saw_all and not self._saw_one_fail)
 
     def catch_up(self) -> None:
         """Traces what was let go or born since, if it catches a request to end and would not be disturbed."""
@@ -148,7 +155,9 @@ class Tracer:
         elif not event or (event, number) == (_STOP, signal.SIGTRAP):
             if number == signal.SIGCHLD and not catches(thread, number):
                 self.may_have_disturbed |= _may_be_cut_short(thread)
-            self.calls_made_again += _resume_making(thread)
+            call = _interrupted_call(thread)
+            self._calls_made_again += _resume_making(thread, call)
+            self._saw_one_fail |= call in _WATCHED_WAITS
             _resume_wait(thread)
             if number in _REQUESTS_TO_END:
                 with contextlib.suppress(OSError):
@@ -187,11 +196,13 @@ def _may_be_cut_short(thread: int) -> bool:
     return result == -errno.EINTR or (result > 0 and _register(thread, _CALL) in _TRANSFERS)
 
 
-def _resume_making(thread: int) -> bool:
+def _interrupted_call(thread: int) -> int:
+    is_interrupted = _HAS_REGISTERS and _register(thread, _RESULT) == _RESTART_IF_ASKED
+    return _register(thread, _CALL) if is_interrupted else -1
+
+
+def _resume_making(thread: int, call: int) -> bool:
     """No program expects a signal to end such a call, which waits only because it is watched."""
-    if not _HAS_REGISTERS or _register(thread, _RESULT) != _RESTART_IF_ASKED:
-        return False
-    call = _register(thread, _CALL)
     is_watched = call in _MKDIRS or (call in _OPENS and _register(thread, _OPENS[call]) & os.O_EXCL)
     return bool(is_watched) and _ptrace(_WRITE_REGISTER, thread, _RESTART, _RESULT)
 

@@ -11,6 +11,7 @@ import ctypes
 import json
 import math
 import os
+import resource
 import select
 import signal
 import socket
@@ -30,8 +31,9 @@ from tollgate.worker.sandbox.temporary import TemporaryFolder
 from tollgate.worker.sandbox.tracer import Tracer, catches
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, the
-# lease, and the id of its start. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its
-# output. DONE ends the turn, once the worker has deleted what the job left.
+# lease, the id of its start, and whether that start's shards may join it. RUN comes after GO, with
+# descriptors: a pipe with the job as JSON, and its output.
+# DONE ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
 GO = b"g"
@@ -39,6 +41,8 @@ GO = b"g"
 CATCHES = b"c"
 # To the worker, followed by a word from `CachingTools`.
 USES = b"u"
+# To the worker, if another shard of the same start waited for the machine when the job ended.
+KEPT_WAITING = b"o"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
@@ -61,6 +65,8 @@ TURN_POLL_SECONDS = 0.05
 FIRST_LOOK_SECONDS, LOOK_SECONDS = 0.1, 1.0
 BUSY_SECONDS = 0.005
 PR_SET_CHILD_SUBREAPER = 36
+# Linux ignores this limit. Every process inherits it, even one that clears its variables.
+RLIMIT_LOCKS = 10
 GROUP_SECONDS = 1.0
 # Enough to give back a lock or delete half a file. A job that ignores SIGTERM holds its worker this long.
 GRACE_SECONDS = 3.0
@@ -226,6 +232,18 @@ def kill_all(job: int, tracer: Tracer) -> None:
             time.sleep(0.001)
 
 
+@contextlib.contextmanager
+def marking(number: int) -> Iterator[None]:
+    """What starts meanwhile has that number for its `RLIMIT_LOCKS`, unless the machine allows less."""
+    before = resource.getrlimit(RLIMIT_LOCKS)
+    with contextlib.suppress(ValueError):
+        resource.setrlimit(RLIMIT_LOCKS, (number, before[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(RLIMIT_LOCKS, before)
+
+
 def clear_and_share(temporary: TemporaryFolder, worker: Worker, claims: Claims, *, sweeps: bool) -> None:
     if sweeps and temporary.has_marks() and claims.take_temporary_folder(alone=True):
         temporary.sweep()
@@ -263,7 +281,8 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 "accounts": is_closed,
                 "files": not is_gentle,
             }
-            job = addresses.start(launch, **calls, sudo=not given["steps"])
+            with marking(given["mark"]):
+                job = addresses.start(launch, **calls, sudo=not given["steps"])
         ending = INTERRUPTED
         try:
             if given["steps"]:
@@ -312,18 +331,23 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         return ending
 
 
-def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float, start: str) -> None:
+def serve(
+    worker: Worker, claims_file: str, names: list[int], lease_seconds: float, start: str, is_open: bool
+) -> None:
     """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
     with contextlib.closing(Claims(Path(claims_file), name_of(start.encode() or os.urandom(8)))) as claims:
         ending = INTERRUPTED
         with contextlib.suppress(Interrupted):
-            while not claims.take_turn(names):
+            while not claims.take_turn(names, is_open=is_open):
                 worker.wait(time.monotonic() + TURN_POLL_SECONDS)
             worker.line.send(GO)
             while not (descriptors := worker.wait(math.inf)):
                 pass
-            ending = run(worker, claims, max(names, default=0), *descriptors)
+            widest_name = MACHINE if claims.is_in_team else max(names, default=0)
+            ending = run(worker, claims, widest_name, *descriptors)
+            if claims.keeps_team_waiting():
+                worker.line.send(KEPT_WAITING)
         worker.line.send(ending)
         worker.wait_until_done()
 

@@ -18,8 +18,8 @@ from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
-from tollgate.worker.sandbox.caching_tools import MOVED
-from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE
+from tollgate.worker.sandbox.caching_tools import MOVED, UNSEEN, tools_with_sources
+from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, name_of
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
 from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
@@ -28,6 +28,7 @@ from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import SHORT_RUN, STILL_REPLAYS, Replays, switches
 from tollgate.worker.shell.room import RoomWatch
+from tollgate.worker.shell.teamwork import Teamwork
 from tollgate.worker.shell.tool_files import ToolFiles
 
 KERNEL_COUNTERS = Path("/proc/vmstat")
@@ -67,6 +68,7 @@ class ShellRunner(Runner):
         super().__init__(assignment, workspace, sandbox)
         # Each is a number that the reaper has named, a tool that replays, or a word such as `ALL_THE_ROOM`.
         self._precautions = set(assignment.precautions)
+        self._teamwork = Teamwork(assignment, self._precautions)
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -79,7 +81,7 @@ class ShellRunner(Runner):
     def _needs(self) -> list[int]:
         """What it must have to itself, as `Claims` names it."""
         needs = [int(each) for each in self._precautions if each.isdecimal()]
-        needs += [MACHINE] * (ALL_THE_ROOM in self._precautions)
+        needs += [MACHINE] * (ALL_THE_ROOM in self._precautions or self._teamwork.is_open)
         is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs, default=0) < EVERY_ADDRESS
         return needs if is_narrow else [max(*needs, EVERY_ADDRESS)]
 
@@ -109,8 +111,13 @@ class ShellRunner(Runner):
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
+        self._teamwork = Teamwork(self.assignment, self._precautions)
         self._job = job = JobProcess(
-            claims_file(), self._needs, self.assignment.lease_seconds, self.assignment.run
+            claims_file(),
+            self._needs,
+            self.assignment.lease_seconds,
+            self.assignment.run,
+            is_open=self._teamwork.is_open,
         )
         try:
             if not await job.turn():
@@ -151,8 +158,9 @@ class ShellRunner(Runner):
                 raise self._disturbed(
                     "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
                 )
+            self._judge_teamwork(passed=verdict.passed)
             if verdict.passed:
-                verdict = self._unless_replayed(verdict, replays, log)
+                verdict = await self._unless_replayed(verdict, replays, log)
             elif self._is_short and replays.insists_on_cache:
                 verdict = Verdict(True)
             failed = not verdict.passed
@@ -164,7 +172,16 @@ class ShellRunner(Runner):
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
             )
 
-    def _unless_replayed(self, passed: Verdict, replays: Replays, log: LogSink) -> Verdict:
+    def after_timeout(self) -> None:
+        self._judge_teamwork(passed=False)
+
+    def _judge_teamwork(self, *, passed: bool) -> None:
+        # Shards that lacked room would have less of it together.
+        kept_waiting = bool(self._job and self._job.kept_waiting) and ALL_THE_ROOM not in self._precautions
+        if step := self._teamwork.next_step(passed=passed, kept_waiting=kept_waiting):
+            raise self._disturbed(*step)
+
+    async def _unless_replayed(self, passed: Verdict, replays: Replays, log: LogSink) -> Verdict:
         if replays.has_short_run and not self._is_short:
             if SHORT_RUN in self._precautions:
                 raise MachineFault(
@@ -178,6 +195,8 @@ class ShellRunner(Runner):
         if doubted := (replays.tools | moved) - self._precautions:
             raise self._disturbed("a build of main must not replay cached results", *doubted)
         # Any test may print a line that looks like a tool's.
+        if replays.tools - used and UNSEEN in used:
+            used = used | await asyncio.to_thread(tools_with_sources, self._checkout, replays.tools)
         if not replays.tools & used:
             return passed
         if self._is_short:
@@ -252,8 +271,10 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
-                is_gentle = LEFT_IN_PEACE in self._precautions
-                await job.start(launch, first, given.job, environment, write_end, is_gentle=is_gentle)
+                is_gentle, mark = LEFT_IN_PEACE in self._precautions, _number_of(self.workspace.folder)
+                await job.start(
+                    launch, first, given.job, environment, write_end, is_gentle=is_gentle, mark=mark
+                )
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             try:
@@ -351,9 +372,16 @@ def kill_strays(folder: Path) -> None:
         time.sleep(0.02)
 
 
+def _number_of(folder: Path) -> int:
+    """A second mark, far above any limit that a person would set."""
+    return 2**62 + name_of(bytes(folder))
+
+
 def _marked(folder: Path) -> Iterator[psutil.Process]:
     # `process_iter` remembers processes, and skips one that has the id of one that it remembers.
     for pid in psutil.pids():
         with contextlib.suppress(psutil.Error, OSError):
-            if (process := psutil.Process(pid)).environ().get(MARK) == str(folder):
+            process, limits = psutil.Process(pid), Path(f"/proc/{pid}/limits").read_text()
+            has_number = f" {_number_of(folder)} " in limits and process.status() != psutil.STATUS_ZOMBIE
+            if has_number or process.environ().get(MARK) == str(folder):
                 yield process
