@@ -12,7 +12,9 @@
 
 **Cost.** A connection takes 350 to 400 µs, against 80. A suite that tries the next port now runs one at a time on a machine.
 
-**Left.** Ports of a container engine, calls through `sendmsg` or `io_uring`, jobs without isolation, and workers of another account are not watched.
+Since 0.6.0, `sendmsg` and `sendmmsg` are watched too. The filter can't see whether they name an address, so each took about 0.2 ms more, in one run of 2,000 on a busy machine.
+
+**Left.** Ports of a container engine, calls through `io_uring`, which no filter sees, jobs without isolation, and workers of another account are not watched.
 
 **What the first fix broke.** An independent, model-run tester of the fix found that a signal can end a watched `connect` before the reaper takes it. Python takes that for a connection in progress, and good changes failed.
 The kernel offers no way to prevent it, but it numbers the calls, so the reaper sees the gap. A job that fails after one runs again with its clients unwatched, and with every address to itself.

@@ -12,4 +12,4 @@
 
 **Cost.** An outage of over 10 s at a landing costs a run of that change and those behind it. A pass that adds content costs a write to the store, and a moved submodule costs a request for each 40 of its LFS files. These were not timed.
 
-**Left.** Content that is dropped during the push itself still lands. The two servers share no transaction.
+**Left.** Content that is dropped during the push itself still lands. The two servers share no transaction, so no fix exists. `test_nor_does_one_whose_content_is_dropped_during_the_push` is its expected failure.

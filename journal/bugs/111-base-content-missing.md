@@ -13,4 +13,4 @@ A change may be the one that mends lost content or leaves a dead server. So the 
 
 **Cost.** A machine fetches both versions of each changed LFS file and submodule, whether or not the job compares them. A change that leaves a dead server spends some tens of seconds on it in each build.
 
-**Left.** A removed submodule's own LFS files and submodules are not fetched.
+Since 0.6.0, a removed submodule's own LFS files and submodules are fetched too. `test_a_job_can_check_out_all_of_a_submodule_that_the_change_removes` shows it.

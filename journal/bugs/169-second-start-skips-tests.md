@@ -12,4 +12,4 @@
 
 **Cost.** More builds are replaced: those that wait for workers at a change of leader, those for whose worker two gates race, and the first few of a job that needs a port or the machine.
 
-**Left.** A queue that is named after the tree is empty for any second build of that tree. The manual says so. Workers of 0.5.0 still start a disturbed job again in place.
+**Left.** A queue that is named after the tree is empty for any second build of that tree. The manual says so. No fix exists for a queue on a server: `TOLLGATE_TREE` must be the tree's hash, which git also tells the job, and a lost build's tree must be built again. A job that took no test looks like one that selected none. Workers of 0.5.0 still start a disturbed job again in place.

@@ -12,4 +12,4 @@
 
 **Cost.** A job that moves such a cache loses its first builds of main.
 
-**Left.** A line is still believed if the job is not traced, if it calls Docker or ssh, or if Gradle runs and a test prints a nested build's line. A tool that the worker does not know [can still replay](../same-job.md#why-no-fix-covers-every-tool).
+**Left.** If part of the job is not traced, or it calls Docker or ssh, a line is believed only if the checkout has that tool's sources. It is also believed if Gradle runs and a test prints a nested build's line, since both come through Gradle's own output. A tool that the worker does not know [can still replay](../same-job.md#why-no-fix-covers-every-tool).

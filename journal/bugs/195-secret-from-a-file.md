@@ -6,7 +6,7 @@
 
 **Cause.** The worker had never seen those values, and nothing in the output marked them.
 
-**Fix.** No mask can know every secret, so a pull request now gets only the failed tests' names and a link. Webhooks and the endings on the origin carried no output already. Before each job, the worker also reads the files that its variables or its command name, if the variable or the file has a secret's name (`worker/sandbox/secret_files.py`). It masks their lines, and the values of their secret settings. A file that `set -x` shows being read with `cat` is learnt as that line goes by.
+**Fix.** No mask can know every secret, so a pull request now gets only the failed tests' names and a link. Webhooks and the endings on the origin carried no output already. Before each job, the worker also reads the files that its variables or its command name, if the variable or the file has a secret's name (`worker/sandbox/secret_files.py`). It masks their lines, and the values of their secret settings. A file that `set -x` shows being read with `cat` is learnt as that line goes by. A relative path is tried in the checkout, and in the last four folders that the trace entered.
 
 **Test.** `test_a_verdict_links_to_the_log_and_quotes_none_of_it` and `test_a_secret_in_a_file_that_the_job_names_is_masked_anywhere`.
 
@@ -14,4 +14,4 @@
 
 **Failed attempt.** The first fix read only the worker's variables and the command. The tester's case still showed, since its script works the path out itself.
 
-**What stays.** The gate's own viewers can still see a secret that the job fetches, or reads from a file that nothing names. `test_so_is_one_with_lines_of_any_form[dash]` shows that, as an expected failure.
+**What stays.** The gate's own viewers can still see a secret that the job fetches, or reads from a file that nothing names. `test_so_is_one_with_lines_of_any_form[dash]` shows that, as an expected failure. No mask can mend it: dash prints a value of two lines exactly as it prints an assignment before a command, and that command's output.

@@ -12,4 +12,4 @@
 
 **Cost.** Each checkout reads the files that its build changes. This was not timed.
 
-**Left.** Without isolation, a process that clears its environment and outlives both its worker and its reaper can still write into a later checkout. Only a process namespace finds it.
+Without isolation, a process that cleared its environment and outlived its reaper could write into a later checkout. Since 0.6.0 each job also inherits a number as its `RLIMIT_LOCKS`, which Linux ignores, and strays are found by that too. `test_so_is_a_process_of_it_that_has_cleared_its_variables` shows it.

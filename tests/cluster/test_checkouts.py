@@ -121,6 +121,20 @@ def test_a_pass_does_not_land_until_the_server_of_its_content_confirms_it(gate, 
         gate.check_promises()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two servers share no transaction")
+def test_nor_does_one_whose_content_is_dropped_during_the_push(gate, project, tmp_path):
+    with content_server(tmp_path) as server:
+        api = gate.up("--workers", 1)
+        waits = f"cd {tmp_path}; touch pushing; until [ -e dropped ]; do sleep 0.05; done"
+        project.refuse_pushes_to_main(f"; {waits}; exit 0")
+        lfs = {".gitattributes": LFS_ATTRIBUTES, ".lfsconfig": f"[lfs]\nurl = {server.url}/a.git/info/lfs\n"}
+        change = api.approve(project.branch("a", lfs | {"a.bin": server.upload("a.git", b"a")}))
+        until((tmp_path / "pushing").exists)
+        server.objects.clear()
+        (tmp_path / "dropped").touch()
+        assert api.endings(change) != ["merged"]
+
+
 def test_a_new_leader_goes_on_counting_a_hosts_trouble(gate, project, tmp_path):
     def lasted():
         return sum(seconds for _, seconds, _ in notes(gate).get("troubles", ()))

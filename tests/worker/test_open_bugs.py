@@ -3,6 +3,7 @@
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
+from tests.worker.test_leftovers import needs_root, small_disk
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
@@ -27,3 +28,9 @@ async def test_a_quoted_line_fails_no_build_of_main_though_gradle_has_run(tmp_pa
     (tmp_path / "java").symlink_to("/bin/sh")
     command = "$OUTSIDE/java -c true org.gradle.launcher.GradleMain; echo '> Task :fixture FROM-CACHE'"
     assert await passes(tmp_path, command, "main")
+
+
+@needs_root
+async def test_a_silent_want_of_room_fails_no_change(tmp_path):
+    with small_disk(tmp_path / "disk") as disk:
+        assert await passes(disk, "fallocate -l 2G large 2>&-; status=$?; rm large; exit $status")

@@ -56,7 +56,14 @@ async def test_one_outage_does_not_make_them_run_together(tmp_path, outage):
     assert builds[2:] == [(False, outage < 3), (False, True)]
 
 
-async def test_nor_does_a_changes_failure_or_any_after_a_pass_in_turn(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="main gets one trial")
+async def test_a_flake_in_the_trial_does_not_keep_them_apart(tmp_path):
+    leader = Precautions()
+    builds = [await build(tmp_path, leader, passes) for passes in (bool, lambda _: False, bool)]
+    assert (False, False) not in builds
+
+
+async def test_a_changes_failure_begins_no_trial_nor_does_any_after_a_pass_in_turn(tmp_path):
     leader = Precautions()
     assert await build(tmp_path, leader, bool, "chain") == (False, False)
     assert await build(tmp_path, leader, lambda _: True, "chain") == (False, True)

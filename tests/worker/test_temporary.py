@@ -106,9 +106,9 @@ async def test_what_is_not_the_jobs_own_stays(tmp_path, temporary, monkeypatch):
     command = """cd $TMPDIR; mkdir -p operators/new $TOOL_CACHE replaced shared
     touch shared/lock operators/file; ln -s ../operators shared/link"""
     assert await passes(tmp_path, command)
-    (temporary / "replaced").rmdir()
-    for name in ("replaced", "shared/outsiders"):
+    for name in ("new", "shared/outsiders"):
         (temporary / name).mkdir()
+    (temporary / "new").replace(temporary / "replaced")
     with (temporary / "shared/lock").open() as lock:
         fcntl.flock(lock, fcntl.LOCK_SH)
         kept = "operators/new operators/file named/cache replaced shared/outsiders shared/lock"

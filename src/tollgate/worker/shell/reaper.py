@@ -283,7 +283,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             }
             with marking(given["mark"]):
                 job = addresses.start(launch, **calls, sudo=not given["steps"])
-        ending = INTERRUPTED
+        ending, missed_a_call = INTERRUPTED, False
         try:
             if given["steps"]:
                 wait_for(line, worker, addresses)
@@ -304,8 +304,10 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 line.send(b"\n")
             ending = watch(job.pid, worker, addresses, tracer)
             addresses.look_last()
+            # Now, since stopping the job cuts its calls short too.
+            missed_a_call = addresses.missed_a_call()
         except Interrupted:
-            ending = INTERRUPTED
+            ending, missed_a_call = INTERRUPTED, addresses.missed_a_call()
         finally:
             if ending == INTERRUPTED:
                 with contextlib.suppress(OSError):
@@ -319,12 +321,12 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             return TAKEN + f"{name} {why}".encode()
         if addresses.lost_a_socket_file():
             return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
-        if widest_name < EVERY_ADDRESS and addresses.missed_a_call():
+        if widest_name < EVERY_ADDRESS and missed_a_call:
             return (
                 ending
                 + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
             )
-        if not is_gentle and (tracer.may_have_disturbed or addresses.missed_a_call()):
+        if not is_gentle and (tracer.may_have_disturbed or missed_a_call):
             return (
                 ending + b"%d the job failed, and being watched may have cut one of its calls short" % PEACE
             )

@@ -226,6 +226,9 @@ class ShellRunner(Runner):
             while not job.done():
                 with contextlib.suppress(asyncio.CancelledError):
                     await asyncio.wait([job])
+            # How a cancelled job ended is of no interest, and must not be logged as an error.
+            if not job.cancelled():
+                job.exception()
         if watch.gave_up:
             log(SLOW_PATTERN)
         if passed:
