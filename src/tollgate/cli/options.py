@@ -1,5 +1,6 @@
 """Options that several commands share."""
 
+import functools
 from pathlib import Path
 
 import click
@@ -8,13 +9,9 @@ FOLDER = click.Path(file_okay=False, resolve_path=True, path_type=Path)
 config_option = click.option(
     "--config", "config_file", required=True, type=click.Path(path_type=Path), help="The gate's TOML file."
 )
-gate_option = click.option(
-    "--gate",
-    "gate_name",
-    metavar="NAME",
-    envvar="TOLLGATE_GATE",
-    help="One of several gates.  [default: TOLLGATE_GATE, or the gate of [repo]]",
-)
+_gate_option = functools.partial(click.option, "--gate", "gate_name", metavar="NAME", envvar="TOLLGATE_GATE")
+gate_option = _gate_option(help="One of several gates.  [default: TOLLGATE_GATE, or the gate of [repo]]")
+gate_or_all_option = _gate_option(help="One of several gates.  [default: TOLLGATE_GATE, or every gate]")
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
 undeclared_option = click.option(
     "--undeclared", is_flag=True, help="Don't declare `runs_all_tests`, though the fake job runs them all."

@@ -17,7 +17,7 @@ from yarl import URL
 
 from tollgate.base.config import Config, load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
-from tollgate.cli.options import FOLDER, branch_option, config_option, gate_option, json_option
+from tollgate.cli.options import FOLDER, branch_option, config_option, gate_or_all_option, json_option
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.coordinator.signin.provider import Provider
 from tollgate.local.preflight import Finding, check_gates
@@ -104,13 +104,12 @@ def init(
 
 @click.command()
 @config_option
-@gate_option
+@gate_or_all_option
 @json_option
 def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     """Check a configuration, its tokens and certificates, and what its git host allows. Main is not changed.
 
-    With [ci], it also runs up to three builds there. Without --gate, it checks every gate.
-    Exits 1 if anything fails.
+    With [ci], it also runs up to three builds there. Exits 1 if anything fails.
     """
     log_to_stderr(logging.ERROR)
     config = load_config(config_file)
