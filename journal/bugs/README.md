@@ -508,6 +508,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-reworded-squash-and-an-older-main](new-reworded-squash-and-an-older-main.md): The child of a reworded squash lost its deletion if it had merged an older main
 - [new-roll-back-loses-only-pause](new-roll-back-loses-only-pause.md): A roll-back lost the only pause in force
 - [new-reordering-hides-orders](new-reordering-hides-orders.md): A restore lost the admins' orders if an urgent child had ended since the backup
+- [new-order-behind-a-slow-push](new-order-behind-a-slow-push.md): `resume` exited with 1 behind a slow push to main
 - [new-roll-back-unsets-variables](new-roll-back-unsets-variables.md): After a roll-back, a job tested nothing
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace
 - [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop

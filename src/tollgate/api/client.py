@@ -9,7 +9,7 @@ from typing import Any, NamedTuple, Self
 import aiohttp
 import msgspec
 
-from tollgate.api.headers import SEEN_HEADER, UNDATED
+from tollgate.api.headers import BEHIND_A_PUSH, SEEN_HEADER, UNDATED
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.runtime.net import client_session
 
@@ -17,6 +17,8 @@ from tollgate.runtime.net import client_session
 SUSPECT_SECONDS = 0.5
 PROBE_SECONDS = 1.0
 ATTEMPT_SECONDS = 90.0
+# An order that was held up by a landing has this long for a push of its own.
+AFTER_A_PUSH_SECONDS = 10.0
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
 
 Query = Mapping[str, str | int | None]
@@ -137,6 +139,8 @@ class Client:
                 self._current = url
                 return reply
             failures.append(reply)
+            if reply.is_gates_error and reply.json().get(BEHIND_A_PUSH):
+                deadline = max(deadline, time.monotonic() + AFTER_A_PUSH_SECONDS)
             rounds, partial_round = divmod(len(failures), len(self.urls))
             if not partial_round:
                 if time.monotonic() >= deadline:

@@ -93,6 +93,11 @@ class Lander:
         return not self._is_asking_others and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     @property
+    def is_pushing(self) -> bool:
+        """A landing, to a host that took the last push. Git's timeout ends that."""
+        return self._is_landing and not self._origin.failed_pushes
+
+    @property
     def _holds_up_a_request(self) -> bool:
         return self._pins.outbox.has_unconfirmed_request and self._pins.needs_push
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
+from tollgate.api.headers import BEHIND_A_PUSH
 from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import Conflict, NotFound, Unavailable
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
@@ -81,7 +82,7 @@ class Commands:
             await self._between_landings(
                 lambda: self._engine.request(Requests.promote, change, urgent=urgent, by=by.name)
             )
-            await self._pins.outbox.require_orders()
+            await self._require_orders()
             return self._views.change(change)
 
     async def pause(
@@ -109,7 +110,7 @@ class Commands:
                 async with asyncio.timeout(LANDING_SECONDS):
                     if pause in state.pauses and state.landing and not self._lander.call_off_landing():
                         await self._lander.outcome_known.wait()
-            await self._pins.outbox.require_orders()
+            await self._require_orders()
             return replace(self._views.status(), pause_id=pause.id)
 
     async def resume(
@@ -125,7 +126,7 @@ class Commands:
             if confirm:
                 self._pins.sweep_soon()
             if pause:
-                await self._pins.outbox.require_orders()
+                await self._require_orders()
             elif not self._engine.view.pauses.find("origin"):
                 # No 503, since a repeat could end a later pause. Losing it in a restore lands nothing.
                 await self._pins.outbox.until_orders_saved()
@@ -145,10 +146,18 @@ class Commands:
                 raise NotFound(f"no machine is named {machine!r}")
             self._engine.request(Requests.drain, machine, drained=drained, by=by.name)
             await self._until_all_know_drains()
-            await self._pins.outbox.require_orders()
+            await self._require_orders()
 
     def hold(self, changes: Mapping[int, str], outage: str) -> None:
         self._engine.submit(lambda gate, _: gate.pauses.forge_answered(changes, outage))
+
+    async def _require_orders(self) -> None:
+        try:
+            await self._pins.outbox.require_orders()
+        except Unavailable as doubt:
+            if self._lander.is_pushing:
+                doubt.facts = {BEHIND_A_PUSH: True}
+            raise
 
     async def _between_landings(self, request: Callable[[], None]) -> None:
         with contextlib.suppress(TimeoutError):
