@@ -444,7 +444,8 @@ class Takeover:
             )
             # Another copy may have given ids that an earlier restore of this one took for lost.
             lost = (first for first, end in state.lost_ids if first < end)
-            endings = await origin.read_endings(min([state.known_below, *state.queue, *lost]))
+            pinned = (pin.approval.id for pin in pins)
+            endings = await origin.read_endings(min([state.known_below, *state.queue, *lost, *pinned]))
             landings = await self._all_landings()
             trace = Trace(fence, pins, landings.own, endings, unnamed=landings.unnamed)
             compared = await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)

@@ -12,6 +12,7 @@ from tollgate.coordinator.restore import orders
 from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
 from tollgate.coordinator.restore.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
+from tollgate.coordinator.restore.stray_pins import LaterApprovals, older_than_a_withdrawal
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.identity import Identity
@@ -152,7 +153,8 @@ class Recovery:
         seen = self._notes.last_seen.read(self._identity.owner.gate)
         told = orders.with_sighted(state, trace.fence.orders, seen.orders)
         unconfirmed = told.untraced if told.index > state.orders_index else state.untraced
-        doubted = {*untraced, *unconfirmed}
+        overtaken = (id for id in older_than_a_withdrawal(trace.pins, trace.endings) if id in lost_ids)
+        doubted = {*untraced, *unconfirmed, *overtaken}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
         records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day()))
         for record in records:
@@ -252,6 +254,7 @@ class Recovery:
             pin.approval.key: pin.approval for pin in in_order if by_id[pin.approval.id] is pin.approval
         }
         approvals = sorted(by_key.values(), key=lambda each: each.id)
+        later = LaterApprovals([p for p in in_order if by_key.get(p.approval.key) is p.approval], endings)
         for first in range(0, len(approvals), ENDINGS_AT_ONCE):
             batch = approvals[first : first + ENDINGS_AT_ONCE]
             keys = await self._archive.by_keys([each.key for each in batch])
@@ -260,7 +263,8 @@ class Recovery:
             for each in batch:
                 if not (each.id in known or each.key in keys or self._is_queued(each.commit)):
                     approval = _as_of_now(each, known, landed_before)
-                    self._engine.request(Requests.approve, approval, times[each.id])
+                    if not later.disprove(approval):
+                        self._engine.request(Requests.approve, approval, times[each.id])
                 await asyncio.sleep(0)
 
     def _is_queued(self, commit: str) -> bool:
