@@ -14,4 +14,5 @@
 
 **Found on the way.** A catch-up's orders could be split over several appends, and half of them would have passed for all. They now go in one, of up to 512 KiB (`test_a_catch_up_stores_all_of_the_orders_or_none`).
 
-**Still open.** The failure is forgotten if the new leader's folder is lost too. Starting a widened build only once the origin knows of it would close that, and was not tried.
+**The folders were not enough.** The failure was still forgotten if they were lost too. A chain build with a widened diff now starts only once the origin knows of that diff (`Outbox.may_start`). If pushes fail, the pause `cant_build` says why it waits. `test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore` shows both.
+Such a build starts a second and one push later. After a restore its change owes that diff even if the build had passed.

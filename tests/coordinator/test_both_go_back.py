@@ -18,7 +18,7 @@ from tollgate.core.model import Span
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, json_response, serve
 
-NO_TRACE = pytest.mark.xfail(strict=True, reason="nothing is left that could show what was lost")
+NO_TRACE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what was lost")
 FOLDERS = ["the leader's", "a standby's", pytest.param("none", marks=NO_TRACE)]
 
 
@@ -111,8 +111,7 @@ async def test_a_queue_with_no_refs_is_confirmed_before_it_lands(site):
     assert "may have been withdrawn: 1." in (await resume(site)).paused
 
 
-@pytest.mark.parametrize("folder", [FOLDERS[0], FOLDERS[-1]])
-async def test_a_widened_failure_that_the_origin_never_took_is_still_owed(site, folder):
+async def test_a_widened_failure_that_the_origin_never_took_is_still_owed(site):
     change, backup = await one_queued_in_a_backup(site)
     hook, span = site.host.hook("pre-receive", "exit 1"), Span.of_last_landings(site.host.main)
     leader = site.current.leader
@@ -120,7 +119,6 @@ async def test_a_widened_failure_that_the_origin_never_took_is_still_owed(site, 
     leader.engine.state.widened[change.id] = (span,)
     leader.engine.request(lambda requests, now: requests.drain(now, "machine-1", drained=True))
     await leader.engine.stored()
-    await keep_folder(site, folder)
     await site.current.kill()
     hook.unlink()
     assert span in (await catch_up_from(site, backup)).leader.engine.state.debts[change.id].spans

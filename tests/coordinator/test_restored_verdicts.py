@@ -347,7 +347,8 @@ async def test_what_a_lost_build_only_may_have_shown_fails_no_change(site, monke
     assert (await site.verdict(change.id)).state == "merged"
 
 
-async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(site, monkeypatch):
+@pytest.mark.parametrize("pushes_fail", ["never", "until it starts", "once it has started"])
+async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(site, monkeypatch, pushes_fail):
     jobs, host = Jobs(site, monkeypatch), site.host
     await lead_until_caught_up(site)
     earlier = await site.approve(host.commit(host.main, {"c/test": "edited\n"}))
@@ -358,11 +359,23 @@ async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(sit
     first, second = await site.approve(test), await site.approve(code)
     await jobs.end(build := await jobs.of(second), passes=False)
     await site.ask(lambda service: service.withdraw(first.id))
+    hook = host.hook("pre-receive", "exit 1") if pushes_fail == "until it starts" else None
+    pauses = site.current.leader.engine.view.pauses
     while not (build.kind == "chain" and build.failure and "c/test" in jobs.diffs[build.id]):
-        await until(lambda: jobs.running)
+        await until(lambda: jobs.running or pauses.find("cant_build"))
+        if not jobs.running:
+            hook.unlink(missing_ok=True)
+            await until(lambda: jobs.running)
         build = jobs.running[0]
+        if build.kind == "chain" and "c/test" in jobs.diffs[build.id]:
+            assert not (hook and hook.exists())
+            hook = host.hook("pre-receive", "exit 1") if pushes_fail == "once it has started" else None
         await jobs.end(build, passes=build.kind != "chain" or jobs.diffs[build.id] == {"b/code"})
-    await until(lambda: site.current.leader._outbox.is_empty)
+    if hook:
+        await site.current.kill()
+        hook.unlink()
+    else:
+        await until(lambda: site.current.leader._outbox.is_empty)
 
     await catch_up_from(site, file)
 

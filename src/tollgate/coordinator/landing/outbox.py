@@ -10,10 +10,11 @@ import structlog
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.endings import ending_of, endings_of_push
-from tollgate.coordinator.restore.orders import lack_something, orders_of
+from tollgate.coordinator.restore.orders import lack_something, lack_spans, orders_of, with_spans
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import Ending, Landing
+from tollgate.core.diffs.debts import merged
+from tollgate.core.model import Build, Ending, Landing, Span
 from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
@@ -53,6 +54,8 @@ class Outbox:
         # The withdrawn changes whose ending this leader has seen the origin take.
         self._saved_withdrawals: set[int] = set()
         self._saved_orders = Orders(0)
+        # By change, the wide spans of builds that may fail. Nothing else would tell a restore of them.
+        self._at_stake: dict[int, tuple[Span, ...]] = {}
         # Whether the origin is known to have every earlier ending. If not, `run` looks.
         self._is_whole = False
         self._must_look = asyncio.Event()
@@ -70,7 +73,9 @@ class Outbox:
 
     @property
     def _has_orders(self) -> bool:
-        return lack_something(self._saved_orders, self._state)
+        return lack_something(self._saved_orders, self._state) or lack_spans(
+            self._saved_orders, self._at_stake
+        )
 
     @property
     def is_empty(self) -> bool:
@@ -96,6 +101,19 @@ class Outbox:
             return None
         return "the origin may lack the latest pause, promotion or drain: a restore would then lose it"
 
+    def may_start(self, build: Build) -> bool:
+        """A chain build with a widened diff waits until the origin knows of that. Raises if pushes fail."""
+        id, wide = build.change, tuple(span for span in build.also if span.is_wide)
+        if not (id and build.kind == "chain" and self._origin.takes_pushes):
+            return True
+        if not lack_spans(self._saved_orders, {id: wide}):
+            return True
+        self._at_stake[id] = merged(self._at_stake.get(id, ()), wide)
+        self._lander_is_due.set()
+        if self._origin.failed_pushes:
+            raise Unavailable("its pushes fail")
+        return False
+
     def write_again(self, ids: Iterable[int]) -> None:
         changes = self._state.changes
         self._again.update(id for id in ids if id not in changes or changes[id].state != "queued")
@@ -114,6 +132,7 @@ class Outbox:
     def fence_taken(self, fence: Fence) -> None:
         """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
         self._saved_orders = fence.orders or Orders(0)
+        self._at_stake = with_spans(self._saved_orders, self._at_stake).widened
         # The last push may not be on record.
         latest = [fence.endings, *self._mirror.objects.parents_of(fence.endings)] if fence.endings else []
         self._is_whole = self._state.newest_endings in latest
@@ -171,7 +190,10 @@ class Outbox:
         )
         # Unless it is delivered, the next is smaller. This one may be too large for a hook or a proxy.
         self._most_endings = max(FEW_ENDINGS, len(ids) // 2)
-        orders = orders_of(state) if self._has_orders else None
+        self._at_stake = {
+            id: spans for id, spans in self._at_stake.items() if id in state.unsaved or id in state.queue
+        }
+        orders = with_spans(orders_of(state), self._at_stake) if self._has_orders else None
         if ids or orders:
             # The origin must not tell of anything that a crash could still undo.
             await self._engine.stored()

@@ -96,8 +96,10 @@ class Leader:
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
-        self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
+        self._dispatcher = Dispatcher(
+            engine, context.merger, self._assembler, self.pool, self.publisher.has, self._outbox.may_start
+        )
         self._pins = pins = mode.pins(engine, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch

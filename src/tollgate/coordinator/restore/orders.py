@@ -1,13 +1,13 @@
 """An admin's standing orders, from the state to the fence and back."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from tollgate.core import records as r
 from tollgate.core.diffs.debts import merged
-from tollgate.core.model import Change, Pause
+from tollgate.core.model import Change, Pause, Span
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Freeze, Orders, Promotion
 
@@ -51,8 +51,17 @@ def lack_something(saved: Orders, state: State) -> bool:
         # The clock gives no order, but it changes the one pause that release 0.4.0 reads.
         or (saved.freeze and saved.freeze.id) != ((oldest := state.pause_of("admin")) and oldest.id)
         or (is_pushed and state.main != saved.main)
-        or any(saved.widened.get(id) != spans for id, spans in state.widened.items())
+        or lack_spans(saved, state.widened)
     )
+
+
+def lack_spans(saved: Orders, widened: Mapping[int, Sequence[Span]]) -> bool:
+    return any({*spans} - {*saved.widened.get(id, ())} for id, spans in widened.items())
+
+
+def with_spans(orders: Orders, widened: Mapping[int, Sequence[Span]]) -> Orders:
+    more = {id: merged(orders.widened.get(id, ()), spans) for id, spans in widened.items()}
+    return replace(orders, widened=orders.widened | more)
 
 
 def _is_promoted(change: Change) -> bool:
@@ -65,9 +74,7 @@ def with_sighted(state: State, told: Orders | None, sighted: Orders) -> Orders:
     Its folder may be from a record that an earlier restore has replaced, so it ends and undoes nothing.
     """
     told = told or Orders(0)
-    widened = told.widened | {
-        id: merged(told.widened.get(id, ()), spans) for id, spans in sighted.widened.items()
-    }
+    widened = with_spans(told, sighted.widened).widened
     newest = max(orders_of(state), told, key=lambda each: each.index)
     if sighted.index > newest.index:
         more = (each for each in sighted.freezes if each not in newest.freezes)
