@@ -12,4 +12,6 @@
 
 **Cost.** If the refs are deleted while the coordinator that next leads is down, an admin must confirm the queue, though nothing was lost.
 
-**No fix exists** if the store, the refs and the leader's folder all go back to one moment. All that the leader reads is then as it was at that moment.
+**A store that is put back by hand** has no mark, so at first only the leader's own folder counted. A leader whose process has seen no other leader now asks its peers too. If one is down, that start takes a second longer. An ordinary failover asks nobody. To distrust the store whenever a peer is silent would stop every gate that restarts with a coordinator down.
+
+**No fix exists** if the store, the refs and the folders of all running coordinators go back to one moment. All that the leader can read is then as it was at that moment.

@@ -1,6 +1,7 @@
 """The store goes back, and the origin has lost, or never had, what would show that."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 import pytest
@@ -56,14 +57,18 @@ async def test_refs_from_the_very_time_of_the_backup_are_known_to_be_old(site, f
     assert (await resume(site, confirm=str(change.id))).paused == "a freeze"
 
 
-@pytest.mark.parametrize("peer", ["knows better", "is down", "knows no more"])
-async def test_a_leader_that_was_down_since_the_backup_asks_its_peers(site, monkeypatch, peer):
+@pytest.mark.parametrize(
+    ("peer", "marked"),
+    [*itertools.product(["knows better", "knows no more"], [True, False]), ("is down", True)],
+)
+async def test_a_leader_that_was_down_since_the_backup_asks_its_peers(site, monkeypatch, peer, marked):
+    monkeypatch.setattr(peer_sightings, "BRIEF_SECONDS", 60)
     change, backup = await one_queued_in_a_backup(site)
     copy, seen, url = snapshot(site.host), LastSeen(site.disk), reserve_url()
     if peer != "knows no more":
         await site.ask(lambda service: service.withdraw(change.id))
     await keep_folder(site, "none")
-    await restore_into(site, backup, marked=True)
+    await restore_into(site, backup, marked=marked)
     fail_over(site.host, copy)
 
     async def answer(request):
@@ -77,7 +82,7 @@ async def test_a_leader_that_was_down_since_the_backup_asks_its_peers(site, monk
         tokens = mock.Mock(header=lambda _: {})
         monkeypatch.setattr(
             "tollgate.coordinator.leadership.leader.sightings_at",
-            lambda *given: peer_sightings.sightings_at(session, tokens, [url], given[-1]),
+            lambda *given: peer_sightings.sightings_at(session, tokens, [url], *given[-2:]),
         )
         state = (await lead_until_caught_up(site)).leader.engine.state
     assert state.untraced == (set() if peer == "knows no more" else {change.id})

@@ -64,7 +64,8 @@ async def test_nor_if_the_next_leader_gave_that_a_lower_id(site, monkeypatch, ba
     late = await unanswered(site, monkeypatch, commit := site.host.change("A"))
     await site.current.kill()
     await site.elect()
-    assert (change := await site.approve(commit)).id == 1
+    change = await site.approve(commit)
+    assert change.id == 1
     if withdrawn:
         await site.ask(lambda service: service.withdraw(change.id))
     state = await restore_with(site, backup, late)

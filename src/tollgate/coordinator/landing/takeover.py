@@ -62,7 +62,9 @@ class Takeover:
         pins: QueuePins,
         notes: RestoreNotes,
         last_epoch: int,
+        may_be_first: bool,
     ) -> None:
+        """`may_be_first`: this process has seen no leader at work, so the store may have been swapped."""
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
         self._mirror, self._notes = mirror, notes
@@ -73,7 +75,7 @@ class Takeover:
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
         self._held = HeldOrders(store, term, engine)
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
-        self._branch = BranchState.COMPARING
+        self._branch, self._may_be_first = BranchState.COMPARING, may_be_first
         self._changed = Notifier()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence, self._was_refused = True, False
@@ -151,7 +153,7 @@ class Takeover:
             await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url))
-        self._looks_current = self._agrees_with_last_fetch()
+        self._looks_current = self._agrees_with_last_fetch() and self._sighting.index <= self._began_at
         await self._held.load(mark.last_epoch if (mark := await self._read_mark()) else 0)
 
     def _agrees_with_last_fetch(self) -> bool:
@@ -272,6 +274,11 @@ class Takeover:
         return await self._lineage.store_lacks(await self._landings())
 
     @property
+    def _began_at(self) -> int:
+        """The last event before this term."""
+        return self._state.event_index(self._last_index)
+
+    @property
     def _sighting(self) -> Sighting:
         return self._notes.last_seen.read(self._identity.owner.gate)
 
@@ -280,7 +287,14 @@ class Takeover:
         state = self._state
         if await self._is_restored():
             return False
-        if self._sighting.index > state.event_index(self._last_index):
+        if self._sighting.index > self._began_at:
+            return True
+        gate, last_seen = self._identity.owner.gate, self._notes.last_seen
+        if (
+            self._may_be_first
+            and state.main
+            and await last_seen.has_a_peer_seen_more(gate, state, self._began_at)
+        ):
             return True
         # A coordinator that ran while the fence was there has compared the store with that.
         if self._mirror.has_seen_fence or self._identity.upgrading:
@@ -291,7 +305,7 @@ class Takeover:
     def _is_ahead(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
         index = max([fence.mark.index, *(pin.index for pin in pins if pin.epoch >= fence.mark.epoch)])
-        return _epoch_of(fence, pins) >= self._term.epoch or index > self._state.event_index(self._last_index)
+        return _epoch_of(fence, pins) >= self._term.epoch or index > self._began_at
 
     async def _check_owner(self, fence: Fence, pins: Sequence[Pin]) -> None:
         holder = holder_of(fence, pins, own := self._identity.owner)

@@ -53,6 +53,7 @@ class Election:
         # Notified when either of those changes.
         self.changed = Notifier()
         self.terms_ended = 0
+        self._has_seen_leader = False
         self._term: Term | None = None
         self._renewed_at = 0.0
         self._follower = Follower(context.store, is_shared=context.config.tenant is not None)
@@ -133,6 +134,7 @@ class Election:
             await asyncio.sleep(LOOK_SECONDS)
             if term := self.other:
                 health = await ask_health(self._context.session, term.url)
+                self._has_seen_leader |= bool(health and health.role == "leader")
                 misses = Counter({term: 0 if health else misses[term] + 1})
                 if health or misses[term] >= MISSES_TO_REPORT:
                     self._looked = term, health
@@ -187,7 +189,7 @@ class Election:
             state = await self._follower.take()
         finally:
             self.why_leaderless = ELECTING
-        leader = Leader(self._context, term, state)
+        leader = Leader(self._context, term, state, may_be_first=not self._has_seen_leader)
         self._announce(leader, None)
         await race(
             leader.run(),

@@ -71,7 +71,9 @@ CONTENT_CHECK_SECONDS = 1.0
 
 
 class Leader:
-    def __init__(self, context: CoordinatorContext, term: Term, state: State) -> None:
+    def __init__(
+        self, context: CoordinatorContext, term: Term, state: State, *, may_be_first: bool = True
+    ) -> None:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         feed = Feed(store, term, state, now)
@@ -102,7 +104,7 @@ class Leader:
         )
         self._pins = pins = mode.pins(engine, origin, self._outbox, kept)
         self._takeover = mode.takeover(
-            store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch
+            store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch, may_be_first
         )
         self._drains = SharedDrains(context, term, engine, self._takeover, self.pool)
         self._lander = Lander(

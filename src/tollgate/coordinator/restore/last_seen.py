@@ -31,8 +31,8 @@ class Sighting(Struct, frozen=True):
     orders: Orders = Orders(0)
 
 
-# By the gate's id. None stands for a coordinator that gives no answer.
-AskPeers = Callable[[str], Awaitable[list[Sighting | None]]]
+# Takes whether to wait only briefly, and the gate's id. None stands for a coordinator that gives no answer.
+AskPeers = Callable[[bool, str], Awaitable[list[Sighting | None]]]
 
 
 class LastSeen:
@@ -60,11 +60,23 @@ class LastSeen:
 
     async def learn_from_peers(self, gate: str) -> bool:
         """Returns whether `read` now gives the latest sighting of all coordinators."""
-        answers = await self._ask_peers(gate) if self._ask_peers else []
+        answers = await self._ask_peers(False, gate) if self._ask_peers else []
         for sighting in filter(None, answers):
             if sighting.gate == gate:
                 self._write(sighting)
         return all(each and each.index <= self.read(gate).index for each in answers)
+
+    async def has_a_peer_seen_more(self, gate: str, state: State, began_at: int) -> bool:
+        """Call before the term, which followed the event `began_at`, has pushed. Standbys follow it too."""
+        answers = await self._ask_peers(True, gate) if self._ask_peers else []
+        return any(
+            each.index > state.event_index(state.index)
+            or each.next_change > state.next_change
+            or each.orders.index > state.orders_index
+            or each.last_endings != state.last_endings
+            for each in answers
+            if each and each.gate == gate and each.index > began_at
+        )
 
     async def follow(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
         """For a standby."""

@@ -14,10 +14,12 @@ from tollgate.runtime.tokens import Tokens
 SIGHTING_PATH = "/internal/last-seen"
 # For coordinators that were started together.
 START_SECONDS, RETRY_SECONDS = 10.0, 0.1
+# For a start that nothing marks as a restore.
+BRIEF_SECONDS = 1.0
 
 
 async def sightings_at(
-    session: aiohttp.ClientSession, tokens: Tokens, urls: Iterable[str], gate: str
+    session: aiohttp.ClientSession, tokens: Tokens, urls: Iterable[str], is_brief: bool, gate: str
 ) -> list[Sighting | None]:
     """None for each that gives no answer."""
 
@@ -31,7 +33,9 @@ async def sightings_at(
 
     async def in_time(url: str) -> Sighting | None:
         with contextlib.suppress(TimeoutError):
-            return await asyncio.wait_for(ask(url + SIGHTING_PATH), START_SECONDS)
+            return await asyncio.wait_for(
+                ask(url + SIGHTING_PATH), BRIEF_SECONDS if is_brief else START_SECONDS
+            )
         return None
 
     return await asyncio.gather(*map(in_time, urls))
