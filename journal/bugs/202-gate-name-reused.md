@@ -10,4 +10,8 @@
 
 **Test.** `test_a_gates_queue_follows_its_name_to_another_repository_only_when_an_admin_says_so`.
 
-**Cost.** A repository that moves without `refs/tollgate/`, or a named gate's that is renamed, needs a `take-over`. A store that this release has never led does not know its repository, and adopts the first that it is given.
+**Cost.** A repository that moves without `refs/tollgate/`, or a named gate's that is renamed, needs a `take-over`.
+
+**Older data.** A store that this release has never led does not know its repository. A named gate adopts one only if that has its fence, or after a `take-over` (`tests/coordinator/test_reused_names.py`). Two cases stay open, each with an expected failure.
+A mirror has every ref and commit of the original, so neither the store nor the origin can tell it from an ordinary upgrade. And for the default gate, a fork looks like the documented restore after the loss of `refs/tollgate/`.
+`up` refuses both. Git's `FETCH_HEAD` in an old leader's folder may name the old address, but only on that one machine, and that was not tried.

@@ -8,6 +8,8 @@
 
 **Fix.** It begins with a digest of the identity, the repository and the branch (`Identity.name_at`). Events from before the upgrade keep their ids, since they may be sent again. A digest for format 1 alone would have missed the mirror.
 
-**Test.** `test_gates_with_one_identity_name_only_their_older_events_alike`.
+Another tester found that restoring the backup from before the upgrade then posted endings again under other ids, since that store took the restore for the upgrade. The fence now keeps that time too.
 
-**Cost.** An event that is sent again has a new id if the repository's address has changed meanwhile, or if a backup of an earlier release was restored.
+**Test.** `test_gates_with_one_identity_name_only_their_older_events_alike` and `test_an_ending_keeps_its_id_when_a_backup_from_before_the_upgrade_is_restored`.
+
+**Cost.** An event that is sent again has a new id if the repository's address has changed meanwhile, or if a backup of an earlier release was restored while the origin had lost the gate's refs.

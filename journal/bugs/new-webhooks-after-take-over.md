@@ -8,6 +8,6 @@
 
 **Fix.** A pause keeps its id unless one of the new gate's own has it. Its notices' ids are marked, so that they can't repeat those of a pause that has ended here. Notices of pauses need only a confirmed leader, except in a dry run, which may be a backup that is being looked at.
 
-**Test.** The last two tests of `tests/coordinator/test_webhooks.py`.
+**Test.** `test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told` and `test_a_gate_tells_that_it_is_refused_before_any_take_over`.
 
 **Cost.** None is known. A pause's notice still waits behind that of an ending, since events come in order.

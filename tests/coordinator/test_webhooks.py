@@ -3,6 +3,7 @@
 import hmac
 import json
 from dataclasses import dataclass, field
+from unittest import mock
 
 import pytest
 from aiohttp import web
@@ -16,6 +17,7 @@ from tests.coordinator.test_outbox import REFUSE_FENCE
 from tollgate.base.config import Webhook
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.restore import recovery
+from tollgate.coordinator.storage.identity import Identity
 from tollgate.coordinator.webhooks import receiver as receivers
 from tollgate.coordinator.webhooks.news import News
 from tollgate.core.model import Pause
@@ -274,3 +276,25 @@ async def test_a_gate_tells_that_it_is_refused_before_any_take_over(site, other,
     receiver = hook(gate=other)
     await other.elect()
     await until(lambda: "another gate holds" in str(pauses_heard(receiver, "paused")))
+
+
+async def test_an_ending_keeps_its_id_when_a_backup_from_before_the_upgrade_is_restored(site, hook):
+    receiver = hook()
+    with mock.patch.object(Identity, "move_to"):
+        await site.elect()
+        await end(site, "A")
+        backup = await take_backup(site)
+        await site.current.kill()
+    await site.elect()
+    await end(site, "B")
+
+    def ids():
+        return {each["id"] for each in receiver.taken if each["id"].endswith("-merged-2")}
+
+    await until(ids)
+    [first] = ids()
+    await site.current.kill()
+    receiver.taken.clear()
+    await catch_up_from(site, backup)
+    await until(ids)
+    assert ids() == {first}

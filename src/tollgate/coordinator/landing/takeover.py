@@ -152,7 +152,8 @@ class Takeover:
             new_gate = self._identity.become_new_gate
             await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
-            await self._identity.move_to(repository_of(self._repo.url))
+            is_assumed = self._lineage.has_own_ids and not self._repo.dry_run
+            await self._identity.move_to(repository_of(self._repo.url), is_assumed=is_assumed)
         self._looks_current = self._agrees_with_last_fetch() and self._sighting.index <= self._began_at
         await self._held.load(mark.last_epoch if (mark := await self._read_mark()) else 0)
 
@@ -245,6 +246,7 @@ class Takeover:
             pins, fence = await origin.read_pins(), await origin.read_fence()
         await self._check_owner(fence, pins)
         await self._check_repository(fence)
+        await self._identity.name_as(fence)
         if self._is_ahead(fence, pins) or await self._is_main_ahead() or await self._may_be_old(pins):
             await self._note_restored()
         if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:

@@ -87,7 +87,9 @@ class Leader:
         self.late_requests = LateRequests(state.event_index(last_index + 1))
         identity, lander_is_due = Identity(store, term), asyncio.Event()
         mode = mode_of(config.repo)
-        self.origin = origin = mode.origin(mirror, lambda: identity.owner, home_of(config))
+        self.origin = origin = mode.origin(
+            mirror, lambda: identity.owner, home_of(config), lambda: identity.named_since
+        )
         archive = Archive(store, state)
         self._kept = kept = mode.kept(store, term, state, mirror, config.cluster.store_quota_mib * 2**20)
         ask_peers = partial(

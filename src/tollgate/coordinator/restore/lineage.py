@@ -68,10 +68,18 @@ class Lineage:
     def other_repository(self, fence: Fence, *, is_named: bool) -> str | None:
         """The gate's fence vouches for a new address. But a name may be used again, even for a mirror."""
         was, now = self._identity.repository, repository_of(self._mirror.repo.url)
+        has_own_fence = fence.owner.gate == self._identity.owner.gate
+        if is_named and self._identity.is_repository_assumed:
+            if has_own_fence:
+                return None
+            return (
+                f"this gate has data of an earlier release, and {now} has no refs of it. If its name was that"
+                " of another gate, choose a new one. Otherwise `tollgate take-over` brings its queue along"
+            )
         if was == now or not self.has_own_ids:
             return None
         has_same_path = was.partition("/")[2] == now.partition("/")[2]
-        if fence.owner.gate == self._identity.owner.gate and (has_same_path or not is_named):
+        if has_own_fence and (has_same_path or not is_named):
             return None
         return (
             f"this gate has the data of {was}, not of {now}. Correct its url, or give it a new name or store."

@@ -8,7 +8,7 @@ import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
-from tollgate.git.origin.fence import Owner
+from tollgate.git.origin.fence import Fence, Owner
 from tollgate.store.interface import Store, Term
 
 IDENTITY_KEY = "identity"
@@ -25,6 +25,8 @@ class _Row(Struct, frozen=True):
     repository: str = ""
     # What happens from then on is named after the repository and the branch too. See `name_at`.
     named_since: float = 0.0
+    # The store had none, and no fence or admin has vouched for that of the configuration yet.
+    is_repository_assumed: bool = False
 
 
 def read_identity(row: bytes) -> tuple[str, str]:
@@ -51,6 +53,14 @@ class Identity:
         return self._row.repository
 
     @property
+    def is_repository_assumed(self) -> bool:
+        return self._row.is_repository_assumed
+
+    @property
+    def named_since(self) -> float:
+        return self._row.named_since
+
+    @property
     def replaced_epoch(self) -> int:
         return self._row.replaced_epoch
 
@@ -72,10 +82,17 @@ class Identity:
         if branch != self.branch:
             await self._save(replace(self._row, branch=branch))
 
-    async def move_to(self, repository: str) -> None:
-        if repository != self.repository:
+    async def move_to(self, repository: str, *, is_assumed: bool = False) -> None:
+        if (repository, is_assumed) != (self.repository, self.is_repository_assumed):
             since = self._row.named_since or time.time()
-            await self._save(replace(self._row, repository=repository, named_since=since))
+            await self._save(
+                replace(self._row, repository=repository, named_since=since, is_repository_assumed=is_assumed)
+            )
+
+    async def name_as(self, fence: Fence) -> None:
+        """A backup of an earlier release does not know when the gate was upgraded."""
+        if fence.owner.gate == self.owner.gate and 0 < fence.named_since < self.named_since:
+            await self._save(replace(self._row, named_since=fence.named_since))
 
     def name_at(self, at: float) -> str:
         """Unlike `owner.gate`, which a copied repository's gate shares, as do all gates of format 1.

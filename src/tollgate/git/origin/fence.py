@@ -100,6 +100,8 @@ class Fence(Struct, frozen=True):
     # A restore has found the pins to be old, and the next orders will list their changes as untraced.
     doubts_pins: bool = False
     home: Home | None = None
+    # From then on, the ids of webhooks have their present prefix.
+    named_since: float = 0.0
     version: Literal[1] = 1
 
     @property

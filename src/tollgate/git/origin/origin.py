@@ -45,11 +45,17 @@ class Origin:
     takes_pushes = True
     _replicas, _host_check = Replicas, HostCheck
 
-    def __init__(self, mirror: Mirror, owner: Callable[[], Owner] = Owner, home: Home | None = None) -> None:
+    def __init__(
+        self,
+        mirror: Mirror,
+        owner: Callable[[], Owner] = Owner,
+        home: Home | None = None,
+        named_since: Callable[[], float] = float,
+    ) -> None:
         """`owner` says in whose name to write. A takeover may change the answer."""
         self._mirror = mirror
         self._objects = mirror.objects
-        self._owner, self.home = owner, home
+        self._owner, self.home, self._named_since = owner, home, named_since
         # Reads take it too, so that none returns an older main than a landing has.
         # Whoever needs a turn of the pace too takes that first.
         self._lock = asyncio.Lock()
@@ -117,7 +123,12 @@ class Origin:
                 )
                 doubts = doubts_pins or seen.fence.doubts_pins
                 fence = replace(
-                    seen.fence, mark=mark, owner=self._owner(), doubts_pins=doubts, home=self.home
+                    seen.fence,
+                    mark=mark,
+                    owner=self._owner(),
+                    doubts_pins=doubts,
+                    home=self.home,
+                    named_since=self._named_since(),
                 )
                 try:
                     await self._refs.push_fenced(seen, fence, kept, {})
