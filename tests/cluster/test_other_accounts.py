@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.harness import ENVIRONMENT, Gate, run
+from tests.cluster.harness import ENVIRONMENT, Gate, run, until
 from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.base.errors import TollgateError
 from tollgate.runtime.folders import close_folder
@@ -52,6 +52,19 @@ def test_they_can_read_no_file_even_of_a_gate_that_was_open(open_gate, project, 
     job = f"git show HEAD && test $(id -un) = {'nobody' if security else 'root'}"
     gate.cli("approve", project.branch("probe", {"test.sh": job}, on="origin/main"), "--timeout", 120)
     assert not readable(gate)
+
+
+@needs_root
+@pytest.mark.parametrize("node", ["coordinator", "cell", "machine"])
+def test_nor_of_a_node_whose_folder_was_deleted_while_it_ran(open_gate, project, tmp_path, node):
+    api = open_gate.up("--workers", 1)
+    assert api.endings(api.approve(project.branch("a", {"a": "x"}))) == ["merged"]
+    folders = list(open_gate.folder.glob(f"nodes/{node}-*"))
+    for folder in folders:
+        folder.rename(folder.with_name(f"gone-{folder.name}"))
+    assert api.endings(api.approve(project.branch("b", {"b": "x"}))) == ["merged"]
+    until(lambda: any(map(Path.exists, folders)))
+    assert not readable(open_gate)
 
 
 def test_the_served_origin_needs_its_password_even_if_it_had_none(gate):

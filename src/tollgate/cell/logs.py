@@ -16,6 +16,7 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.protocol.messages import LOG_CHUNK_BYTES, NO_SUCH_LOG
 from tollgate.runtime.disk_watch import is_full
+from tollgate.runtime.folders import make_folder
 from tollgate.runtime.net import gate_in, json_response
 from tollgate.runtime.tokens import Tokens
 
@@ -106,7 +107,7 @@ class LogStore:
 
 
 def _write(path: Path, offset: int, data: bytes) -> int:
-    path.parent.mkdir(parents=True, exist_ok=True)
+    make_folder(path.parent)
     with path.open("ab") as file:
         if offset > (size := file.seek(0, os.SEEK_END)):
             return size

@@ -17,6 +17,7 @@ from typing import Protocol
 
 from tollgate.base.errors import Unavailable
 from tollgate.base.redaction import redact
+from tollgate.runtime.folders import make_folder
 from tollgate.runtime.git_auth import as_variables, secret_in
 
 LOCAL_TIMEOUT_SECONDS = 1800.0
@@ -155,7 +156,7 @@ def _finish(process: subprocess.Popen[bytes], stdin: bytes | None, timeout: floa
 def init_bare(git_dir: Path, borrow_from: Path | None = None) -> None:
     """Lays out a repository, or mends its layout. Hundreds of caches may start at once, so no process."""
     for folder in ("objects/pack", "objects/info", "refs"):
-        (git_dir / folder).mkdir(parents=True, exist_ok=True)
+        make_folder(git_dir / folder)
     files = {"HEAD": "ref: refs/heads/none\n", "config": "[core]\n\tbare = true\n"}
     if borrow_from:
         files["objects/info/alternates"] = f"{borrow_from / 'objects'}\n"

@@ -17,6 +17,7 @@ import structlog
 from tollgate.base.config import Config
 from tollgate.base.gates import gate_path
 from tollgate.coordinator.main import run_coordinator
+from tollgate.runtime.folders import make_folder
 from tollgate.runtime.process import log_to_stderr, run_role
 from tollgate.runtime.supervisor import fork
 
@@ -146,7 +147,7 @@ class _Keeper:
         orders.close()
         gate = config.gate
         structlog.contextvars.bind_contextvars(gate=gate)
-        (folder := Path(f"{self._folder}{gate_path(gate)}")).mkdir(parents=True, exist_ok=True)
+        make_folder(folder := Path(f"{self._folder}{gate_path(gate)}"))
         # The disk may be full.
         with contextlib.suppress(OSError):
             (self._run.path / f"{gate}.pid").write_text(f"{os.getpid()}\n")

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from tollgate.packs.format import Damaged
 from tollgate.packs.requests import Pointer, digest
+from tollgate.runtime.folders import make_folder
 
 # Whoever uses a source or an LFS object sets its time.
 UNUSED_SECONDS = 14 * 86400
@@ -66,7 +67,7 @@ class LfsStore:
     async def put(self, pointer: Pointer, chunks: AsyncIterator[bytes]) -> None:
         """Raises Damaged, unless `chunks` are what the pointer names."""
         path, found = self.path(pointer), hashlib.sha256()
-        path.parent.mkdir(parents=True, exist_ok=True)
+        make_folder(path.parent)
         # It is copied once more, to be sent or checked out. A pointer may claim any size.
         if (disk := shutil.disk_usage(path.parent)).total < pointer.size:
             raise WrongSize(f"LFS object {pointer.oid} claims {pointer.size} bytes, more than the whole disk")

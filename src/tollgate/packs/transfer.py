@@ -18,6 +18,7 @@ from msgspec import Struct
 from tollgate.base.errors import NotFound
 from tollgate.packs.faults import FetchFailed, ServerFault, TooLarge, Unbuildable
 from tollgate.packs.room import fault_for
+from tollgate.runtime.folders import make_folder
 
 CHUNK_BYTES = 2**17
 # The pack of a whole tree is made at its first request, in silence.
@@ -122,7 +123,7 @@ class PackStream:
     """Frames in a file with no name, which goes when its last reader has finished or the process dies."""
 
     def __init__(self, folder: Path) -> None:
-        folder.mkdir(parents=True, exist_ok=True)
+        make_folder(folder)
         self._descriptor = -1
         with tempfile.TemporaryFile(dir=folder) as file:
             self._descriptor = os.dup(file.fileno())

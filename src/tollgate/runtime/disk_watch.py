@@ -8,6 +8,8 @@ from typing import NoReturn
 
 import structlog
 
+from tollgate.runtime.folders import make_folder
+
 log = structlog.get_logger()
 
 CHECK_SECONDS = 1.0
@@ -37,7 +39,7 @@ class DiskWatch:
 
     def _try(self) -> str | None:
         try:
-            self._folder.mkdir(parents=True, exist_ok=True)
+            make_folder(self._folder)
             with tempfile.TemporaryFile(dir=self._folder) as file:
                 file.write(bytes(TRIED_BYTES))
             return "has a full disk" if is_full(self._folder) else None

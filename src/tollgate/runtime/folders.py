@@ -13,6 +13,8 @@ from tollgate.runtime.private_paths import private_paths
 
 SYSTEM_FOLDERS = ("/tmp", "/var/tmp", "/dev/shm", "/run/lock")
 CLOSED, PASSABLE = 0o700, 0o710
+# What this process has closed, or the one that it was forked from, and the group that may pass through each.
+_closed: dict[Path, int | None] = {}
 
 
 def close_folder(folder: Path, job_user: str | None = None, *, is_workers: bool = False) -> None:
@@ -31,8 +33,26 @@ def close_folder(folder: Path, job_user: str | None = None, *, is_workers: bool 
             _let_through(folder, workers.stat().st_gid)
         else:
             folder.chmod(CLOSED)
+        _closed[folder.resolve()] = folder.stat().st_gid if _mode(folder) == PASSABLE else None
     elif facts.st_mode & stat.S_IRWXO:
         raise TollgateError(f"other accounts share {folder}, and could read the source: use a folder in it")
+
+
+def make_folder(folder: Path) -> None:
+    """With its parents. Someone may have deleted the node's own folder, which must come back closed."""
+    if folder.is_dir():
+        return
+    upwards = [real := folder.resolve(), *real.parents]
+    if not (own := next(filter(_closed.__contains__, upwards), None)):
+        folder.mkdir(parents=True, exist_ok=True)
+        return
+    with contextlib.suppress(FileExistsError):
+        own.mkdir(CLOSED, parents=True)
+        if (group := _closed[own]) is not None:
+            _let_through(own, group)
+    # One at a time, since it may be deleted again meanwhile.
+    for each in reversed(upwards[: upwards.index(own)]):
+        each.mkdir(exist_ok=True)
 
 
 def _passable_in(folder: Path) -> Path | None:

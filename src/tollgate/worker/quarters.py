@@ -11,6 +11,7 @@ from pathlib import Path
 
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.packs.room import is_nearly_full
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.leftovers import clear
 from tollgate.worker.checkout.threads import to_the_end
@@ -49,7 +50,7 @@ class Quarters:
     async def make_room(self) -> None:
         machine, own = self._host.dir, self._folder
         if own != machine:
-            own.mkdir(parents=True, exist_ok=True)
+            make_folder(own)
             own.touch()
         if not (others := self._other_folders()):
             return

@@ -5,6 +5,8 @@ from pathlib import Path
 
 import msgspec
 
+from tollgate.runtime.folders import make_folder
+
 ROTATE_BYTES = 4 * 2**20
 
 
@@ -17,7 +19,7 @@ class RunLog:
         line = msgspec.json.encode(
             {"v": 1, "event": event, "worker": self._worker, "at": time.time(), **facts}
         )
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        make_folder(self._path.parent)
         with self._path.open("ab") as file:
             file.write(line + b"\n")
             # Never between a start and its end.

@@ -22,6 +22,7 @@ from tollgate.coordinator.status.describe import because_of
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.core.model import Change, fell_with_parent
 from tollgate.core.trend import has_hung, worker_seconds
+from tollgate.runtime.folders import make_folder
 
 T = TypeVar("T")
 Table = Literal["endings", "builds"]
@@ -131,7 +132,7 @@ class Catalog:
         if afresh:
             for suffix in ("", "-wal", "-shm"):
                 Path(f"{self._path}{suffix}").unlink(missing_ok=True)
-        self._path.parent.mkdir(parents=True, exist_ok=True)
+        make_folder(self._path.parent)
         db = self._connection = sqlite3.connect(self._path)
         db.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL")
         if afresh:

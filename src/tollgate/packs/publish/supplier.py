@@ -35,6 +35,7 @@ from tollgate.packs.requests import (
     digest,
 )
 from tollgate.packs.transfer import PackStream, SourceRequest, chunks_of
+from tollgate.runtime.folders import make_folder
 from tollgate.runtime.logins import host_of
 from tollgate.runtime.tokens import Tokens
 
@@ -204,7 +205,7 @@ class Supplier:
         git_dir = folder_for(self._folder, str(server.address), bool(question.url), "lfs")
         store = LfsStore(git_dir)
         async with self._locks[git_dir]:
-            store.folder.mkdir(parents=True, exist_ok=True)
+            make_folder(store.folder)
             git_dir.touch()
             if missing := [pointer for pointer in question.pointers if fresh or not store.has(pointer)]:
                 async with self.blame.asking(_lfs_need(server)):

@@ -12,6 +12,7 @@ from aiohttp import StreamReader
 from tollgate.git.command import matches_its_checksum
 from tollgate.packs.faults import FetchFailed
 from tollgate.packs.format import DIGEST_BYTES, FRAME, VERSION, Damaged, Pack, check, join, object_ids
+from tollgate.runtime.folders import make_folder
 
 # A pack below this size is held in memory, and joined with others.
 SMALL_BYTES = 2**20
@@ -74,7 +75,7 @@ class PackFolder:
 
     def mirror(self, folders: Sequence["PackFolder"]) -> None:
         """Makes this folder hard links to their packs, which then outlive any joining or deleting there."""
-        self._path.mkdir(parents=True, exist_ok=True)
+        make_folder(self._path)
         linked, last = self._files(), None
         # A listing during a join may miss a pack. Two equal ones can't.
         while (found := {name: file for each in folders for name, file in each._files().items()}) != last:

@@ -21,6 +21,7 @@ from tollgate.packs.faults import DiskFull, FetchFailed, ServerFault, TooLarge, 
 from tollgate.packs.format import Damaged
 from tollgate.packs.room import NO_ROOM
 from tollgate.packs.transfer import download
+from tollgate.runtime.folders import make_folder
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.folder import FolderDamaged, PackFolder
 from tollgate.worker.cache.lock import machine_lock
@@ -156,7 +157,7 @@ class SharedRepository:
     @contextlib.asynccontextmanager
     async def _exclusive(self) -> AsyncIterator[None]:
         async with self._lock:
-            self.git_dir.mkdir(parents=True, exist_ok=True)
+            make_folder(self.git_dir)
             async with machine_lock(self.git_dir / "fetching"):
                 yield
 

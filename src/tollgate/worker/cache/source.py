@@ -24,6 +24,7 @@ from tollgate.packs.requests import (
     digest,
 )
 from tollgate.packs.transfer import CHUNK_BYTES, SourceRequest
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.repository import ROOTS, CacheManifest, Downloads, SharedRepository
 
@@ -101,7 +102,7 @@ async def confirm(cache: ObjectCache, question: ConfirmCommit | ConfirmLfs, cell
 async def source_in(cache: ObjectCache, via: Via, *kind: object) -> Source:
     parent = cache.sources
     source = _source(folder_for(parent, via, kind), cache.downloads, via)
-    source.git_dir.mkdir(parents=True, exist_ok=True)
+    make_folder(source.git_dir)
     source.git_dir.touch()
     await tidy(parent)
     return source

@@ -12,6 +12,7 @@ from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import ServerFault, TooLarge, Unbuildable
 from tollgate.packs.requests import ConfirmCommit, ConfirmLfs, Via
 from tollgate.packs.ticket import Supply
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.repository import SharedRepository
@@ -184,7 +185,7 @@ class Contents:
         with contextlib.suppress(Unbuildable, ServerFault):
             self._limit_submodules(via, url)
             made = await self._make_without_files(Wanted(git_dir, (*via, url), commit, commits))
-            git_dir.parent.mkdir(parents=True, exist_ok=True)
+            make_folder(git_dir.parent)
             remove(git_dir)
             made.rename(git_dir)
             repository.place_submodule(work.git_dir, name, url, self._places.loan_of(git_dir))

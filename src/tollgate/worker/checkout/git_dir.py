@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from tollgate.git.command import write_loose
 from tollgate.packs.ticket import Ticket
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.checkout.leftovers import remove
 
 # Tools expect what `git clone` makes. They install hooks, and append to the list of ignored files.
@@ -69,7 +70,7 @@ def lay_out_build(
     for each in (git_dir, origin_in(borrowed)):
         head = write_loose(each, "commit", f"{commit}\nThe tree under test\n")
     (git_dir / "HEAD").write_text(f"{head}\n")
-    (git_dir / "refs/remotes/origin").mkdir(parents=True)
+    make_folder(git_dir / "refs/remotes/origin")
     (git_dir / "refs/remotes/origin/HEAD").write_text(f"ref: {tracking}\n")
     _configure(git_dir, "branch", ticket.branch, remote="origin", merge=branch)
 
@@ -104,7 +105,7 @@ def _lay_out(
 def _make(git_dir: Path, folders: Iterable[str], files: Mapping[str, str], borrowed: Path) -> None:
     remove(git_dir)
     for folder in folders:
-        (git_dir / folder).mkdir(parents=True)
+        make_folder(git_dir / folder)
     for name, text in {**files, "objects/info/alternates": f"{borrowed}\n"}.items():
         (git_dir / name).write_bytes(os.fsencode(text))
 

@@ -15,6 +15,7 @@ from tollgate.packs.disk import LfsStore
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.lfs_paths import joined, with_attribute
 from tollgate.packs.requests import Pointer
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.checkout.verify import opened
 
 # Git's filters, in shell. With the first, git sees a filled file as unchanged.
@@ -37,7 +38,7 @@ def lend(git_dir: Path, objects: Mapping[Pointer, LfsStore]) -> dict[str, str]:
     # Git-lfs can borrow a whole store, but `git lfs fsck` and a clone of the checkout don't look there.
     own = LfsStore(git_dir)
     for pointer, store in objects.items():
-        (link := own.path(pointer)).parent.mkdir(parents=True, exist_ok=True)
+        make_folder((link := own.path(pointer)).parent)
         # A base's pointer may give the same object another size.
         with contextlib.suppress(FileExistsError):
             link.symlink_to(store.path(pointer))

@@ -24,6 +24,7 @@ from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import CheckoutFailed, DiskFull, MachineFault, TreeFault, Unbuildable
 from tollgate.packs.room import TIGHT_BYTES, free_bytes, is_full, is_nearly_full
 from tollgate.packs.ticket import Supply
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.source import confirm
@@ -202,7 +203,7 @@ class Workspace:
     @contextlib.asynccontextmanager
     async def _locked(self) -> AsyncIterator[int]:
         """Git inherits the lock, so the git of a killed worker can't write into the next checkout."""
-        self.folder.mkdir(parents=True, exist_ok=True)
+        make_folder(self.folder)
         with (self.folder / "checkout.lock").open("a") as lock:
             while True:
                 with contextlib.suppress(BlockingIOError):

@@ -16,6 +16,7 @@ from pathlib import Path
 from tollgate.git.command import GitFailed, Run, environment, git
 from tollgate.git.trees import Entry
 from tollgate.packs.requests import Pointer
+from tollgate.runtime.folders import make_folder
 from tollgate.worker.checkout.clean import Folder, Permissions, Plan, Sweep
 from tollgate.worker.checkout.clone_times import IndexedFiles
 from tollgate.worker.checkout.file_times import times_show_edits
@@ -113,7 +114,7 @@ class WorkTree:
         if not self.memory.root:
             remove(self.path)
         for folder in (self.path, self._index.parent):
-            folder.mkdir(parents=True, exist_ok=True)
+            make_folder(folder)
             self.give_away(folder)
         return opened(str(self.path))
 
