@@ -8,7 +8,7 @@
 
 **Fix, for the temporary folder.** It stays shared. The seccomp filter shows each `mkdir` and each `open` with `O_EXCL`, and the reaper marks what the job makes there by its inode and time of birth (`sandbox/temporary.py`). A job that starts while no other runs first deletes what other builds have marked. So nothing goes from under a running job, and an outsider's folder, held lock or live socket stays. On a busy machine, a job that calls `mkdir` on another build's folder with data in it needs the machine, and so gets a clean folder. Two builds that asked for a folder while it was empty both lose their result, if it ends with data in it.
 
-Two jobs that began together at first left a folder unmarked: the second worked in it before the first one's reaper had looked. A reaper now announces a name before the call goes on.
+Two jobs that began together at first left a folder unmarked: the second worked in it before the first one's reaper had looked. A reaper now announces a name before the call goes on. Two runs of pytest that raced for one numbered folder also counted as sharing it, and three such races would have made every job run alone. Those folders are exempt.
 
 **Cost.** Each such call, in any folder, took about 0.55 ms more, in one run of 2,000 on a busy machine. Jobs that build in a fixed folder there run one at a time, and from nothing. A signal can end a watched call, so on x86-64 the tracer makes it again. Where it can't, a failure is repeated without the watch. None of 313 failing runs of real Go, pytest, npm, Java and Make beside a neighbour was repeated.
 

@@ -87,6 +87,12 @@ async def test_jobs_run_together_if_they_share_only_locks_and_a_folder_of_folder
         assert await passes(tmp_path, command) and await passes(tmp_path, command)
 
 
+async def test_so_do_two_runs_of_pytest_that_ask_for_the_same_number(tmp_path):
+    command = "cd $TMPDIR; mkdir -p pytest-of-a; cd pytest-of-a; ! mkdir pytest-0 || echo 1 > pytest-0/x"
+    async with neighbour(tmp_path, "", 0):
+        assert await passes(tmp_path, command) and await passes(tmp_path, command)
+
+
 async def test_nothing_is_deleted_under_a_running_job(tmp_path, temporary):
     async with neighbour(tmp_path, "", 0):
         assert await passes(tmp_path, BUILDS) and await passes(tmp_path, "true")

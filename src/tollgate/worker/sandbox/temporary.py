@@ -22,6 +22,8 @@ from tollgate.worker.sandbox.home_watch import CLOCK_OF_FILES, has_record_lock
 
 # Java and Node share these by design, and name the files after a process or their content.
 _TOOLS_OWN = ("hsperfdata_", "jest_", "node-compile-cache", "v8-compile-cache")
+# Two runs of pytest may ask for the same number there. The loser takes the next.
+_NUMBERED = "pytest-of-"
 _SPARE_MARKS = 1000
 _LONGEST_CALL_NS = 60 * 10**9
 # Ends the name of a second mark, for a folder that another build has asked for too.
@@ -182,8 +184,8 @@ def _is_no_folder(path: Path) -> bool:
 
 
 def _holds_data(folder: Path) -> bool:
-    """Empty files are locks, and in a folder of folders, such as pytest's, each job takes its own."""
-    for entry in _entries(folder):
+    """Empty files are locks, and in a folder of folders each job takes its own."""
+    for entry in [] if folder.parent.name.startswith(_NUMBERED) else _entries(folder):
         with contextlib.suppress(OSError):
             if stat.S_ISREG((facts := entry.lstat()).st_mode) and facts.st_size:
                 return True
