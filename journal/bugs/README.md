@@ -515,6 +515,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace
 - [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop
 - [new-starved-leader](new-starved-leader.md): A leader without the memory for one merge stopped the queue
+- [new-other-repositorys-caches](new-other-repositorys-caches.md): Another repository's home caches filled the disk, and a good change failed
 - [new-deleted-folder-comes-back-open](new-deleted-folder-comes-back-open.md): A node made its deleted folder again, open to every account
 - [new-slow-masks](new-slow-masks.md): A job's output could stall its worker in the masks
 - [new-note-names-a-mount](new-note-names-a-mount.md): A lost build's note named a file that the job had not written

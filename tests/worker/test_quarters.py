@@ -10,7 +10,7 @@ from tests.worker.test_sandbox import home, write  # noqa: F401
 from tollgate.base.gates import Tenant
 from tollgate.packs.faults import DiskFull, TreeFault
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.quarters import CACHE, UNUSED_SECONDS, Quarters
+from tollgate.worker.quarters import CACHE, REPOSITORIES, UNUSED_SECONDS, Quarters
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shard import Host
 from tollgate.worker.shell.runner import ShellRunner
@@ -115,3 +115,17 @@ async def test_a_full_disk_counts_against_a_tree_only_once_the_other_gates_files
         _, own = await enter(quarters, "tools")
         with pytest.raises(fault):
             await own.after_job(failed=True, ran_out=True)
+
+
+async def test_so_must_another_repositorys_home_caches_be_unless_its_job_runs(quarters):
+    host, theirs = await enter(quarters, "tools")
+    async with host.sandbox.launch(theirs.checkout, []):
+        cached = write(host.dir / REPOSITORIES / "1/large")
+        await theirs.give_up_all_room()
+        await (await enter(quarters, "default"))[1].give_up_all_room()
+        assert cached.exists()
+    for fault in (DiskFull, TreeFault):
+        _, own = await enter(quarters, "default")
+        with pytest.raises(fault):
+            await own.after_job(failed=True, ran_out=True)
+    assert not cached.exists()

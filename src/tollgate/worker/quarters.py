@@ -13,9 +13,10 @@ from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.packs.room import is_nearly_full
 from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.leftovers import clear
+from tollgate.worker.checkout.leftovers import clear, is_set_aside
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
+from tollgate.worker.sandbox.home import holding_caches
 from tollgate.worker.shard import Host
 
 CACHE, PACKS = "cache", "objects/pack/*.pack"
@@ -30,12 +31,13 @@ class Quarters:
         self._worker, self._host = worker, host
         # Of the gate that it serves now.
         self._folder = host.dir
+        self._home_caches: Path | None = None
         self._workspaces: dict[Path, Workspace] = {}
 
     def enter(self, gate: str, tenant: Tenant) -> tuple[Host, Workspace]:
         host = self._host
         self._folder = folder = host.dir if gate == DEFAULT_GATE else host.dir / GATES / f"{gate}@{tenant.id}"
-        caches = host.dir / REPOSITORIES / tenant.id if tenant.id else None
+        self._home_caches = caches = host.dir / REPOSITORIES / tenant.id if tenant.id else None
         if (gate, tenant) not in host.sandboxes:
             host.sandboxes[gate, tenant] = host.sandbox.for_gate(gate, tenant, folder, caches)
         if folder not in self._workspaces:
@@ -70,7 +72,7 @@ class Quarters:
         return {self._host.dir, *self._host.dir.glob(f"{GATES}/*@*")} - {self._folder}
 
     async def _evict_others(self) -> bool:
-        had_files = False
+        had_files = await to_the_end(self._evict_home_caches)
         for folder in self._other_folders():
             # Another worker may be deleting it.
             with contextlib.suppress(OSError):
@@ -79,6 +81,15 @@ class Quarters:
                 await self._erase_checkout(folder)
                 await workspace.cache.give_up_room()
         return had_files
+
+    def _evict_home_caches(self) -> bool:
+        """Returns whether another repository had any. Those of a running job stay."""
+        others = set((self._host.dir / REPOSITORIES).glob("[!.]*")) - {self._home_caches}
+        others = {folder for folder in others if not is_set_aside(folder)}
+        for folder in others:
+            with contextlib.suppress(OSError), holding_caches(folder, alone=True):
+                clear(folder.parent, [folder])
+        return bool(others)
 
     async def _erase_checkout(self, folder: Path) -> None:
         self._workspaces.pop(folder, None)

@@ -5,10 +5,12 @@ they might read is ever complete. Later jobs read it too, and could pass on what
 """
 
 import contextlib
+import fcntl
 import os
 import pwd
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
@@ -75,12 +77,20 @@ def give_own_home(mounts: Mounts, user: str | None) -> list[Path]:
 
 def swap_caches(mounts: Mounts, caches: list[Path], folder: Path, user: str | None) -> None:
     """The account's caches hold one repository's sources and outputs. Another's are kept in `folder`."""
-    folder.parent.mkdir(mode=0o700, exist_ok=True)
     for cache in {path.resolve() for path in caches if os.path.isdir(path)} - {home_of(user)}:  # noqa: PTH112
         (stand_in := folder / quote(str(cache), safe="")).mkdir(parents=True, exist_ok=True)
         if user:
             os.chown(stand_in, *pwd.getpwnam(user)[2:4])
         mounts.swap(cache, stand_in)
+
+
+@contextlib.contextmanager
+def holding_caches(folder: Path, *, alone: bool = False) -> Iterator[None]:
+    """Jobs share another repository's caches. To have them `alone` raises if one is running."""
+    folder.parent.mkdir(mode=0o700, exist_ok=True)
+    with folder.with_name(f".{folder.name}.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB if alone else fcntl.LOCK_SH)
+        yield
 
 
 def own_places(mounts: Mounts, user: str | None) -> list[str]:

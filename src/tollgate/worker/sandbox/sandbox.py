@@ -41,6 +41,7 @@ from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VAR
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
 from tollgate.worker.sandbox.home import (
     give_own_home,
+    holding_caches,
     home_of,
     own_places,
     require_separate_homes,
@@ -213,13 +214,17 @@ class Sandbox:
             yield Launch(self._launcher(checkout), checkout, [])
             return
         slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
+        held = contextlib.ExitStack()
 
         def enter() -> None:
+            if self._own_caches:
+                held.enter_context(holding_caches(self._own_caches))
             _delete(scratch)
             scratch.mkdir(mode=0o700)
             slot.enter()
 
         def leave() -> None:
+            held.close()
             slot.leave()
             _delete(scratch)
 
