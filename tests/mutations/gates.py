@@ -33,7 +33,11 @@ LISTED = {
     ),
     "worker/sandbox/sandbox.py": (
         QUARTERS,
-        ("each repository has its own home caches", "if self._own_caches:", "if False:"),
+        (
+            "each repository has its own home caches",
+            "swap_caches(mounts, caches, self._own_caches, self.user)",
+            "pass",
+        ),
         ("and its own secrets", " or is_anothers(name, value, self._tenant)", ""),
     ),
     "installation/front.py": (

@@ -9,12 +9,15 @@ NEIGHBOURS, LARGE_TREES = "tests/worker/test_neighbours.py", "tests/worker/test_
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
-    "worker/masking.py": (
+    "worker/known_secrets.py": (
         (MASKING,),
         ("a known secret is masked", "data.replace(secret, MASK)", "data"),
+        ("no secret is cut in two", "cut = start if start >= 0 else cut", "pass"),
+    ),
+    "worker/masking.py": (
+        (MASKING,),
         ("a login is masked", "_without_logins(data[:cut])", "data[:cut]"),
         ("the start of a credential is held back", "self._held = data[cut:] + unfinished", "cut = len(data)"),
-        ("no secret is cut in two", "cut = start if start >= 0 else cut", "pass"),
         ("a secret variable is masked", "*secrets_among(variables, job.secrets), ", ""),
         ("a traced secret is masked", "if len(self._secrets) < MOST_SECRETS:", "if False:"),
         ("so is one in a test's name", "re.sub(form % re.escape(secret), MASK, data)", "data"),
@@ -134,7 +137,7 @@ LISTED = {
     ),
     "worker/sandbox/home_watch.py": (
         (NEIGHBOURS,),
-        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(own)", "False"),
+        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and has_record_lock(own)", "False"),
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),
@@ -145,7 +148,11 @@ LISTED = {
             "self._need_machine_for(self._home.look())",
             "self._home.look()",
         ),
-        ("a call that was cut short is noticed", "return self._missed_a_call", "return False"),
+        (
+            "a call that was cut short is noticed",
+            "return not self._tracer.rules_out_harm(self._missed_calls)",
+            "return False",
+        ),
         ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
     ),
     "worker/shell/runner.py": (
