@@ -501,6 +501,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good
 - [new-removed-person-stays-signed-in](new-removed-person-stays-signed-in.md): A person whom the provider removes stays signed in
+- [new-two-pendings-with-no-link](new-two-pendings-with-no-link.md): A CI that wrote `pending` twice with no link lost every build
 - [new-replaced-copy-takes-branch-back](new-replaced-copy-takes-branch-back.md): A replaced gate took the branch back when its link healed
 - [new-replaced-gate-answers](new-replaced-gate-answers.md): A replaced gate answered from its stale store while the origin was away
 - [new-restore-led-by-an-old-standby](new-restore-led-by-an-old-standby.md): A withdrawn change landed after a restore that an old standby led
