@@ -1,7 +1,5 @@
 """One account and one webhook for the gates of a repository."""
 
-import pytest
-
 from tests.cluster.harness import Api, until
 from tests.forge.team import seconds_pass
 from tollgate.forge.gitea.settings import WEBHOOK_PATH
@@ -51,11 +49,6 @@ def test_gitea_has_one_webhook_which_keeps_each_branchs_age_until_a_gate_moves(g
     assert hooks() == [of_main, f"{elsewhere}{WEBHOOK_PATH}?branch=release&since={age}"]
 
 
-@pytest.mark.parametrize(
-    "new_team",
-    ["gitea", pytest.param("github", marks=pytest.mark.xfail(strict=True, reason="a label names no gate"))],
-    indirect=True,
-)
 def test_a_branch_whose_gate_was_removed_counts_as_one_with_none(new_team):
     team = new_team
     team.start(settings=RELEASE)

@@ -10,6 +10,7 @@ from tollgate.base.config import Config, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.options import config_option, gate_option
 from tollgate.cli.output import say
+from tollgate.forge.github.settings import connection_label
 from tollgate.forge.interface import Forge, ForgeError, Setup
 from tollgate.forge.registry import open_forge, settings_of
 from tollgate.forge.webhooks import secret_file
@@ -46,9 +47,7 @@ def connect(context: click.Context, config_file: Path, gate_name: str | None, ga
         if not tokens.lines(secret_file(name)):
             write_token(path := Path(config.security.tokens_dir, secret_file(name)))
             say(f"Wrote {path}. Every coordinator needs a copy.")
-        repo = settings_of(gate).repo.casefold()
-        neighbours = (each for each in config.every_gate if each.forge and each.forge.repo.casefold() == repo)
-        await forge.connect(url, tokens.own(secret_file(name)), {each.repo.branch for each in neighbours})
+        await forge.connect(url, tokens.own(secret_file(name)), _gated_branches(config, gate))
 
     async def run() -> list[Setup]:
         async with client_session() as session:
@@ -64,11 +63,22 @@ def connect(context: click.Context, config_file: Path, gate_name: str | None, ga
         ways = "An approving review or /merge" if settings.queue_on == "review" else "/merge"
         where = f" for {gate.repo.branch}" if config.gates else ""
         say(f"Connected to {settings.repo} as {standing.account}. {ways} now queues a change{where}.")
+        for branch in sorted(standing.gated - _gated_branches(config, gate)):
+            mark = "webhook" if name == "gitea" else f"label {connection_label(branch)}"
+            say(f"{branch} counts as gated by another installation. If it is not, delete its {mark}.")
         problems += standing.problems
         for problem in standing.problems:
             say(problem, err=True)
     if problems:
         raise SystemExit(1)
+
+
+def _gated_branches(config: Config, gate: Config) -> set[str]:
+    """Those of that gate's repository."""
+    repo = settings_of(gate).repo.casefold()
+    return {
+        each.repo.branch for each in config.every_gate if each.forge and each.forge.repo.casefold() == repo
+    }
 
 
 gitea = click.Group("gitea", [connect], help="Tie the gate to the Gitea repository in its configuration.")

@@ -71,7 +71,7 @@ class Query:
         return {
             "label": lambda _, name: repo.labels.get(name) and {"name": name, "createdAt": repo.labels[name]},
             "labels": self._lister(
-                lambda: [{"name": name, "createdAt": at} for name, at in repo.labels.items()]
+                lambda: [{"name": name, "description": repo.label_texts.get(name)} for name in repo.labels]
             ),
             "mergeQueue": {"id": "queue"} if repo.has_merge_queue else None,
             "ref": lambda _, **asked: (

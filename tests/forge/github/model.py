@@ -92,6 +92,7 @@ class Repository:
         self.issues: dict[int, Issue] = {}
         self._numbers = itertools.count(1)
         self.labels: dict[str, str] = {}
+        self.label_texts: dict[str, str] = {}
         self.runs: dict[int, dict] = {}
         self.workflow_runs: dict[int, dict] = {}
         # By commit, oldest first.

@@ -186,7 +186,19 @@ def create_label(repo: Repository, body: dict) -> dict:
     if body["name"] in repo.labels or len(body["description"]) > 100:
         raise Refusal(422, "Validation Failed")
     repo.labels[body["name"]] = repo.clock.stamp()
-    return body
+    return update_label(repo, body, body["name"])
+
+
+@endpoint("PATCH ~/labels/{name}", "issues:write")
+def update_label(repo: Repository, body: dict, name: str) -> dict:
+    _found(repo.labels.get(name))
+    repo.label_texts[name] = body["description"]
+    return body | {"name": name}
+
+
+@endpoint("DELETE ~/labels/{name}", "issues:write")
+def delete_label(repo: Repository, _: None, name: str) -> None:
+    _found(repo.labels.pop(name, None))
 
 
 @endpoint("POST ~/pulls", "pull_requests:write")

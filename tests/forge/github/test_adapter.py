@@ -210,3 +210,17 @@ def test_the_apps_key_is_parsed_once_a_minute_and_again_when_it_is_rotated(tmp_p
         (tmp_path / "github.pem").write_text(key)
         own.proof()
     assert parsed == ["old", "old", "new"]
+
+
+async def test_connect_deletes_only_the_labels_of_its_own_removed_gates(team, forge):
+    made_at = team.repo.labels["tollgate/main"]
+    await forge.connect("https://other.example", "secret", {"main"})
+    anothers = team.repo.label_texts["tollgate/main"]
+    await forge.connect("https://gate.example", "secret", {"main"})
+    own = team.repo.label_texts["tollgate/main"]
+    for branch, text in {"removed": own, "kept": own, "anothers": anothers, "unmarked": None}.items():
+        team.repo.labels[f"tollgate/{branch}"], team.repo.label_texts[f"tollgate/{branch}"] = made_at, text
+    await forge.connect("https://gate.example/", "secret", {"main", "kept"})
+    assert team.repo.labels == {
+        f"tollgate/{each}": made_at for each in ("main", "kept", "anothers", "unmarked")
+    }

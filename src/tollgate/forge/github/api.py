@@ -94,6 +94,10 @@ class GitHubApi:
         async with self._calling(f"POST {path}", "core", Need.PROGRESS, writes=True):
             await self.client.post(path, data=b"")
 
+    async def delete(self, path: str) -> None:
+        async with self._calling(f"DELETE {path}", "core", Need.VITAL, writes=True):
+            await self.client.delete(path)
+
     async def as_app(self, path: str, kind: type[T], change: object = None) -> T:
         with self.client.explaining(path):
             proof = self.app.proof()

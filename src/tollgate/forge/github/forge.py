@@ -94,7 +94,7 @@ class GitHubForge:
         await settings.require_access(self._api)
 
     async def connect(self, gate_url: str, secret: str, branches: Set[str]) -> None:
-        await settings.connect(self._api, self._repo.branch, gate_url, secret)
+        await settings.connect(self._api, self._repo.branch, gate_url, secret, branches)
 
     async def check(self) -> Setup:
         standing, found = await settings.read_standing(self._api, self._settings, self._repo)

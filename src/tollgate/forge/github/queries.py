@@ -64,7 +64,7 @@ query ($owner: String!, $name: String!, $branch: String!, $short: String!, $labe
     {_PROTECTION}
     mergeQueue(branch: $short) {{ id }}
     label(name: $label) {{ name createdAt }}
-    labels(first: 100, after: $labels, query: $prefix) {{ {_MORE} nodes {{ name createdAt }} }}
+    labels(first: 100, after: $labels, query: $prefix) {{ {_MORE} nodes {{ name description }} }}
   }}
 }}"""
 

@@ -1,5 +1,7 @@
 """What the gate needs of the App's and the repository's settings: how to check it, and how to set it."""
 
+import hashlib
+from collections.abc import Set
 from typing import Any, NamedTuple
 from urllib.parse import quote
 
@@ -36,6 +38,8 @@ class BranchSettings(NamedTuple):
     connected_at: float | None
     # This branch, and the others that have a gate's label.
     gated: frozenset[str]
+    # By name, the descriptions of the labels that may be gates'.
+    labels: dict[str, str]
 
 
 def connection_label(branch: str) -> str:
@@ -51,7 +55,8 @@ async def read_branch(api: GitHubApi, branch: str, merge_label: str | None = Non
     reply.require_whole("the repository's settings")
     label, found = reply.part("label", wire.Label), reply.part("labels", wire.Nodes[wire.Label])
     gated = {branch}
-    for name in (each.name for each in found.shown) if found else ():
+    labels = {each.name: each.description or "" for each in (found.shown if found else ())}
+    for name in labels:
         if (
             name.startswith(LABEL_PREFIX)
             and name != own
@@ -63,6 +68,7 @@ async def read_branch(api: GitHubApi, branch: str, merge_label: str | None = Non
         has_merge_queue=bool(reply.data["mergeQueue"]),
         connected_at=label.created_at.timestamp() if label and label.created_at else None,
         gated=frozenset(gated),
+        labels=labels,
     )
 
 
@@ -93,7 +99,7 @@ async def require_access(api: GitHubApi) -> wire.Installation:
 
 async def read_standing(api: GitHubApi, github: GitHub, repo: Repo) -> tuple[Setup, rules.Rules]:
     installation, branch, label = await require_access(api), repo.branch, connection_label(repo.branch)
-    protection, has_merge_queue, connected_at, gated = await read_branch(api, branch, github.label)
+    protection, has_merge_queue, connected_at, gated, _ = await read_branch(api, branch, github.label)
     if connected_at is None:
         raise ForgeError(f"the GitHub repository has no label {label}: run `tollgate github connect`")
     found, problems = await rules.read_rules(api, repo, protection), []
@@ -140,9 +146,23 @@ def _classic_needs(found: rules.Rules, app: int) -> list[str]:
     return [need for need, is_unmet in needs.items() if is_unmet]
 
 
-async def connect(api: GitHubApi, branch: str, gate_url: str, secret: str) -> None:
+async def connect(api: GitHubApi, branch: str, gate_url: str, secret: str, branches: Set[str]) -> None:
     hook = {"url": f"{gate_url.rstrip('/')}{WEBHOOKS}/github", "content_type": "json", "secret": secret}
     await api.as_app("/app/hook/config", dict[str, Any], hook)
-    if (await read_branch(api, branch)).connected_at is None:
-        about = "Do not delete. Tollgate counts the approvals given since this label was made."
-        await api.send("POST", f"{api.repo}/labels", {"name": connection_label(branch), "description": about})
+    # The gates of one installation have one address, which a public repository must not show.
+    owner = f"({hashlib.sha256(hook['url'].encode()).hexdigest()[:8]})"
+    about = f"Do not delete. Tollgate counts the approvals given since this label was made. {owner}"
+    found, own = await read_branch(api, branch), connection_label(branch)
+    if found.connected_at is None:
+        await api.send("POST", f"{api.repo}/labels", {"name": own, "description": about})
+    elif owner not in found.labels.get(own, ""):
+        await api.send("PATCH", _label_path(api, own), {"description": about})
+    # A removed gate's branch would go on counting as gated, and so would its reviews.
+    kept = {connection_label(each).casefold() for each in (branch, *branches)}
+    for name, description in found.labels.items():
+        if owner in description and name.casefold() not in kept:
+            await api.delete(_label_path(api, name))
+
+
+def _label_path(api: GitHubApi, name: str) -> str:
+    return f"{api.repo}/labels/{quote(name, safe='')}"

@@ -241,6 +241,7 @@ class Commit(Node):
 
 class Label(Node):
     name: str = ""
+    description: str | None = None
     created_at: datetime | None = None
 
 
