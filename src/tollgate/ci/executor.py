@@ -88,11 +88,13 @@ class CiExecutor:
 
     @property
     def _room(self) -> int:
-        return 0 if self._listener.now() < self._follower.rest_until else self.live - self.busy
+        most = min(self.live, 1) if self._follower.crowding.takes_only_one else self.live
+        return 0 if self._listener.now() < self._follower.rest_until else most - self.busy
 
     @property
     def notices(self) -> list[str]:
         notices = [*filter(None, [self._trouble]), *self._follower.notices, *self._cancels.notices]
+        notices += self._follower.crowding.notices
         if kept := self._branches.undeletable:
             notices.append(
                 f"can't delete {len(kept)} branch(es) of ended builds: {next(iter(kept.values()))}"
@@ -214,12 +216,13 @@ class CiExecutor:
         batch = self._next_batch()
         await self._listener.stored()
         errors = await self._branches.push([Branch(each.run.branch, each.run.commit) for each in batch])
+        pushed_at = self._listener.now()
         for followed in batch:
             id, error = followed.build.id, errors.get(followed.run.branch)
             if isinstance(error, PushRefused):
                 self._refused(followed, str(error))
             elif not error and id in self._follower.builds:
-                self._follower.watch(followed, self._listener.now())
+                self._follower.watch(followed, pushed_at)
             elif not error:
                 self._retire(followed.run)
         # The sweep that follows shows whether such a push happened.

@@ -15,6 +15,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
 from tollgate.ci import one_run, wording
+from tollgate.ci.crowding import Crowding
 from tollgate.core.ci_runs import CI_MACHINE, NOT_STARTED, UNCONFIRMED, Check, CiRun
 from tollgate.core.model import MAX_SYMPTOMS, Build, ShardResult, Symptom
 from tollgate.forge.ci_checks import ForgeChecks
@@ -69,6 +70,8 @@ class Followed:
     doubted_at: float = math.inf
     # It has had `TWO_STARTS` and one pass, and waits until its timeout for a second ending.
     awaits_second_ending: bool = False
+    # When another build was last pushed, of those that were on the CI with it.
+    rival_pushed_at: float = -math.inf
 
     @property
     def run(self) -> CiRun:
@@ -85,6 +88,7 @@ class Follower:
         self.builds: dict[int, Followed] = {}
         # A CI that loses every build gets new ones ever more slowly.
         self._losses_in_a_row, self.rest_until = 0, 0.0
+        self.crowding = Crowding()
         self._began_at, self._has_heard = listener.now(), False
         # A repeated request explains `TWO_STARTS` once. If the next build has them too, they are a habit.
         self._last_had_two_starts = False
@@ -102,6 +106,10 @@ class Follower:
         ]
 
     def watch(self, followed: Followed, pushed_at: float) -> None:
+        for other in self.builds.values():
+            if other is not followed and other.pushed_at < math.inf:
+                other.rival_pushed_at = max(other.rival_pushed_at, pushed_at)
+                followed.rival_pushed_at = max(followed.rival_pushed_at, other.pushed_at)
         followed.pushed_at = pushed_at
         if self.forge:
             tell = functools.partial(self._read, followed)
@@ -169,6 +177,7 @@ class Follower:
             )
             self._listener.shard_ended(build.id, result)
             self._losses_in_a_row, self.rest_until = 0, 0.0
+            self.crowding.note_result(has_outlived_a_push=followed.rival_pushed_at > followed.pushed_at)
             self._last_had_two_starts &= not run.has_passed
         elif run.having("error") and not self.forge:
             self._lose(followed, [])
@@ -224,7 +233,12 @@ class Follower:
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
         why = "; ".join(filter(None, [why, *strays, followed.stray]))
         self._last_had_two_starts |= any(each.said.endswith(TWO_STARTS) for each in followed.run.checks)
-        self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
+        if self.crowding.excuses_loss(
+            followed.tree, was_crowded=followed.rival_pushed_at >= followed.pushed_at
+        ):
+            self._listener.build_lost(followed.build.id, why, None)
+        else:
+            self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
         self.count_loss()
 
     def count_loss(self) -> None:

@@ -1,0 +1,19 @@
+# A CI that cancels older runs failed a good change
+
+**Found by** an independent, model-run tester, as a lead: 12 good changes took 474 builds, and four were suspects.
+
+**How it showed.** The CI ended each run with an error whenever a newer one started, on any branch. Each retry thus cancelled another build. In our first rerun, one of six good changes failed.
+
+**Cause.** Its builds were lost many times, with passes of other trees in between. That is the proof that a tree can't be built, and nothing asked whether the gate's own pushes had caused the losses.
+
+**Fix.** `ci/crowding.py` suspects the CI once a tree has twice been lost after a newer push, and no build has outlived such a push in between. From then on such a loss counts against nobody, and the CI gets one build at a time.
+The gate tries several again after 1, 8 and then every 64 results. The first result that outlives a newer push clears the CI. A new leader finds this out anew, which takes two losses.
+
+| Dropped, on paper | Why |
+| --- | --- |
+| Only excusing the losses | With long runs, no build would ever end. |
+| Building alone each tree that was lost twice | After an outage every queued tree has been, so a sound CI would run them all in turn. |
+
+**Test.** `tests/ci/test_crowding.py`.
+
+**Cost.** An outage of a sound CI looks the same at first, so the first build after it may run alone. A CI that reports a cancelled run as a failure is still believed.
