@@ -133,10 +133,16 @@ def test_a_restores_hint_confirms_the_changes_of_no_other_gate(load):
     assert "`tollgate resume --confirm IDS --gate rel`" in words
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each gate takes the whole limit")
 def test_gates_that_inherit_one_ci_stay_within_its_limit_together(tmp_path):
     jobs = BASE[BASE.index("[[jobs]]") : BASE.index("[cluster]")]
     text = BASE.partition("[gitea]")[0].replace(jobs, '[ci]\nchecks = ["test"]\nmax_builds = 2\n')
     (tmp_path / "file").write_text(text + RELEASE)
     config = load_config(tmp_path / "file")
     assert sum(config.for_gate(name).ci.max_builds for name in ("default", "rel")) <= 2
+
+
+@pytest.mark.parametrize(("more", "parts"), [("", [16, 2]), ('[gates.ci]\nchecks = ["own"]\n', [18, 10])])
+def test_they_divide_it_by_their_shares(tmp_path, more, parts):
+    ci = '[ci]\nchecks = ["test"]\nmax_builds = 18\n'
+    (tmp_path / "file").write_text(BASE.partition("[[jobs]]")[0] + ci + RELEASE + more)
+    assert [each.ci.max_builds for each in load_config(tmp_path / "file").every_gate] == parts

@@ -501,6 +501,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good
 - [new-removed-person-stays-signed-in](new-removed-person-stays-signed-in.md): A person whom the provider removes stays signed in
+- [new-ci-cancels-older-runs](new-ci-cancels-older-runs.md): A CI that cancels older runs failed a good change
+- [new-inherited-max-builds](new-inherited-max-builds.md): Each gate took the whole of an inherited `ci.max_builds`
 - [new-two-pendings-with-no-link](new-two-pendings-with-no-link.md): A CI that wrote `pending` twice with no link lost every build
 - [new-replaced-copy-takes-branch-back](new-replaced-copy-takes-branch-back.md): A replaced gate took the branch back when its link healed
 - [new-replaced-gate-answers](new-replaced-gate-answers.md): A replaced gate answered from its stale store while the origin was away

@@ -6,8 +6,8 @@
 
 **Cause.** Hints never named the default gate.
 
-**Fix.** The command line repeats the gate that it was given, and a gate among several names itself in its status. Comments on pull requests still leave the default gate unnamed.
+**Fix.** The command line repeats the gate that it was given, and a gate among several names itself in its status and on pull requests.
 
-**Test.** `test_a_hint_names_the_default_gate_if_the_command_did`.
+**Test.** `test_a_hint_names_the_default_gate_if_the_command_did` and `test_a_hint_names_the_default_gate_among_several`.
 
 **Cost.** None is known.

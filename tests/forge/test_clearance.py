@@ -284,3 +284,18 @@ def land_together(team, pulls):
     team.gate.release()
     until(lambda: all(team.api.change(pull.id)["phase"] == "passed" for pull in pulls))
     team.gate.cli("resume")
+
+
+def test_a_hint_names_the_default_gate_among_several(github_team, tmp_path):
+    team = github_team
+    team.start(settings='[[gates]]\nname = "rel"\nbranch = "release"\n')
+    team.connect(status=None)
+    team.restart()
+    team.gate.cli("pause")
+    pull = team.open("late")
+    pull.context = "tollgate/main"
+    pull.review()
+    pull.id = pull.queued()["id"]
+    with push_on_its_way(team, tmp_path / "arrived"):
+        pull.say("/cancel")
+    assert f"`tollgate revert {pull.id} --gate default`" in pull.is_told("**Not stopped.**")

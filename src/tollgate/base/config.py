@@ -419,7 +419,7 @@ class Config(Section, frozen=True, kw_only=True):
                 raise ValueError(f"gate {gate.name}: {error}") from None
 
     def for_gate(self, name: str) -> "Config":
-        """What one gate runs on. Adding or removing another changes it only if that one lists secrets."""
+        """What one gate runs on. Adding or removing another changes only its secrets and its part of a CI."""
         if name not in self.gate_names:
             raise TollgateError(f"there is no gate named {name}, only {', '.join(self.gate_names)}")
         if not self.gates:
@@ -433,6 +433,8 @@ class Config(Section, frozen=True, kw_only=True):
         del tables["gates"]
         if gate.jobs or gate.ci:
             tables |= {"jobs": (), "ci": None}
+        elif self.ci:
+            tables["ci"] = self._part_of(self.ci, gate)
         forge = None if gate.gitea or gate.github else self._forge_of(gate)
         tables |= {kind: forge for kind in FORGES if tables[kind]}
         tables |= {key: given[key] for key in given.keys() & tables.keys()}
@@ -448,6 +450,13 @@ class Config(Section, frozen=True, kw_only=True):
         )
         tenant = self._tenant(self._repository_of(gate))
         return _OneOfSeveral(**tables, gate=name, tenant=tenant, default_branch=self.repo.branch)
+
+    def _part_of(self, ci: Ci, gate: OtherGate) -> Ci:
+        """The gates that inherit `[ci]` divide its builds, since more would time out in the CI's queue."""
+        shares = self.repo.share + sum(each.share for each in self.gates if not (each.jobs or each.ci))
+        part = int(round(ci.max_builds * gate.share / shares, 6))
+        least = min((gate.queue or self.queue).min_workers or 1, ci.max_builds)
+        return replace(ci, max_builds=max(part, least))
 
     def _repository_of(self, gate: OtherGate) -> str:
         return repository_of(gate.url or self.repo.url)

@@ -84,7 +84,8 @@ class Bridge:
             service, terms, eligibility, claims, webhooks, stacks, self._rewinds, settings
         )
         self._entry = Entry(forge, service, terms, eligibility, claims, stacks, self._rewinds, copy_lfs)
-        messages, self._watched = Messages(config.dashboard_url, settings), Watched(terms)
+        messages = Messages(config.dashboard_url, settings, config.name_among_several)
+        self._watched = Watched(terms)
         # A dry run would write over what the live gate shows.
         self._silent = config.repo.dry_run
         self._reconciler = Reconciler(

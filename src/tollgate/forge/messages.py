@@ -8,7 +8,7 @@ from urllib.parse import quote
 
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
-from tollgate.base.gates import DEFAULT_GATE, gate_at, gate_flag
+from tollgate.base.gates import gate_flag
 from tollgate.base.wording import failure_cause, named_changes
 from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event, Pull
@@ -62,9 +62,8 @@ def stage(change: ChangeView) -> str:
 
 
 class Messages:
-    def __init__(self, dashboard_url: str, settings: ForgeSettings) -> None:
-        self._dashboard, gate = dashboard_url.rstrip("/"), gate_at(dashboard_url)
-        self._gate = gate_flag(None if gate == DEFAULT_GATE else gate)
+    def __init__(self, dashboard_url: str, settings: ForgeSettings, gate: str | None = None) -> None:
+        self._dashboard, self._gate = dashboard_url.rstrip("/"), gate_flag(gate)
         ways = {"approve it": settings.queue_on == "review", "add its label": settings.label}
         self._ways = " or ".join([*(way for way, works in ways.items() if works), "comment `/merge`"])
 

@@ -202,6 +202,8 @@ class GitHubServer:
                 raise Refusal(404, "Not Found")
             with self.repo.lock:
                 reply = answer(self.repo, body, **asked)
+                if reply is None:
+                    return web.Response(status=204)
                 under = "workflow_runs" if "workflow_runs" in reply else "check_runs"
                 if isinstance(items := reply if isinstance(reply, list) else reply.get(under), list):
                     if len(items) > page * size:

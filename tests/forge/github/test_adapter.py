@@ -16,6 +16,7 @@ from tollgate.forge.github.forge import GitHubForge
 from tollgate.forge.github.limits import BUSY_BURST_SECONDS, Limits
 from tollgate.forge.github.settings import connection_label
 from tollgate.forge.interface import ForgeError
+from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
 
@@ -214,13 +215,13 @@ def test_the_apps_key_is_parsed_once_a_minute_and_again_when_it_is_rotated(tmp_p
 
 async def test_connect_deletes_only_the_labels_of_its_own_removed_gates(team, forge):
     made_at = team.repo.labels["tollgate/main"]
-    await forge.connect("https://other.example", "secret", {"main"})
+    await forge.connect(reserve_url(), "secret", {"main"})
     anothers = team.repo.label_texts["tollgate/main"]
-    await forge.connect("https://gate.example", "secret", {"main"})
+    await forge.connect(url := reserve_url(), "secret", {"main"})
     own = team.repo.label_texts["tollgate/main"]
     for branch, text in {"removed": own, "kept": own, "anothers": anothers, "unmarked": None}.items():
         team.repo.labels[f"tollgate/{branch}"], team.repo.label_texts[f"tollgate/{branch}"] = made_at, text
-    await forge.connect("https://gate.example/", "secret", {"main", "kept"})
+    await forge.connect(f"{url}/", "secret", {"main", "kept"})
     assert team.repo.labels == {
         f"tollgate/{each}": made_at for each in ("main", "kept", "anothers", "unmarked")
     }
