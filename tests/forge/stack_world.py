@@ -201,6 +201,8 @@ class World:
             for number, each in self.proposals.items()
             if (each.pull.state == "open" if since is None else each.date >= since)
         }
+        if most:
+            listed = dict(sorted(listed.items(), key=lambda item: item[1].date)[-most:])
         heads = {number: each.head * (each.pull.state == "open") for number, each in listed.items()}
         dates = {number: each.date for number, each in listed.items()}
         return Listing([], heads, self.now - 3, dict(dates), dates)

@@ -4,8 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.forge.stack_world import World
-from tollgate.forge import blind_spells
+from tollgate.forge import blind_spells, claims
 from tollgate.forge.blind_spells import Spell
 
 ASKED = "while the gate could not see"
@@ -312,21 +311,27 @@ def test_an_unseen_edit_counts_though_the_gate_had_never_read_that_comment(world
     assert read_comments(world, pull, {1: edited_at}) == edited_at
 
 
-@pytest.mark.xfail(strict=True, reason="only its date tells it from a commit that was made after the outage")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="only its date tells it from a commit that was made after the outage",
+)
 def test_a_lost_head_is_doubted_though_it_is_dated_after_the_outage(world):
     lost = lose_a_head(world)
     world.dates[lost] = world.now
     assert ASKED in world.open(lost).ask()
 
 
-@pytest.mark.xfail(strict=True, reason="a new gate reads only the open pull requests and the latest")
-def test_a_new_gate_knows_the_refused_head_of_a_pull_request_that_was_closed_long_ago(world, monkeypatch):
-    async def only_the_latest(since, most=None):
-        return await World.updated(world, world.now if most else since)
-
+@pytest.mark.parametrize(("learnt", "obstacle"), [(1, ASKED), (3, "it is built on #1")])
+def test_a_new_gate_stops_the_refused_head_of_a_pull_request_that_was_closed_long_ago(
+    world, monkeypatch, learnt, obstacle
+):
+    monkeypatch.setattr(claims, "FIRST_LEARNT", learnt)
     (bottom := world.open()).refuse()
     bottom.close()
+    world.open()
+    newer = world.commit()
     world.rows.clear()
-    monkeypatch.setattr(world, "updated", only_the_latest)
     world.start()
-    assert world.open(bottom.head).ask()
+    assert obstacle in world.open(bottom.head).ask()
+    assert world.open(newer).ask() == ""

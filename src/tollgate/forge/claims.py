@@ -248,6 +248,9 @@ class Claims:
         self._progress = self._saved = await self._memory.one("progress", "heads", _Progress)
         since = self._progress.since
         changed = await self._forge.updated(since or 0, None if since else FIRST_LEARNT)
+        if not since and len(changed.dates) >= FIRST_LEARNT:
+            # An older commit may have been the head of one that is left unread.
+            await self.spells.add(Spell(0, min(changed.dates.values())))
         all_open = await self._forge.updated(None)
         self.first_news = all_open.news
         return changed._replace(heads=changed.heads | all_open.heads, dates=changed.dates | all_open.dates)
