@@ -10,6 +10,11 @@
 
 A webhook for each coordinator would have mended this case, but not a lost delivery or a run that ends during a failover.
 
-**Test.** The cases `no webhooks` in `tests/forge/test_ci_runs.py`, on real Gitea.
+At first a name with an expression still needed the webhook, if the matrix had an `exclude` or another job waited for a runner. The gate now puts each leg's values into the name, and needs no count if all the names differ.
+Counting legs exactly was dropped, since any slip in the rules for `include` and `exclude` would pass a build early.
 
-**Cost.** Such a reading pages through all tasks since the build began. A job whose name holds an expression, in a workflow whose legs the gate can't count, as with `exclude`, still needs the webhook. So does one whose fellow jobs wait over 30 s for a runner.
+**Test.** The cases with no webhooks in `tests/forge/test_ci_runs.py`, on real Gitea.
+
+**Cost.** Such a reading pages through all tasks since the build began.
+
+**What is left.** If the gate can work out neither the names nor the number of legs, as with a function in the name and an `exclude`, it still needs the webhook.

@@ -86,13 +86,16 @@ async def test_a_moved_submodule_answers_only_for_what_it_adds(site, ci, server,
     assert await ci.finish(1) == [ending]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all of a submodule at a new URL counts as added"
+ALL_ADDED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="all in a new repository counts as added"
 )
-async def test_so_does_one_whose_url_is_spelt_anew(site, ci, server, tmp_path):
+
+
+@pytest.mark.parametrize("old", ["outer.git/", pytest.param("former.git", marks=ALL_ADDED)])
+async def test_so_does_one_whose_url_has_changed(site, ci, server, tmp_path, old):
     Host(tmp_path / "deep.git")
     commit = with_submodule(Host(tmp_path / "outer.git"), f"{server.url}/deep.git", "1" * 40)
-    site.host.set_main(with_submodule(site.host, f"{server.url}/outer.git/", commit, site.host.main))
+    site.host.set_main(with_submodule(site.host, f"{server.url}/{old}", commit, site.host.main))
     await site.elect()
     await site.approve(with_submodule(site.host, f"{server.url}/outer.git", commit, site.host.main))
     assert await ci.finish(1) == ["merged"]

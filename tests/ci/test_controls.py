@@ -38,7 +38,9 @@ async def test_a_control_has_all_of_mains_history(site, ci):
     assert await ci.finish(1) == ["tests"]
 
 
-no_diff_from_main = pytest.mark.xfail(strict=True, reason="a control has main's tree and history")
+no_diff_from_main = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a control has main's tree and history"
+)
 
 
 @pytest.mark.parametrize("diff", ["{0}^..{0}", pytest.param("main...{0}", marks=no_diff_from_main)])

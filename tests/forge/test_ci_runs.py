@@ -11,6 +11,7 @@ from tests.forge.github import model
 from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
 from tollgate.forge.ci_reports import NO_START, TWO_STARTS
 from tollgate.forge.gitea import ci_source
+from tollgate.forge.gitea.action_runs import UNTOLD
 from tollgate.forge.github.ci_source import GitHubSource
 
 gitea, follow, actions = test_ci_checks.gitea, test_ci_checks.follow, test_ci_checks.actions
@@ -80,14 +81,39 @@ async def test_a_job_that_no_runner_has_taken_is_only_awaited(gitea_team, follow
     assert [each.is_awaited for each in await checks.read(commit)] == [False, True]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate can't count the legs of that matrix")
-async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(gitea_team, follow):
+UNWORKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate evaluates no expressions")
+
+
+@pytest.mark.parametrize(
+    "name", ["${{ matrix.os }}", pytest.param("${{ matrix.os || 'a' }}", marks=UNWORKED)]
+)
+async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(gitea_team, follow, name):
     runner, matrix = Runner(gitea_team), {"os": ["a", "b"], "exclude": [{"os": "b"}]}
     checks = await follow(gitea_team, "CI / a (push)", account="gitea-actions")
     gitea_team.lose_webhooks()
-    commit = push_workflow(gitea_team, test={"name": "${{ matrix.os }}", "strategy": {"matrix": matrix}})
+    commit = push_workflow(gitea_team, test={"name": name, "strategy": {"matrix": matrix}})
     runner.end(runner.take(1)["test"], "success")
     assert [(each.state, each.doubt) for each in await checks.read(commit)] == [("passed", "")]
+
+
+@pytest.mark.parametrize(
+    "matrix",
+    [
+        "{v: [3.1, 3.10]}",
+        "{v: [a], db: [x, y]}",
+        "{v: [a], db: [x], include: [{v: a, db: y}]}",
+        "{db: [x, y], include: [{db: x, v: a}, {db: y, v: a}]}",
+    ],
+)
+async def test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook(gitea_team, follow, matrix):
+    runner, name = Runner(gitea_team), f"CI / on {'3.1' if '3.1' in matrix else 'a'} (push)"
+    checks = await follow(gitea_team, name, account="gitea-actions")
+    gitea_team.lose_webhooks()
+    job = f"test:\n    name: on ${{{{ matrix.v }}}}\n    strategy: {{matrix: {matrix}}}"
+    text = test_ci_checks.workflow(job=job).replace("none", LABEL)
+    commit = gitea_team.project.branch(BRANCH, {".gitea/workflows/ci.yml": text})
+    runner.end(runner.take(1)["test"], "success")
+    assert [each.doubt for each in await checks.read(commit)] == [UNTOLD]
 
 
 async def test_a_workflow_is_read_though_its_last_edit_has_a_far_date(gitea_team, follow):

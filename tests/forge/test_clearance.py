@@ -233,11 +233,9 @@ def passed_in_a_pause(team, *names):
     return pulls
 
 
-@pytest.mark.xfail(strict=True, reason="the forge and the push share no transaction")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the forge and the push share no transaction")
 def test_a_cancel_during_the_push_stops_it(github_team, tmp_path):
     team = github_team
-    team.start(connected=True)
-    team.gate.hold()
     (pull,) = passed_in_a_pause(team, "late")
     with push_on_its_way(team, tmp_path / "arrived"):
         pull.say("/cancel")

@@ -526,7 +526,11 @@ def test_a_late_webhook_of_a_review_that_still_shows_takes_back_no_later_request
     assert pull.states == ["queued"]
 
 
-@pytest.mark.xfail(strict=True, reason="with its webhook lost, nothing tells it from any other comment")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="with its webhook lost, nothing tells it from any other comment",
+)
 def test_a_cancel_counts_though_it_is_gone_before_the_next_sync_and_its_webhook_is_lost(world):
     pull = queued(world)
     pull.amend(pull.record("comment", by="rob", text="/cancel"))

@@ -15,6 +15,8 @@ from tollgate.forge.gitea.api import GiteaApi, segment
 # Gitea uses only the first that exists.
 FOLDERS = (".gitea/workflows", ".github/workflows")
 KEPT_TREES = 500
+MOST_NAMED_LEGS = 1000
+_MATRIX_VALUE = re.compile(r"\$\{\{\s*matrix\.([\w-]+)\s*\}\}")
 
 
 class _Entry(Struct):
@@ -73,9 +75,16 @@ class _Job(Struct):
         return ".*".join(map(re.escape, plain)) + (r"( \(.*\))?" if self.strategy else "")
 
     @property
-    def most_legs(self) -> float:
+    def _matrix(self) -> dict[str, list[object]] | None:
+        """None if an expression makes some of it."""
         matrix = self.strategy.get("matrix", {}) if isinstance(self.strategy, dict) else self.strategy or {}
-        if not (isinstance(matrix, dict) and all(isinstance(each, list) for each in matrix.values())):
+        if isinstance(matrix, dict) and all(isinstance(each, list) for each in matrix.values()):
+            return matrix
+        return None
+
+    @property
+    def most_legs(self) -> float:
+        if (matrix := self._matrix) is None:
             return math.inf
         axes = [len(values) for key, values in matrix.items() if key not in ("include", "exclude")]
         return max(1, (math.prod(axes) if axes else 0) + len(matrix.get("include", ())))
@@ -83,7 +92,31 @@ class _Job(Struct):
     @property
     def names_each_leg(self) -> bool:
         """Gitea adds a leg's values only to a name that has no expression."""
-        return self.most_legs == 1 or "${{" not in (self.name or "")
+        if not self.name or self.most_legs == 1 or "${{" not in self.name:
+            return True
+        if not (matrix := self._matrix) or self.most_legs > MOST_NAMED_LEGS:
+            return False
+        # Whatever `exclude` removes or `include` only extends, the true legs are among these.
+        axes = {key: values for key, values in matrix.items() if key not in ("include", "exclude")}
+        legs = [dict(zip(axes, each, strict=True)) for each in itertools.product(*axes.values()) if each]
+        names = {_name_of_leg(self.name, leg) for leg in (*legs, *matrix.get("include", ()))}
+        return len(names - {None}) == self.most_legs
+
+
+def _name_of_leg(name: str, leg: object) -> str | None:
+    """The same for any two that Gitea may name alike. None unless plain values of the leg make it."""
+
+    def value(expression: re.Match[str]) -> str:
+        if not (isinstance(leg, dict) and isinstance(found := leg.get(expression[1]), str)):
+            return expression[0]
+        try:
+            # Unless it is quoted, 3.10 is 3.1.
+            return f"{float(found):g}"
+        except ValueError:
+            return found
+
+    named = _MATRIX_VALUE.sub(value, name)
+    return None if "${{" in named else named.strip().casefold()
 
 
 class _Workflow(Struct):

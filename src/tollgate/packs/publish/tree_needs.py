@@ -10,6 +10,7 @@ from pathlib import Path, PurePosixPath
 from typing import NamedTuple
 
 from tollgate.base.config import Checkout
+from tollgate.base.gates import repository_of
 from tollgate.git.command import GitFailed, Run, environment, git
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.reader import object_id
@@ -118,13 +119,16 @@ class TreeNeeds:
 async def _moves(
     git_dir: Path, bases: list[str], needs: set[Confirm]
 ) -> list[tuple[ConfirmCommit, set[str]]]:
-    """Each submodule commit among the needs, with those that the bases name at the same URL."""
+    """Each submodule commit among the needs, with those that the bases name in the same repository."""
     moved, had = [each for each in needs if isinstance(each, ConfirmCommit)], list[tuple[str, str]]()
     for base in bases if moved else ():
         # The change may be the one that mends `.gitmodules`.
         with contextlib.suppress(Unbuildable, GitFailed):
             had += (await declared_by(git_dir, base)).submodules
-    return [(each, {commit for url, commit in had if url == each.via[-1]}) for each in moved]
+    return [
+        (each, {commit for url, commit in had if repository_of(url) == repository_of(each.via[-1])})
+        for each in moved
+    ]
 
 
 async def _written(run: Run, base: str, tree: str) -> dict[str, _File]:
