@@ -9,6 +9,9 @@
 **Fix.** `ci/crowding.py` suspects the CI once a tree has twice been lost after a newer push, and no build has outlived such a push in between. From then on such a loss counts against nobody, and the CI gets one build at a time.
 The gate tries several again after 1, 8 and then every 64 results. The first result that outlives a newer push clears the CI. A new leader finds this out anew, which takes two losses.
 
+The first version still failed a good change, in one of seven runs beside an unbuildable one. Reading showed two likely causes. It noted a push only once the origin had answered, and the CI's cancel can come sooner. It also cleared the CI for a run that ended just after a push.
+Now a push counts from its start, and clears the CI only if it came in the first half of the run.
+
 | Dropped, on paper | Why |
 | --- | --- |
 | Only excusing the losses | With long runs, no build would ever end. |

@@ -215,6 +215,7 @@ class CiExecutor:
         await self._mirror.pace.until_free(sooner=0.3)
         batch = self._next_batch()
         await self._listener.stored()
+        self._follower.note_push(batch)
         errors = await self._branches.push([Branch(each.run.branch, each.run.commit) for each in batch])
         pushed_at = self._listener.now()
         for followed in batch:

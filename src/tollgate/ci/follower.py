@@ -70,8 +70,10 @@ class Followed:
     doubted_at: float = math.inf
     # It has had `TWO_STARTS` and one pass, and waits until its timeout for a second ending.
     awaits_second_ending: bool = False
-    # When another build was last pushed, of those that were on the CI with it.
-    rival_pushed_at: float = -math.inf
+    # Another build's push has begun, with its own or since.
+    is_crowded: bool = False
+    # When the first later push had arrived.
+    overtaken_at: float = math.inf
 
     @property
     def run(self) -> CiRun:
@@ -105,11 +107,15 @@ class Follower:
             f"the CI has reported no check in {duration(silence)}: if it should have, run `tollgate check`"
         ]
 
+    def note_push(self, batch: Sequence[Followed]) -> None:
+        """Before it is made, since the CI may cancel a run sooner than the origin answers."""
+        for followed in self.builds.values():
+            followed.is_crowded |= any(each is not followed for each in batch)
+
     def watch(self, followed: Followed, pushed_at: float) -> None:
         for other in self.builds.values():
-            if other is not followed and other.pushed_at < math.inf:
-                other.rival_pushed_at = max(other.rival_pushed_at, pushed_at)
-                followed.rival_pushed_at = max(followed.rival_pushed_at, other.pushed_at)
+            if other.pushed_at < pushed_at:
+                other.overtaken_at = min(other.overtaken_at, pushed_at)
         followed.pushed_at = pushed_at
         if self.forge:
             tell = functools.partial(self._read, followed)
@@ -177,7 +183,9 @@ class Follower:
             )
             self._listener.shard_ended(build.id, result)
             self._losses_in_a_row, self.rest_until = 0, 0.0
-            self.crowding.note_result(has_outlived_a_push=followed.rival_pushed_at > followed.pushed_at)
+            # A cancel may come too late for a run that is near its end.
+            halfway = (followed.pushed_at + self._listener.now()) / 2
+            self.crowding.note_result(has_outlived_a_push=followed.overtaken_at < halfway)
             self._last_had_two_starts &= not run.has_passed
         elif run.having("error") and not self.forge:
             self._lose(followed, [])
@@ -233,9 +241,7 @@ class Follower:
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
         why = "; ".join(filter(None, [why, *strays, followed.stray]))
         self._last_had_two_starts |= any(each.said.endswith(TWO_STARTS) for each in followed.run.checks)
-        if self.crowding.excuses_loss(
-            followed.tree, was_crowded=followed.rival_pushed_at >= followed.pushed_at
-        ):
+        if self.crowding.excuses_loss(followed.tree, was_crowded=followed.is_crowded):
             self._listener.build_lost(followed.build.id, why, None)
         else:
             self._listener.build_aborted(followed.build.id, why, CI_MACHINE)
