@@ -489,6 +489,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-key-writes-a-comment](new-key-writes-a-comment.md): An approval's key was posted unescaped by the gate's account
 - [new-late-failure-of-another-run](new-late-failure-of-another-run.md): On GitHub, a late failure in a run that no push began paused the gate
 - [new-late-request-after-a-repeated-order](new-late-request-after-a-repeated-order.md): A late request undid a later order that had changed nothing
+- [new-late-take-over](new-late-take-over.md): A late copy of `take-over` replaced the live gate
 - [new-logout-leaves-a-session](new-logout-leaves-a-session.md): `logout` left a session under another address
 - [new-many-tests-look-unsteady](new-many-tests-look-unsteady.md): A break of several tests was taken for an unsteady test
 - [new-merge-by-hand-clears-too-much](new-merge-by-hand-clears-too-much.md): A squash by hand cleared work that main did not have

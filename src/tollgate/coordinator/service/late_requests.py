@@ -16,6 +16,8 @@ _COULD_UNDO: dict[str, tuple[type[r.Fact], ...]] = {
     "pause": (r.Resumed, r.PauseCancelled),
     "resume": (r.Paused,),
     "drain": (r.Drained,),
+    # A gate that has been replaced begins a new term, which outdates it too.
+    "take-over": (r.Restored,),
 }
 # Likewise, the record that an order writes, unless things are already as it asks.
 _ORDERS: dict[str, type[r.Fact]] = {
