@@ -1,5 +1,6 @@
-"""In CI a missing tool fails the run."""
+"""In CI a missing tool fails the run, and no mark hides a broken test."""
 
+import ast
 import os
 import shutil
 import subprocess
@@ -42,3 +43,16 @@ def test_a_skip_fails_the_run_only_in_ci(tmp_path, source):
 def test_ci_still_allows_an_expected_failure_and_a_skip_for_not_being_root(tmp_path):
     in_ci = run_suite(tmp_path, ALLOWED, ci="true")
     assert in_ci.returncode == 0 and "1 passed, 1 skipped, 1 xfailed" in in_ci.stdout
+
+
+def test_each_expected_failure_is_strict_and_names_its_error():
+    """Or else a mistake in its set-up would pass for the bug."""
+    lax = [
+        f"{path}:{node.lineno}"
+        for path in Path(__file__).parent.rglob("*.py")
+        if "mark.xfail" in (source := path.read_text())
+        for node in ast.walk(ast.parse(source))
+        if isinstance(node, ast.Call) and ast.unparse(node.func) == "pytest.mark.xfail"
+        if not {"strict", "raises"} <= {keyword.arg for keyword in node.keywords}
+    ]
+    assert not lax

@@ -73,7 +73,9 @@ async def test_an_audit_that_spans_a_restore_could_not_run(story, when):
         await read(story, lambda: story.events.extend([restored] * (when == "between two pages")), restore)
 
 
-@pytest.mark.xfail(strict=True, reason="a forced push that is not yet on record is laid at the gate")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a forced push that is not yet on record is laid at the gate"
+)
 async def test_a_push_that_is_forced_off_during_the_audit_is_no_breach(story):
     earlier = story.main
     seen = await read(

@@ -157,7 +157,11 @@ async def test_a_gate_among_several_ends_its_process_if_it_has_missed_a_restore(
         await asyncio.wait_for(thawed._win(), PATIENCE_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="only the origin could tell a running gate that it was replaced")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="only the origin could tell a running gate that it was replaced",
+)
 async def test_a_running_gate_that_is_replaced_while_cut_off_gives_no_answers(site, other):
     (link := other.folder / "link.git").symlink_to(site.host.path)
     other.configure("repo", url=str(link))

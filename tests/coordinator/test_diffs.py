@@ -513,7 +513,9 @@ async def test_a_version_that_is_rebased_under_a_child_shows_what_failed(site, j
     assert await diff_of(jobs, child) == {"a/test", "b/code", "c/code"}
 
 
-REPAID_BY_A_PART = pytest.mark.xfail(strict=True, reason="a landing repays for the whole of each file")
+REPAID_BY_A_PART = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a landing repays for the whole of each file"
+)
 
 
 @pytest.mark.parametrize("path", ["b/test", pytest.param("b/code", marks=REPAID_BY_A_PART)])

@@ -237,7 +237,11 @@ def test_a_backup_on_another_machine_is_elsewhere_even_at_the_same_local_address
     assert not is_elsewhere(here, there, is_older=False)
 
 
-@pytest.mark.xfail(strict=True, reason="the fence of an earlier release does not say where its gate runs")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the fence of an earlier release does not say where its gate runs",
+)
 def test_a_copy_beside_a_live_gate_of_an_earlier_release_is_elsewhere():
     assert is_elsewhere(Home("store", "coordinators", "here"), Fence().home, is_older=True)
 

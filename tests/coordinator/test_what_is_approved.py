@@ -125,7 +125,9 @@ async def test_a_retry_does_not_bring_back_what_came_and_went_after_the_change_e
 
 
 @pytest.mark.xfail(
-    strict=True, reason="a commit that comes and goes between two reads of main leaves no trace"
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a commit that comes and goes between two reads of main leaves no trace",
 )
 async def test_nor_what_came_and_went_while_no_leader_ran(site):
     await site.elect()

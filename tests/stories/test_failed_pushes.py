@@ -49,7 +49,11 @@ def test_the_core_starts_those_builds_whatever_the_policy_does(begin):
     assert running == ["A"]
 
 
-@pytest.mark.xfail(strict=True, reason="a change that the host refuses holds the queue until it is withdrawn")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a change that the host refuses holds the queue until it is withdrawn",
+)
 def test_the_queue_goes_on_behind_a_change_that_the_host_refuses(gate):
     gate.origin.refuses = {"A"}
     gate.approve(*"AB")
