@@ -520,8 +520,8 @@ LISTED = (
     (
         "forge/eligibility.py",
         "a /cancel counts though its twin has moved on",
-        "if each.at <= left_at]",
-        "if False]",
+        "if _may_have_had(other, pull.head, each.at, pushes)",
+        "if False",
         f"{SPENT}a_cancel_counts_for_a_twin_though_its_own_pull_request_is_pushed_to_at_once[github]",
     ),
     (
