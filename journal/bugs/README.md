@@ -516,6 +516,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-reordering-hides-orders](new-reordering-hides-orders.md): A restore lost the admins' orders if an urgent child had ended since the backup
 - [new-order-behind-a-slow-push](new-order-behind-a-slow-push.md): `resume` exited with 1 behind a slow push to main
 - [new-stray-pin-at-a-restore](new-stray-pin-at-a-restore.md): At a restore, the late pin of an unanswered approval outranked a later change
+- [new-put-back-never-smaller](new-put-back-never-smaller.md): The push that puts lost merges back timed out for ever
 - [new-roll-back-unsets-variables](new-roll-back-unsets-variables.md): After a roll-back, a job tested nothing
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace
 - [new-shortage-taken-for-damage](new-shortage-taken-for-damage.md): A shortage of memory cost a sound mirror, and spun the loop

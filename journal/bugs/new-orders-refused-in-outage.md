@@ -15,6 +15,8 @@
 
 **Found later, by reading it again.** A leader that caught up just as a request's time ran out still held the order, though a landing might have begun. It now answers as usual. And on a very slow store, an order that came before the row was read was written over the earlier ones. Such an order now gets a plain 503.
 
+An independent, model-run tester found two more gaps. A restore dropped every held pause of its backup, in case it had been ended since. It now does so only if the origin has later orders. And the withdrawal of a change that the backup lacked was not held. It now is, and the caller's right is checked once the change is back.
+
 **Tests.** `tests/coordinator/test_held_orders.py`.
 
 **Cost.** Two more reads in each term. `status` lists such a pause only once the origin is back.

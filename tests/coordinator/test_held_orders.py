@@ -144,3 +144,31 @@ async def test_an_order_that_comes_before_the_row_is_read_leaves_the_earlier_one
     bring_origin_back(site)
     await lead_until_caught_up(site)
     assert site.current.leader.engine.state.queue == []
+
+
+async def test_a_pause_that_only_the_backup_has_holds_after_a_restore(site):
+    await one_queued(site)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.pause("a freeze"))
+    await restore_into(site, await take_backup(site))
+    bring_origin_back(site)
+    await lead_until_caught_up(site)
+    assert await reasons(site) == ["a freeze"]
+
+
+@pytest.mark.parametrize(
+    ("name", "state"), [("", "withdrawn"), ("ada@example.com", "withdrawn"), ("eve", "queued")]
+)
+async def test_a_withdrawal_of_a_change_that_the_backup_lacks(site, name, state):
+    await one_queued(site)
+    backup = await take_backup(site)
+    later = await site.approve(site.host.change("later"))
+    await restore_into(site, backup)
+    await elect_without_origin(site)
+    assert await is_held(
+        site.current.service.withdraw(later.id, by=Caller(name, "approver", frozenset({name} - {""})))
+    )
+    await site.current.kill()
+    bring_origin_back(site)
+    await lead_until_caught_up(site)
+    assert (await site.change(later.id)).state == state

@@ -15,6 +15,8 @@ from tollgate.audit.shell import Git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.landing import lost_merges
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin import replicas
 
 
@@ -351,3 +353,24 @@ async def test_a_lost_landing_that_comes_back_after_its_withdrawal_pauses_and_is
     await site.ask(lambda service: service.withdraw(change.id))
     fail_over(site.host, copy)
     assert "main holds change 1, which ended without merging" in await until_paused_for_lost_merges(site)
+
+
+@pytest.mark.parametrize("pushed_since", [False, True])
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller(
+    site, monkeypatch, method, pushed_since
+):
+    copy, landed = await two_landings_after_a_copy(site, method)
+    await site.current.kill()
+    fail_over_with_a_push(site.host, copy) if pushed_since else fail_over(site.host, copy)
+    push, (first, last) = Mirror.push, (each.merged_as for each in landed)
+
+    async def time_out_on_both(mirror, *arguments):
+        if any(f"{last}:" in each for each in arguments) and first not in site.host.git("for-each-ref"):
+            raise OriginDown("no answer")
+        await push(mirror, *arguments)
+
+    monkeypatch.setattr(Mirror, "push", time_out_on_both)
+    await elect_with_the_last_mirror(site)
+    ref = "refs/tollgate/branches/main/@lost" if pushed_since else "refs/heads/main"
+    await until(lambda: last in site.host.git("for-each-ref", ref))

@@ -79,7 +79,7 @@ LISTED = {
         ("an ending has every key", "self._again.add(saved.id)", "pass"),
         ("a late explanation is saved", "each, Explained | Searched | ", "each, "),
         ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
-        ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
+        ("orders go to the origin", "with_spans(orders_of(state), self._at_stake)", "None"),
         ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),
     ],
     "coordinator/landing/queue_pins.py": [
@@ -187,8 +187,8 @@ LISTED = {
         ("a deleted fence is put back", "if isinstance(error, FenceLost):", "if False:"),
         (
             "an older copy does not answer",
-            "if self._branch in NOT_IN_DOUBT:",
-            "if self._branch not in ANSWERING:",
+            "return self._branch in NOT_IN_DOUBT or self._branch in ANSWERING",
+            "return True",
         ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
         (

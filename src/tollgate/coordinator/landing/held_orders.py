@@ -11,6 +11,8 @@ from msgspec import Struct
 
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.model import Change
+from tollgate.core.owners import owners_on_record
 from tollgate.core.requests import LandingUnderWay, Requests
 from tollgate.store.backend import BATCH_BYTES
 from tollgate.store.interface import Store, Term
@@ -20,9 +22,16 @@ HELD_ORDERS_KEY = "held-orders"
 
 class HeldWithdrawal(Struct, frozen=True, tag="withdrawal"):
     change: int
+    # Empty if the store lacked the change. Who may withdraw it is then checked later, by `known_as`.
     commit: str
     note: str
     by: str
+    # None for a caller who may withdraw it whoever's it is.
+    known_as: frozenset[str] | None = None
+
+    def applies_to(self, change: Change) -> bool:
+        is_allowed = not self.known_as or not self.known_as.isdisjoint(owners_on_record(change))
+        return is_allowed and change.state == "queued" and self.commit in ("", change.commit)
 
 
 class HeldPause(Struct, frozen=True, tag="pause"):
@@ -54,15 +63,19 @@ class HeldOrders:
         """Until the row is read, a new order would be written over those of earlier terms."""
         return self._is_loaded and len(self._row) <= BATCH_BYTES // 2
 
-    async def load(self, backups_epoch: int) -> None:
-        """A pause that came with a backup may have begun and ended since."""
+    async def load(self) -> None:
         if row := (await self._store.get([HELD_ORDERS_KEY]))[0]:
             self._saved = row
-            for order, epoch in msgspec.json.decode(row, type=list[tuple[HeldOrder, int]]):
-                if isinstance(order, HeldWithdrawal) or epoch > backups_epoch:
-                    self._orders[order] = epoch
-            await self._put(self._row)
+            self._orders = dict(msgspec.json.decode(row, type=list[tuple[HeldOrder, int]]))
         self._is_loaded = True
+
+    async def drop_pauses(self, last_epoch: int) -> None:
+        self._orders = {
+            order: epoch
+            for order, epoch in self._orders.items()
+            if isinstance(order, HeldWithdrawal) or epoch > last_epoch
+        }
+        await self.save()
 
     def add(self, order: HeldOrder) -> None:
         self._orders[order] = self._term.epoch
@@ -83,7 +96,7 @@ class HeldOrders:
                 engine.request(Requests.pause, *given, key=order.key, time_of_day=engine.now.time_of_day())
             return
         change = engine.state.changes.get(order.change)
-        if change and (change.state, change.commit) == ("queued", order.commit):
+        if change and order.applies_to(change):
             engine.request(Requests.withdraw, change, order.note, order.by)
 
     async def save(self) -> None:
@@ -91,10 +104,7 @@ class HeldOrders:
             if (row := self._row) != self._saved:
                 # An order leaves the row only once it is on record.
                 await self._engine.stored()
-                await self._put(row)
-
-    async def _put(self, row: bytes) -> None:
-        # A write that fails may have been made.
-        self._saved = b""
-        await self._store.put(self._term, {HELD_ORDERS_KEY: row})
-        self._saved = row
+                # A write that fails may have been made.
+                self._saved = b""
+                await self._store.put(self._term, {HELD_ORDERS_KEY: row})
+                self._saved = row

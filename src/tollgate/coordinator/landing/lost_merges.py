@@ -7,7 +7,7 @@ forced main, and the changes are named. If both are gone, the host has lost push
 import contextlib
 import itertools
 import time
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 
 import structlog
 
@@ -36,6 +36,7 @@ class LostMerges:
         self._engine, self._state, self._archive = engine, engine.state, archive
         self._mirror, self._origin = mirror, origin
         self._put_back, self._notice_ends_at = "", 0.0
+        self._commits_a_push: int | None = None
         # At the last `look`: the host's main and the record's, and the merged changes that the first lacks.
         self._looked_at, self._lacking = ("", ""), list[int]()
 
@@ -87,15 +88,31 @@ class LostMerges:
         # A `git push --mirror` that purges a secret deletes the fence too, and must not be undone.
         if not fence_was_missing and await self._has_only_gone_back(main):
             with contextlib.suppress(PushRefused):
-                await self._origin.put_back(self._engine.mark, state.main, vouch, main_from=main.commit)
+                await self._in_steps(
+                    main, lambda old, new: self._origin.put_back(self._engine.mark, new, vouch, main_from=old)
+                )
                 self._tell_of_putting_back(main, lost)
                 return
+            lost = await self._newly_lost(main := await self._origin.read_main(self._engine.mark))
         if lost:
-            ref = None if fence_was_missing else await self._keep_on_origin(state.main, vouch)
+            ref = None if fence_was_missing else await self._keep_on_origin(main, vouch)
             self._record(lost, by_host=True)
             reason = _pause_reason(lost, state.main, ref)
             self._write(r.Paused(self._engine.now(), reason, lost_merges=True, replaces=False))
             await self._engine.stored()
+
+    async def _in_steps(self, main: Main, move: Callable[[str, str], Awaitable[None]]) -> None:
+        """From the host's main to the record's. After a push that gets no answer, they are half as long."""
+        old, tip, ancestry = main.commit, self._state.main, self._mirror.ancestry
+        if await self._holds(tip, old):
+            ahead = await ancestry.line(tip, old)
+        else:
+            ahead = [*reversed(await ancestry.between([tip], [old], "--first-parent"))]
+        while step := ahead[: self._commits_a_push]:
+            self._commits_a_push = max(1, len(step) // 2)
+            await move(old, step[-1])
+            old, ahead, self._commits_a_push = step[-1], ahead[len(step) :], len(step)
+        self._commits_a_push = None
 
     async def _holds(self, tip: str, commit: str) -> bool:
         has = self._mirror.has
@@ -129,14 +146,15 @@ class LostMerges:
         is_behind = await self._holds(self._state.main, main.commit)
         return is_behind and (not left_at or await self._holds(main.commit, left_at))
 
-    async def _keep_on_origin(self, tip: str, vouch: Vouch) -> str | None:
+    async def _keep_on_origin(self, main: Main, vouch: Vouch) -> str | None:
         """Returns the ref. A mirror may be deleted at any time, and may hold the last copy."""
+        tip = self._state.main
         ref = LOST.format(self._mirror.repo.branch) + tip[:12]
         with contextlib.suppress(PushRefused):
             if self._mirror.has(tip):
+                await self._in_steps(main, lambda _, new: push(self._mirror, [f"+{new}:{ref}"]))
                 # Once someone has merged `tip`, the children of its squashes must know them again.
                 await self._origin.put_back(self._engine.mark, tip, vouch)
-                await push(self._mirror, [f"{tip}:{ref}"])
                 return ref
         return None
 

@@ -155,7 +155,7 @@ class Takeover:
             is_assumed = self._lineage.has_own_ids and not self._repo.dry_run
             await self._identity.move_to(repository_of(self._repo.url), is_assumed=is_assumed)
         self._looks_current = self._agrees_with_last_fetch() and self._sighting.index <= self._began_at
-        await self._held.load(mark.last_epoch if (mark := await self._read_mark()) else 0)
+        await self._held.load()
 
     def _agrees_with_last_fetch(self) -> bool:
         """Only a fetch by this process counts, since its mirror may have gone back with the store."""
@@ -335,7 +335,11 @@ class Takeover:
         mark = await self._read_mark()
         if mark.may_replace == fence.owner.copy if mark else fence.owner != self._identity.owner:
             return False
-        return is_elsewhere(self._origin.home, fence.home, is_older=bool(mark) or self._is_ahead(fence, pins))
+        is_older = bool(mark) or self._is_ahead(fence, pins)
+        # A standby of the leader that moved the fence is no copy, whatever has become of the addresses.
+        if fence.mark.epoch == self._last_epoch and not (is_older or self._may_be_first or self._was_refused):
+            return False
+        return is_elsewhere(self._origin.home, fence.home, is_older=is_older)
 
     def _refuse_for(self, obstacle: str | None) -> None:
         if obstacle:
@@ -386,6 +390,9 @@ class Takeover:
             await self._identity.become_copy_of(
                 self._identity.owner.gate, replaced_epoch=trace.fence.mark.epoch
             )
+            if trace.fence.orders and trace.fence.orders.index > self._state.orders_index:
+                # The backup's held pauses are among those orders, unless they have been ended.
+                await self._held.drop_pauses(min(mark.last_epoch, trace.fence.mark.epoch))
             self._recovery.skip_ids(trace, mark)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")

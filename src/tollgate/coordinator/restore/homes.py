@@ -2,6 +2,7 @@
 
 import hashlib
 import socket
+from collections.abc import Iterable
 from pathlib import Path
 
 from yarl import URL
@@ -13,22 +14,31 @@ from tollgate.runtime.net import is_loopback
 
 def home_of(config: Config) -> Home:
     cluster = config.cluster
-    members = sorted(cluster.stores.values())
+    members = cluster.stores.values()
+    places = _addresses(members) or [str(Path(cluster.sqlite_file).resolve())]
     is_on_one_machine = all(is_loopback(URL(each).host or "") for each in members)
     return Home(
-        store=_digest(config.gate, *(members or [str(Path(cluster.sqlite_file).resolve())])),
-        coordinators=_digest(*sorted(cluster.coordinators.values())),
+        store=" ".join(_digest(config.gate, each) for each in places),
+        coordinators=" ".join(map(_digest, _addresses(cluster.coordinators.values()))),
         machine=_digest(socket.gethostname()) if is_on_one_machine else "",
     )
 
 
 def is_elsewhere(own: Home | None, holders: Home | None, *, is_older: bool) -> bool:
-    """Two gates can't run on one store, or at the same addresses. Before 0.6.0 a fence named no home."""
+    """Two gates can't run on one store, or share an address. Before 0.6.0 a fence named no home."""
     if not (own and holders):
         return False
     # A container gets a new name at each start, so that alone says nothing of a store that is current.
     has_moved = is_older and all((own.machine, holders.machine)) and own.machine != holders.machine
-    return has_moved or (own.store != holders.store and own.coordinators != holders.coordinators)
+    return has_moved or (own.coordinators != holders.coordinators and _nodes(own).isdisjoint(_nodes(holders)))
+
+
+def _nodes(home: Home) -> set[str]:
+    return {*home.store.split(), *home.coordinators.split()}
+
+
+def _addresses(urls: Iterable[str]) -> list[str]:
+    return sorted(f"{url.host}:{url.port}{url.path}" for url in map(URL, urls))
 
 
 def _digest(*words: str) -> str:

@@ -69,8 +69,10 @@ class Commands:
 
     async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:
         change = self._engine.state.changes.get(id)
-        if not change or change.state != "queued" or self._takeover.may_answer:
+        if self._takeover.may_answer or (change and change.state != "queued"):
             return None
+        if not change:
+            return HeldWithdrawal(id, "", note, by.name, None if by.right == "admin" else by.known_as)
         with contextlib.suppress(Unavailable):
             if not await self._owners.objection(by, change):
                 return HeldWithdrawal(id, change.commit, note, by.name)

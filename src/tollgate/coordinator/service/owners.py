@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
+from tollgate.core.owners import approvers_of, owners_on_record
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.tokens import Caller, Forbidden
 
@@ -24,7 +25,7 @@ class Owners:
         )
 
     async def _owns(self, names: frozenset[str], change: Change) -> bool:
-        if names & _on_record(change):
+        if names & owners_on_record(change):
             return True
         if change.author_address is None and await self._fetch_authors_address(change) in names:
             return True
@@ -32,18 +33,8 @@ class Owners:
         await self._history.require_changes_from(1)
         ids = (await self._history.attempts(change.commit)).ids
         earlier = await self._archive.changes([id for id in ids if id < change.id])
-        return any(names & _approvers(each) for each in earlier)
+        return any(names & approvers_of(each) for each in earlier)
 
     async def _fetch_authors_address(self, change: Change) -> str | None:
         is_gone = await self._mirror.fetch([change.commit])
         return None if is_gone else self._mirror.objects.author_address_of(change.commit).lower()
-
-
-def _approvers(change: Change) -> set[str]:
-    return set(map(str.lower, (change.by, *change.also_by)))
-
-
-def _on_record(change: Change) -> set[str]:
-    # Unless it is an address, the author is a display name, which may be another person's id.
-    authors = change.author_address, change.author if "@" in change.author else None
-    return _approvers(change) | {each.lower() for each in authors if each}

@@ -34,7 +34,7 @@ class Owner(Struct, frozen=True):
 
 
 class Home(Struct, frozen=True):
-    """Where a gate runs, as digests of its addresses."""
+    """Where a gate runs, as digests of its addresses, with spaces between them."""
 
     store: str
     coordinators: str

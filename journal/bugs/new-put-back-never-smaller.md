@@ -1,0 +1,13 @@
+# The push that puts lost merges back timed out for ever
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** A host with a slow hook for each commit failed over to a replica that lacked 20 landings. The same push timed out again and again, and nothing landed.
+
+**Cause.** The fix for bug 212 made only landings smaller.
+
+**Fix.** Main, or the ref that keeps its lost commits, goes forward in steps along main's own line. They are halved after each push that fails (`LostMerges._in_steps`).
+
+**Test.** `test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller`.
+
+**Cost.** None, unless a push fails.
