@@ -15,3 +15,4 @@
 **Rejected.** A deadline in the request would rest on the clients' clocks.
 
 **What no server can tell.** If a proxy itself holds a request that has no `Tollgate-Seen`, it looks exactly like a new one. It is harmless if its key was used since, or if it names its pause.
+The only rule that stops it is to demand that header. That would refuse every program that follows the manual of 0.5.0 when it pauses, drains, or approves a withdrawn commit again.

@@ -11,3 +11,5 @@
 **Test.** `test_a_child_that_undoes_part_of_a_squash_with_no_trailers_is_refused`, and the test after it.
 
 **Cost.** Three more merges each time that such a change is checked.
+
+**No fix exists** for a deleted line that someone later adds elsewhere in the file. An undoing and an unrelated edit give the same commits, and the child lands [as git would merge it](../squash-by-git.md).

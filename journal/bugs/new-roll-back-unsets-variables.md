@@ -11,3 +11,5 @@
 **Test.** The project has none, since only the procedure changed. The tester's case was run again with the new step.
 
 **Cost.** None.
+
+**Still open.** Under a new leader, an old worker still runs a job whose script, and not its command, reads such a variable (`test_a_script_that_may_read_a_new_variable_does_not_run_without_it`). Giving old workers no builds would break the promise that two releases share a pool. The leader could set the variables in front of the command that it sends them, which was not tried.

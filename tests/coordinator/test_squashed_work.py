@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_revert import land_first, landed, names, revert, with_main
 from tests.git.rig import LINES
@@ -444,3 +445,21 @@ async def test_a_copy_that_a_bot_commits_with_the_gates_address_is_no_squash(sit
     await site.elect()
     await landed(site, fix)
     assert names(site) == "ABC"
+
+
+BY_TRAILERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catch-up goes by the trailers")
+
+
+@pytest.mark.parametrize("whose", ["another gate's", pytest.param("its own", marks=BY_TRAILERS)])
+async def test_nor_is_a_bots_copy_a_squash_at_a_restore(site, host, whose):
+    await landed(site, host.change("A"))
+    backup, elsewhere = await take_backup(site), host.change("C", host.change("B"))
+    gate = site.current.leader._identity.owner.gate if whose == "its own" else "another"
+    message = f"Add C\n\nTollgate-Change: 7 {elsewhere} key\nTollgate-Gate: {gate}\nTollgate-Build: 90\n"
+    body = host.git("cat-file", "commit", host.commit(host.main, {"src/C.txt": "C\n"}, message))
+    body = body.replace("ada@example.com", site.config.repo.committer_email)
+    await site.current.kill()
+    host.set_main(host.git("hash-object", "-tcommit", "-w", "--stdin", stdin=f"{body}\n"))
+    leader = (await catch_up_from(site, backup)).leader
+    main = await leader.origin.read_main()
+    assert elsewhere not in await leader._mirror.ancestry.between([main.history], [])

@@ -94,3 +94,12 @@ def test_a_new_field_or_choice_is_needed_only_by_orders_that_use_it():
 
 def test_this_release_still_understands_all_that_goes_without_saying():
     assert set(abilities._known(abilities._START)) >= abilities.BASIC
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the job's command is searched for the name"
+)
+def test_a_script_that_may_read_a_new_variable_does_not_run_without_it():
+    world = World(jobs=(Job(command="./script", shards=2),))
+    dispatch(world, 1, PLAIN)
+    assert not world.starts or b"TOLLGATE_RUN" in msgspec.msgpack.encode(world.starts)

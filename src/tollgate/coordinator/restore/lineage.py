@@ -175,7 +175,8 @@ class Lineage:
             change = changes.get(landed.changes[-1].id)
             if change and change.state != "queued":
                 return change.merged_as == landed.commit
-            return (landed.build, landed.tree) in under_way or state.known_below is not None
+            may_be_lost = state.known_below is not None and landed.gate in ("", self._identity.owner.gate)
+            return (landed.build, landed.tree) in under_way or may_be_lost
 
         return list(filter(is_own, landings))
 
