@@ -491,6 +491,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-late-request-after-a-repeated-order](new-late-request-after-a-repeated-order.md): A late request undid a later order that had changed nothing
 - [new-late-take-over](new-late-take-over.md): A late copy of `take-over` replaced the live gate
 - [new-logout-leaves-a-session](new-logout-leaves-a-session.md): `logout` left a session under another address
+- [new-lookalike-address](new-lookalike-address.md): An address with the Kelvin sign withdrew another person's change
 - [new-many-tests-look-unsteady](new-many-tests-look-unsteady.md): A break of several tests was taken for an unsteady test
 - [new-merge-by-hand-clears-too-much](new-merge-by-hand-clears-too-much.md): A squash by hand cleared work that main did not have
 - [new-moved-submodule-blamed-for-mains-content](new-moved-submodule-blamed-for-mains-content.md): On a team's own CI, content that main lacked failed a good change

@@ -96,3 +96,10 @@ async def test_a_retry_brings_back_no_change_of_someone_else(site):
     retried = await retry(parent.id, "ann")
     assert [each.commit for each in retried.changes] == [parent.commit]
     assert [f"change {child.id}" in each for each in retried.skipped] == [True]
+
+
+async def test_a_name_with_a_lookalike_letter_is_another_persons(site):
+    await site.elect()
+    await approved_by(site, "\N{KELVIN SIGN}im")
+    with pytest.raises(Forbidden):
+        await withdraws(site, "kim", 1)

@@ -214,3 +214,13 @@ async def test_a_person_in_too_many_groups_is_told_so(idp):
     token = id_token(idp, groups=None, _claim_names={"groups": "src1"})
     with pytest.raises(Forbidden, match="too many"):
         await coordinator(idp).identify(token, *READ)
+
+
+async def test_a_malformed_list_of_left_out_claims_is_a_plain_refusal(idp):
+    with pytest.raises(Forbidden, match="none of the groups"):
+        await coordinator(idp).identify(id_token(idp, groups=None, _claim_names=5), *READ)
+
+
+async def test_an_address_with_a_lookalike_letter_is_not_anothers(idp):
+    token = id_token(idp, email="\N{KELVIN SIGN}im@example.com")
+    assert "kim@example.com" not in (await coordinator(idp).identify(token, *READ)).known_as

@@ -1,13 +1,22 @@
 """Whose a change is, by the record."""
 
+import string
+
 from tollgate.core.model import Change
+
+_LOWER_CASE = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
+
+
+def caseless(name: str) -> str:
+    """Not `str.lower`, which turns the Kelvin sign into k, and so one person's address into another's."""
+    return name.translate(_LOWER_CASE)
 
 
 def approvers_of(change: Change) -> set[str]:
-    return set(map(str.lower, (change.by, *change.also_by)))
+    return set(map(caseless, (change.by, *change.also_by)))
 
 
 def owners_on_record(change: Change) -> set[str]:
     # Unless it is an address, the author is a display name, which may be another person's id.
     authors = change.author_address, change.author if "@" in change.author else None
-    return approvers_of(change) | {each.lower() for each in authors if each}
+    return approvers_of(change) | {caseless(each) for each in authors if each}

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
-from tollgate.core.owners import approvers_of, owners_on_record
+from tollgate.core.owners import approvers_of, caseless, owners_on_record
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.tokens import Caller, Forbidden
 
@@ -37,4 +37,4 @@ class Owners:
 
     async def _fetch_authors_address(self, change: Change) -> str | None:
         is_gone = await self._mirror.fetch([change.commit])
-        return None if is_gone else self._mirror.objects.author_address_of(change.commit).lower()
+        return None if is_gone else caseless(self._mirror.objects.author_address_of(change.commit))

@@ -16,6 +16,7 @@ from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInS
 from tollgate.base.config import Config, Oidc
 from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
 from tollgate.coordinator.signin.provider import Claims, Provider
+from tollgate.core.owners import caseless
 from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
 
 SESSION_ALGORITHM = "HS256"
@@ -85,8 +86,8 @@ class People:
 
     def _facts(self, claims: Claims) -> Claims:
         """What a session holds. Of a person's groups, which may be hundreds, it has those that count here."""
-        told = claims.get(self._settings.groups_claim)
-        if told is None and self._settings.groups_claim in (claims.get("_claim_names") or ()):
+        told, left_out = claims.get(self._settings.groups_claim), claims.get("_claim_names")
+        if told is None and isinstance(left_out, dict) and self._settings.groups_claim in left_out:
             raise Forbidden(
                 "the provider left your groups out, since you are in too many:"
                 " ask the gate's admin to have it send only the gate's groups, or roles"
@@ -103,7 +104,7 @@ class People:
             raise Unauthorized("the provider's token names nobody")
         for right, groups in self._groups.items():
             if set(groups).intersection(facts["groups"]):
-                return Caller(names[0], right, frozenset(map(str.lower, names)))
+                return Caller(names[0], right, frozenset(map(caseless, names)))
         raise Forbidden(
             f"{names[0]} is in none of the groups that may use this gate,"
             f" by the provider's claim `{self._settings.groups_claim}`: ask the gate's admin"
