@@ -115,11 +115,11 @@ async def test_a_tree_whose_list_was_too_long_to_store_is_built_again_under_a_ne
         put=AsyncMock(side_effect=lambda _, new: rows.update(new)),
     )
     state = SimpleNamespace(candidates={1: SimpleNamespace(tree=tree, void=False)})
-    await notes.Notes(store, None, state, machine.network.publisher, None, {}).load()
+    await notes.Notes(store, None, state, machine.network.publisher, None).load()
     await machine.network.publisher.added.note(
         SourceRequest.of(ConfirmCommit(commit="2" * 40, passed_tree=tree))
     )
     await machine.network.elect()
-    await notes.Notes(store, None, state, machine.network.publisher, None, {}).load()
+    await notes.Notes(store, None, state, machine.network.publisher, None).load()
     unconfirmed, why = await machine.network.publisher.added.first_unconfirmed([("0" * 40, tree)])
     assert unconfirmed == tree and "went with a leader" in why

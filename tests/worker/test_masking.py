@@ -333,3 +333,7 @@ def test_a_worker_knows_new_tokens_and_each_form_of_a_login(tmp_path, monkeypatc
     secrets = sandbox.secrets("curl http://job:of-the-job@127.0.0.1 --user ann@corp")
     assert set(masked([printed], secrets).split()) == {b"***"}
     assert masked([b"ssh://git@c"], secrets) == b"ssh://git@c"
+
+
+def test_a_secret_that_ends_as_it_begins_is_masked_at_the_end_of_a_chunk():
+    assert masked([b"got #hidden#", b" here"], ["#hidden#"]) == b"got *** here"
