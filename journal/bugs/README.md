@@ -499,6 +499,12 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-no-fallback-policy](new-no-fallback-policy.md): A policy that raised or stopped held the queue for ever
 - [new-old-review-after-a-restore](new-old-review-after-a-restore.md): After a take-over or a restore, a review that had not counted landed its pull request
 - [new-orders-refused-in-outage](new-orders-refused-in-outage.md): A leader that started during an outage of the origin dropped withdrawals and pauses
+- [new-ladder-ignores-whole-passes](new-ladder-ignores-whole-passes.md): An outage and one flake failed a good change that had passed seven builds
+- [new-tally-forgotten](new-tally-forgotten.md): A tree that had failed five times landed on one or two passes
+- [new-hang-limit-explodes](new-hang-limit-explodes.md): One slow pass gave a hanging change 1,024 times the limit
+- [new-sentries-pile-up](new-sentries-pile-up.md): Sentries piled up where jobs take turns on a machine
+- [new-old-pass-shown-as-fix](new-old-pass-shown-as-fix.md): In an outage, a change that had passed before it was shown as main's fix
+- [new-first-change-waits-for-workers](new-first-change-waits-for-workers.md): Slow builds behind the first change could keep its proof from workers
 - [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good

@@ -10,4 +10,10 @@
 
 **Test.** `test_a_parent_is_urgent_only_while_the_named_change_can_land`, and the three after it in `tests/stories/test_pauses.py`.
 
-**Cost.** The queue is searched once when an urgent change ends. A promotion by an earlier release does not say which change was named, so all of its changes stay urgent.
+**Cost.** The queue is searched once when an urgent change ends.
+
+## Across releases
+
+Another such tester landed the parent across an upgrade, and across a roll-back. A promotion by an earlier release does not say which change was named. So every urgent change that another urgent one needs now counts as taken along, at the upgrade and in an old fence. If an admin had named it too, it waits for a new promotion.
+The end of a parent's urgency now counts as an order, so the origin learns of it. The tests are `test_a_parent_that_an_earlier_release_promoted_is_urgent_only_for_its_child` and the two after it.
+A parent whose child had left the queue before the upgrade stays urgent, since nothing shows that it was not named.

@@ -132,7 +132,7 @@ LISTED = {
         ("only a whole pass proves a machine", "if not state.thresholds.whole_results:", "if True:"),
     ],
     ("core/rules.py", "tests/stories/test_endings.py"): [
-        ("ladders give way to the plain proof", " or ended.void_tries >= MOST_SETBACKS", ""),
+        ("ladders give way to the plain proof", "ended.void_tries > 0 or ", ""),
         ("one machine's timeouts count in the end", " or len(seats) >= TIMEOUTS_ON_ONE_MACHINE", ""),
     ],
     ("core/verdicts/partner_search.py", DIFFS): [

@@ -41,14 +41,14 @@ def test_a_broken_change_ends_whatever_its_job_prints(policy, trouble, workers, 
     gate.the_end()
 
 
-def test_two_ladders_that_come_to_nothing_are_followed_by_the_plain_proof(policy):
+def test_a_ladder_that_comes_to_nothing_is_followed_by_the_plain_proof(policy):
     gate = TimedStory(policy)
     gate.each_tick = lambda: [
         fails_as_b(gate, each) for each in gate.ladder_builds if each.subject and each.seats
     ]
     gate.approve("B", effect="breaks")
     gate.finish(runs=8)
-    assert gate.setbacks("B") == ["sentries_failed"] * 2 and not gate.verdict("B").second_failure
+    assert gate.setbacks("B") == ["sentries_failed"] and not gate.verdict("B").second_failure
     gate.the_end()
 
 

@@ -92,7 +92,7 @@ def test_it_takes_twelve_failures_and_four_more_for_each_control_that_fails_alik
     needed = FAILURES + MORE_PER_FAILED_CONTROL * failed_controls
     while len(seen(gate).failures) < needed:
         assert ladder.is_open
-        fails_as_b(gate, next(each for each in seen(gate).rungs if each.state == "running"))
+        fails_as_b(gate, next(each for each in seen(gate).rungs[::-1] if each.state == "running"))
     assert ladder.cited
 
 
@@ -239,10 +239,24 @@ def test_controls_that_hang_on_a_change_ahead_do_not_pile_up(begin):
     gate = begin("hangs")
     gate.approve("C")
     gate.accuses("BC")
+    gate.until(lambda: any(each.silent_index for each in gate.builds("-C")))
+    gate.planner.ladders.close(gate.tree("BC").id, "dropped")
     gate.until(lambda: gate.ladder("C").tries)
     opened = gate.ladder("C").opened_index
     hung = (each for each in gate.builds("-C") if each.state == "running" and each.silent_index)
     assert not [each for each in hung if each.silent_index < opened]
+
+
+def test_no_sentry_starts_while_an_earlier_one_waits_for_its_turn_on_a_machine(gate):
+    gate.accuses("B")
+    gate.until(lambda: seen(gate).sentries)
+    (sentry,) = seen(gate).sentries
+    gate.world.gate.shard_prepares(gate.world.now, sentry.id, sentry.shard_numbers[0], preparing=True)
+    gate.goes_on(RUN / 2)
+    assert seen(gate).sentries == [sentry]
+    gate.world.gate.shard_prepares(gate.world.now, sentry.id, sentry.shard_numbers[0], preparing=False)
+    gate.settle()
+    assert len(seen(gate).sentries) == 2
 
 
 def test_a_clock_that_goes_back_while_nothing_runs_does_not_put_the_next_rung_off(gate):

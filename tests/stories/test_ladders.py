@@ -286,7 +286,10 @@ def test_a_change_that_fails_another_test_each_time_gets_its_verdict(gate):
 def test_a_change_whose_first_failures_were_an_outage_gets_its_verdict(gate):
     gate.has_outages((0, 80))
     queue_a_break(gate)
-    fails_by_a_ladder(gate, runs=6)
+    gate.until(lambda: gate.change("B").state == "failed", runs=6)
+    assert bool(gate.verdict("B").second_failure) == ("sentries_failed" not in gate.setbacks("B"))
+    gate.finish()
+    assert gate.change("C").state == "merged"
 
 
 def test_a_hang_that_always_loses_its_first_builds_gets_its_verdict(gate):

@@ -1,14 +1,17 @@
 """When the gate can't decide safely it says why, blames nobody, and goes on by itself afterwards."""
 
+import copy
 from itertools import pairwise
 from typing import get_args
 
 import pytest
+from msgspec.structs import replace
 
 from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.restore.orders import catching_up, orders_of
+from tollgate.coordinator.restore.orders import catching_up, lack_something, orders_of
 from tollgate.core import records as r
+from tollgate.core.apply import apply
 from tollgate.core.limits import MOST_PAUSES
 from tollgate.core.model import PauseKind
 from tollgate.core.pause_wording import SENTENCES
@@ -16,6 +19,7 @@ from tollgate.core.pauses import STOPS
 from tollgate.core.planner import Planner
 from tollgate.core.requests import LandingUnderWay
 from tollgate.core.verdicts.main_health import likely_fix
+from tollgate.git.origin.fence import Promotion
 from tollgate.policy import fix_search
 
 
@@ -302,14 +306,41 @@ def test_a_parent_that_is_no_longer_urgent_holds_back_no_urgent_change(gate):
     gate.resume()
 
 
-def test_a_restore_keeps_which_urgent_change_was_named(begin):
+def test_a_parent_that_an_earlier_release_promoted_is_urgent_only_for_its_child(gate):
+    gate.pause()
+    approve_stack(gate, "AB")
+    state, now = copy.deepcopy(gate.world.state), gate.world.now
+    state.format = 5
+    apply(state, r.Promoted(now, (1, 2), urgent=True))
+    apply(state, gate.records(r.Elected)[-1])
+    apply(state, r.Withdrawn(now, 2, ""))
+    assert not state.changes[1].urgent
+    gate.resume()
+    gate.play()
+
+
+def test_the_origin_is_told_that_a_parent_is_no_longer_urgent(gate):
+    gate.pause()
+    approve_stack(gate, "AB")
+    gate.promote("B", urgent=True)
+    saved = orders_of(gate.world.state)
+    gate.withdraw("B")
+    assert lack_something(saved, gate.world.state)
+    gate.resume()
+    gate.play()
+
+
+@pytest.mark.parametrize("is_of_an_earlier_release", [False, True])
+def test_a_restore_keeps_which_urgent_change_was_named(begin, is_of_an_earlier_release):
     gate, restored = begin(), begin()
     for each in (gate, restored):
         each.pause()
         approve_stack(each, "AB")
     gate.promote("B", urgent=True)
-    world = restored.world
-    for record in catching_up(world.state, orders_of(gate.world.state), world.now, world.now):
+    world, orders = restored.world, orders_of(gate.world.state)
+    if is_of_an_earlier_release:
+        orders = replace(orders, promoted=(Promotion((1, 2), urgent=True, by=""),))
+    for record in catching_up(world.state, orders, world.now, world.now):
         world.gate.write(record)
     assert restored.change("A").urgent
     restored.withdraw("B")

@@ -165,6 +165,8 @@ def apply(state: State, record: r.Record) -> None:
         case r.Elected():
             if state.format < 4 <= record.format:
                 apply_orders.begin_format_4(state)
+            if state.format < 6 <= record.format:
+                urgency.begin_format_6(state)
             state.epoch, state.format, state.thresholds = record.epoch, record.format, record.thresholds
             state.trend.elected_index = state.index
         case r.Recovered():
@@ -363,8 +365,9 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     apply_doubt.change_left(state, id)
     for candidate in change.candidates:
         _drop_ladder(state, candidate)
-    if change.urgent:
-        urgency.drop_needless(state)
+    # While a restore catches up, its own orders must not seem newer than the origin's.
+    if change.urgent and urgency.drop_needless(state) and state.known_below is None:
+        apply_orders.note_order(state)
     return change
 
 

@@ -12,8 +12,6 @@ from tollgate.core.state_view import StateView
 MOST_ERRORS = 3
 # The first change may wait for so many runs, and for the pool to run so many builds.
 MOST_RUNS, MOST_BUILDS = 8, 30
-# With quicker jobs, most of a wait is for merges, checkouts and pushes.
-LEAST_RUN_SECONDS = 30
 
 
 class Fallback:
@@ -44,7 +42,7 @@ class Fallback:
     def _is_overdue(self, now: float, runs: float) -> bool:
         state = self._state
         each_run = stalls.seconds_without_progress(state, now) / runs
-        if each_run <= max(state.trend.run_seconds or stalls.ASSUMED_RUN_SECONDS, LEAST_RUN_SECONDS):
+        if each_run <= stalls.usual_run_seconds(state):
             return False
         # Its own builds may take far longer than most, as when they hang.
         own = state.chain_builds(state.front) if state.front else ()

@@ -97,6 +97,7 @@ class Gate:
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
+        self._right_of_way = giving_way.RightOfWay(state, self.planner)
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS))
         finish_records(self._ledger)
         self._adopt_builds()
@@ -600,7 +601,13 @@ class Gate:
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         if state.index > watched:
             main_due = main_health.watch_main(state, planner, self.pauses)
-        return [wake_at, main_due, planner.resume_suspects(), planner.ladders.step()]
+        return [
+            wake_at,
+            main_due,
+            planner.resume_suspects(),
+            planner.ladders.step(),
+            self._right_of_way.enforce(),
+        ]
 
     def _retry_stranded(self, records: Sequence[r.Record]) -> None:
         """A policy may count on a carrier without knowing that its base is too new."""

@@ -1,25 +1,60 @@
-"""Which builds give their workers up when another gate needs its share of the pool."""
+"""Which builds give their workers up when another gate needs its share, or the first change needs them."""
 
 import math
+from functools import partial
 
-from tollgate.core.model import Build
+from tollgate.core import stalls
+from tollgate.core.model import FIRST, Build
+from tollgate.core.planner import Planner
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 
 WHY = "another gate needs its share of the workers"
+# In runs: how long a build for the first change waits for workers, and then between two cancellations.
+# Most builds end sooner by themselves.
+FRONT_WAITS, BETWEEN_CANCELLATIONS = 1.5, 0.1
+
+
+def _distance(state: State, build: Build) -> tuple[float, bool, int]:
+    change = state.changes.get(build.subject or build.change or 0)
+    position = state.position(change) if change and change.state == "queued" else 0
+    return math.inf if build.purpose == "partner" else position, build.kind != "chain", build.id
 
 
 def most_speculative(state: State, workers: int, among: set[int] | None = None) -> list[Build]:
     """Enough to free so many workers, from the back of the queue. The foremost always goes on."""
-
-    def distance(build: Build) -> tuple[float, bool, int]:
-        change = state.changes.get(build.subject or build.change or 0)
-        position = state.position(change) if change and change.state == "queued" else 0
-        return math.inf if build.purpose == "partner" else position, build.kind != "chain", build.id
-
-    running = sorted((build for build in state.live() if build.state == "running"), key=distance)
+    running = sorted(
+        (build for build in state.live() if build.state == "running"), key=partial(_distance, state)
+    )
     spare = [build for build in running[1:] if among is None or build.id in among]
     chosen = []
     while workers > 0 and spare:
         chosen.append(spare.pop())
         workers -= chosen[-1].unfinished
     return chosen
+
+
+class RightOfWay:
+    """Under any policy, no slow or hung build behind the first change keeps workers from it for long."""
+
+    def __init__(self, state: State, planner: Planner) -> None:
+        self._state, self._planner, self._cancelled_at = state, planner, -math.inf
+
+    def enforce(self) -> float | None:
+        """Returns when to call it again."""
+        state, now, front = self._state, self._planner.now, self._state.front
+        needed = (*state.chain_builds(front), *controls.of(state, front)) if front else ()
+        if not (waiting := [each for each in needed if each.state == "waiting" and each.attempt]):
+            return None
+        oldest, run = min(waiting, key=lambda each: each.id), stalls.usual_run_seconds(state)
+        rest = BETWEEN_CANCELLATIONS * run
+        if now < (due := max(oldest.planned_at + FRONT_WAITS * run, min(self._cancelled_at, now) + rest)):
+            return due
+        for build in waiting:
+            self._planner.prioritize(build, FIRST)
+        behind = [each for each in state.live() if each.started_at is not None and _distance(state, each)[0]]
+        overdue = [each for each in behind if now - (each.started_at or 0) >= FRONT_WAITS * run]
+        if last := max(overdue, key=partial(_distance, state), default=None):
+            self._planner.cancel(last, "the first change needs its workers")
+            self._cancelled_at = now
+        return now + rest if behind else None

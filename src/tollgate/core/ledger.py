@@ -259,8 +259,7 @@ class Ledger:
         if build.kind == "main":
             factor = each_try ** (1 + max(state.doubt.failing.values(), default=0))
         else:
-            excused = sum(controls.was_only_slow(state, other) for other in state.builds_of(candidate))
-            factor = candidate.patience * each_try**excused
+            factor = candidate.patience * each_try ** controls.limits_outgrown(state, candidate)
         return min(factor, state.thresholds.most_timeout_factor)
 
 

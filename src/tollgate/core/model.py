@@ -423,6 +423,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     with_landed: bool = False
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
+    # Only a row of failures speaks for that outage. A broken change makes one too, so it helps nobody land.
+    excused_by_guess: bool = False
     # It failed, and its tree turned out good. `State.good_runs` has counted it.
     flaked: bool = False
     planned_at: float
@@ -471,6 +473,11 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     def binds(self) -> bool:
         """Whether a test has failed in it, though it may not have ended."""
         return self.failure is not None or any(symptom.test for symptom in self.symptoms)
+
+    @property
+    def is_explained(self) -> bool:
+        """Whether it is excused because main was seen to fail."""
+        return self.excused and not self.excused_by_guess
 
     @property
     def is_of_ladder(self) -> bool:

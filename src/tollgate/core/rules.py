@@ -23,17 +23,15 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages, proof
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.ladder_model import Ladder
-from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.order import Order, passes_and_fails
 from tollgate.core.verdicts.proof import Proof
 
 # A pool that can run so many builds at once tries a suspect by a ladder.
 LADDERS_FROM = 40
 # Or so many, if failures name nothing. Blame is then unsure, and wrong suspects would fill a smaller pool.
 NAMELESS_LADDERS_FROM = 100
-# After so many have come to nothing, a tree gets the plain proof, which must end.
-MOST_SETBACKS = 2
-# Or after so many in all, with those that a policy gave up or a red main ended.
-MOST_LADDERS = 4
+# Once a policy has given so many up, or a red main has ended them, a tree gets the plain proof.
+MOST_LADDERS = 2
 # Retries avoid the machine of the last timeout. So after this many, the pool has no other to offer.
 TIMEOUTS_ON_ONE_MACHINE = 6
 
@@ -231,13 +229,14 @@ def _affords_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
 
 
 def _was_the_last(ended: Ladder) -> bool:
-    """A tree that both passes and fails would do so in the next ladder too."""
-    return ended.setback == "passed" or ended.void_tries >= MOST_SETBACKS or ended.whole_tries >= MOST_LADDERS
+    """What voided it may void the next too. The plain proof keeps what has been shown, and must end."""
+    return ended.void_tries > 0 or ended.whole_tries >= MOST_LADDERS
 
 
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
     """If not, it gets the plain proof. So does one that fails only with other changes' files in its diff."""
-    if debts.passes_by_itself(state, suspect):
+    # A whole pass may mean that one outage failed all of a ladder's rungs.
+    if debts.passes_by_itself(state, suspect) or passes_and_fails(state, suspect):
         return False
     if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
         return True

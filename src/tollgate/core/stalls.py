@@ -12,9 +12,15 @@ STALLED_AFTER_RUNS = 3
 LEAST_STALL_SECONDS = 30.0
 # Until a build has passed, nothing is known of how long a run takes.
 ASSUMED_RUN_SECONDS = 1200.0
+# With quicker jobs, most of a wait is for merges, checkouts and pushes.
+LEAST_RUN_SECONDS = 30
 # So many lost builds in a row are a stall, however little time they took.
 STALLED_AFTER_LOSSES = 5
 STEP_SECONDS = 15
+
+
+def usual_run_seconds(state: State) -> float:
+    return max(state.trend.run_seconds or ASSUMED_RUN_SECONDS, LEAST_RUN_SECONDS)
 
 
 def seconds_without_progress(state: State, now: float) -> float:

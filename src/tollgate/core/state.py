@@ -320,6 +320,13 @@ class State(Struct, kw_only=True, dict=True):
                 return build
         return None
 
+    def pass_in_trouble(self, candidate: Candidate) -> Build | None:
+        """Such a pass that did not begin while main may still have been well."""
+        late = (each for each in self.chain_builds(candidate) if each.started_index > self.doubt.well_until)
+        return next(
+            (each for each in late if each.state == "passed" and self.can_land(each, candidate)), None
+        )
+
     def has_failed(self, change: Change) -> bool:
         """Whether a queued change may have failed a chain build."""
         if self.runs_all_tests:
@@ -336,15 +343,29 @@ class State(Struct, kw_only=True, dict=True):
 
     def is_outvoted(self, candidate: Candidate) -> bool:
         """Whether it has failed again and again, and more often than it and the trees on top have passed."""
-        limits = self.thresholds
-        if not 0 < limits.outvoted_from <= len(candidate.builds) or candidate.landed:
-            return False
-        ahead = self.builds_of(self.candidates.get(candidate.parent or 0, self.root))
-        controls = (each for each in ahead if each.subject == candidate.change)
-        owed = passes_owed(
-            self.builds_of(candidate), controls, limits.outvoted_from, limits.forgiven_failures
+        return self.passes_lacking(candidate) > 0
+
+    def passes_lacking(self, candidate: Candidate) -> int:
+        """Its change's failures on an equal tree count too, though those builds are void."""
+        limits, of_tree = self.thresholds, self.indexes.trees[candidate.tree]
+        if not 0 < limits.outvoted_from <= of_tree or candidate.landed or not candidate.tree:
+            return 0
+        own = self.builds_of(candidate)
+        if len(own) < of_tree:
+            own += self._failures_of_twins(candidate)
+        parents = {self.candidates[each.candidate].parent or 0 for each in own}
+        ahead = (
+            each for id in parents & self.candidates.keys() for each in self.builds_of(self.candidates[id])
         )
-        return self.passes_on_top(candidate, owed) < owed
+        controls = (each for each in ahead if each.subject == candidate.change)
+        owed = passes_owed(own, controls, limits.outvoted_from, limits.forgiven_failures)
+        return owed - self.passes_on_top(candidate, owed)
+
+    def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
+        for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
+            is_another = build.state == "failed" and build.candidate != candidate.id and build.job == self.job
+            if is_another and self.candidates[build.candidate].tree == candidate.tree:
+                yield build
 
     def passes_on_top(self, candidate: Candidate, most: int) -> int:
         """How many chain builds of later changes have passed with it."""

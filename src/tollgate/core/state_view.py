@@ -5,6 +5,7 @@ from typing import Protocol
 
 from tollgate.core.model import Build, Candidate, Change, Health, Landing
 from tollgate.core.trend import Trend
+from tollgate.core.verdicts.doubt import Doubt
 from tollgate.core.verdicts.ladder_model import Ladder
 
 
@@ -37,6 +38,8 @@ class StateView(Protocol):
     def next_build(self) -> int: ...
     @property
     def health(self) -> Health: ...
+    @property
+    def doubt(self) -> Doubt: ...
     @property
     def trend(self) -> Trend: ...
 

@@ -1,5 +1,7 @@
 """Which changes may pass an admin's pause: those that were named, and the parents that they still need."""
 
+from collections.abc import Sequence
+
 from tollgate.core.model import Change
 from tollgate.core.state import State
 
@@ -8,12 +10,24 @@ def was_named(change: Change) -> bool:
     return change.urgent and not change.taken_along
 
 
-def drop_needless(state: State) -> None:
-    """Ends the urgency of the parents whose named change has left the queue, or can no longer land."""
+def parents_among(state: State, changes: Sequence[int]) -> tuple[int, ...]:
+    """Before format 6, nothing said which change was named. So these count as taken along."""
+    needed = {id for each in changes for id in state.changes[each].needs}
+    return tuple(id for id in changes if id in needed)
+
+
+def begin_format_6(state: State) -> None:
+    for id in parents_among(state, [each.id for each in _urgent(state)]):
+        state.changes[id].taken_along = True
+
+
+def drop_needless(state: State) -> bool:
+    """Ends the urgency of parents whose named change can no longer land. Returns whether there were any."""
     needed = _needed(state)
-    for change in _urgent(state):
-        if change.taken_along and change.id not in needed:
-            change.urgent = change.taken_along = False
+    needless = [each for each in _urgent(state) if each.taken_along and each.id not in needed]
+    for change in needless:
+        change.urgent = change.taken_along = False
+    return bool(needless)
 
 
 def held_back(state: State) -> tuple[int, ...]:

@@ -119,9 +119,10 @@ class FixSearch(Idle):
         state = self._state
         tries = [each for each in state.chain_builds(candidate) if each.state not in ("cancelled", "lost")]
         tries = [each for each in tries if state.can_land(each, candidate)]
-        if candidate.broken or any(
-            each.live or (each.state == "passed" and self._can_land(each)) for each in tries
-        ):
+        passes = (
+            each for each in tries if each.state == "passed" and each.started_index > state.doubt.well_until
+        )
+        if candidate.broken or any(each.live for each in tries) or any(map(self._can_land, passes)):
             return False
         failed = [each for each in tries if each.state == "failed"]
         if not _deserves_a_try(failed, main_failure, planner.now, keeps_trying=keeps_trying):

@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec.structs import replace
 
 from tollgate.core import records as r
+from tollgate.core import urgency
 from tollgate.core.diffs.debts import merged
 from tollgate.core.model import Change, Pause, Span
 from tollgate.core.state import State
@@ -94,7 +95,10 @@ def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> I
     queued = set(state.queue)
     for promotion in reversed(told.promoted) if told.promoted != own.promoted else ():
         if changes := tuple(filter(queued.__contains__, promotion.changes)):
-            yield r.Promoted(now, changes, promotion.urgent, promotion.by, promotion.taken_along)
+            taken_along = promotion.taken_along
+            if taken_along is None:
+                taken_along = urgency.parents_among(state, changes) if promotion.urgent else ()
+            yield r.Promoted(now, changes, promotion.urgent, promotion.by, taken_along)
 
 
 def _catching_up_pauses(

@@ -53,6 +53,8 @@ def _failed(state: State, build: Build) -> None:
         head = state.front
         earlier = [each for each in (state.chain_builds(head) if head else ()) if each.failure]
         doubt.since = min(each.started_index for each in (build, *earlier))
+        if state.main_passed and state.thresholds.whole_results:
+            doubt.well_until = build.started_index
     if EVERYTHING in build.also:
         doubt.widest_failed = build.subject
     copies = (each for each in controls.of_main(state) if each.subject == build.subject and each is not build)
@@ -120,7 +122,7 @@ def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
         is_counted = not build.excused and not build.is_of_ladder
         if same_tests and is_counted and build.failure and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
-                _mark(state, struck)
+                _mark(state, struck, is_a_guess=state.thresholds.whole_results)
             is_alike = controls.width(build) == controls.width(passed)
             is_flake = build.reason == "tests" or not controls.was_only_slow(state, build)
             if is_alike and is_flake and not build.flaked:
@@ -136,7 +138,8 @@ def note_good_run(state: State, failed_test: str | None) -> None:
             del state.flaky_tests[next(iter(state.flaky_tests))]
 
 
-def _mark(state: State, build: Build) -> None:
+def _mark(state: State, build: Build, *, is_a_guess: bool = False) -> None:
+    build.excused_by_guess = is_a_guess and not build.is_explained
     if not build.excused:
         build.excused = True
         state.excused += 1

@@ -11,6 +11,9 @@ from enum import IntEnum
 from tollgate.core.model import EVERYTHING, Build, Candidate, Change
 from tollgate.core.state import State
 
+# A build with the next longer limit runs at least so many times as long.
+LONGER_LIMIT_FROM = 1.5
+
 
 class Width(IntEnum):
     """What a control's diff shows besides the suspect's tests. A pass of any of them counts.
@@ -90,6 +93,16 @@ def was_only_slow(state: State, build: Build) -> bool:
     if passes := state.passes.get(failure.shard):
         silences.append(passes.longest_silence)
     return failure.silence <= state.thresholds.excused_silence_factor * max(silences, default=0.0)
+
+
+def limits_outgrown(state: State, candidate: Candidate) -> int:
+    """How many limits have proved too short for it. Builds that were stopped about as soon had the same."""
+    stopped = (each.failure for each in state.builds_of(candidate) if was_only_slow(state, each))
+    count, last = 0, -1.0
+    for seconds in sorted(each.seconds for each in stopped if each):
+        if seconds > LONGER_LIMIT_FROM * last:
+            count, last = count + 1, seconds
+    return count
 
 
 def runs_tests(control: Build) -> bool:

@@ -11,24 +11,28 @@ A ladder is how a large pool does that. Its builds are mostly single shards, and
 
 Only results count. Sentries show an outage that began after the controls had got through.
 
-Among so many runs, a test that mostly fails is likely to pass once. So a pass does not clear the suspect by
-itself. It takes as many whole passes without the suspect, to show that the test is steady there.
+Among so many runs, a test that mostly fails is likely to pass once. So a shard's pass does not clear the
+suspect. It takes as many whole passes without the suspect, to show that the test is steady there.
+A whole pass of the suspect ends the ladder.
 journal/ladder.md has the reasons.
 """
 
 from collections import Counter
+from collections.abc import Iterable
 from itertools import pairwise
 
 from tollgate.core.model import Build, Candidate, shows
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.ladder_model import Cited, Setback
-from tollgate.core.verdicts.order import Order, is_failure
+from tollgate.core.verdicts.order import Order, begins_after, is_failure
 from tollgate.core.verdicts.proof import MORE_FAILURES
 from tollgate.core.verdicts.tally import failed_alike
 
 # Enough for a new test that fails half of all runs, together with what its failed controls add.
 FAILURES = 12
+# So many must begin after a control has passed. One outage may have failed all the earlier ones.
+LATE_FAILURES = 3
 # So many builds that fail in one way are no accident.
 ALIKE = 3
 
@@ -78,6 +82,15 @@ class Evidence:
         good = (each for each in whole if each.state == "passed" or (hoping and each.may_pass))
         return max(0, FAILURES + self.doubt - sum(1 for _ in good))
 
+    def late(self, rungs: Iterable[Build], whole: Iterable[Build]) -> int:
+        """How many of these builds began after a control had passed."""
+        passed = self.order.passed_controls
+        return len({each.id for each in (*rungs, *whole) if any(begins_after(each, one) for one in passed)})
+
+    @property
+    def lacks_late_failures(self) -> bool:
+        return self.late(self.failures, self.order.failures) < LATE_FAILURES
+
     @property
     def failing_shard(self) -> tuple[int, ...]:
         """Where its whole builds fail, once that is clear. Tests that move keep their place in one tree."""
@@ -106,6 +119,7 @@ class Evidence:
         if any(map(all, pairwise(sentries))):
             return "sentries_failed"
         is_beyond_chance = len(self.failures) >= self.failures_needed and not self.lacking_without()
-        if is_beyond_chance and (repeat := next(self.order.repeats(self.order.failures), None)):
+        is_complete = is_beyond_chance and not self.lacks_late_failures
+        if is_complete and (repeat := next(self.order.repeats(self.order.failures), None)):
             return Cited(repeat.first.id, repeat.control.id, repeat.deciding.id)
         return "mistaken" if self._unlike >= max(ALIKE, len(self.failures)) else None

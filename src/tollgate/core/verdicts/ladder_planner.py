@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tollgate.core import records as r
 from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Base, Build, BuildKind, Candidate
+from tollgate.core.model import Base, Build, Candidate
 from tollgate.core.pauses import Pauses
 from tollgate.core.verdicts import controls, rungs
 from tollgate.core.verdicts.control_planner import as_control
@@ -25,7 +25,7 @@ REST_PER_TRY, LONGEST_REST = 0.05, 0.5
 # One that has come to nothing after so many builds never will.
 MOST_BUILDS = 100
 
-_OF_A_BUILD = (r.Planned, r.Started, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
+_OF_A_BUILD = (r.Planned, r.Started, r.ShardPrepares, r.SymptomSeen, r.ShardEnded, r.BuildEnded)
 
 
 class LadderPlanner:
@@ -47,7 +47,7 @@ class LadderPlanner:
             self.close(id, "dropped")
         owned = {id for ladder in self._open.values() for id in ladder.builds}
         for build in self._state.live():
-            if build.is_of_ladder and build.id not in owned and not _may_land(build):
+            if build.is_of_ladder and build.id not in owned:
                 self._ledger.cancel(build, "its ladder has ended")
 
     def serves(self, suspect: Candidate) -> bool:
@@ -142,7 +142,8 @@ class LadderPlanner:
 
     def _advance(self, suspect: Candidate) -> None:
         state, ledger, evidence = self._state, self._ledger, Evidence(self._state, suspect)
-        outcome = evidence.ladder.cited or ("passed" if state.passed(suspect) else evidence.outcome())
+        has_passed = state.passed(suspect) or evidence.order.passes
+        outcome = "passed" if has_passed else evidence.ladder.cited or evidence.outcome()
         if isinstance(outcome, Cited):
             if not evidence.ladder.cited:
                 ledger.write(r.Proved(ledger.now, suspect.id, outcome))
@@ -158,9 +159,7 @@ class LadderPlanner:
 
     def _climb(self, suspect: Candidate, evidence: Evidence) -> None:
         state, ledger, setup = self._state, self._ledger, evidence.ladder.setup
-        # After a setback they are chain builds, so that each new try is also a chance to land.
-        kind: BuildKind = "chain" if evidence.ladder.setbacks else "scout"
-        only = evidence.failing_shard if kind == "scout" and self._shards > 1 else ()
+        only = evidence.failing_shard if self._shards > 1 else ()
         due = rungs.starts(evidence, ledger.now)
         self._wake_at[suspect.id] = due.wake_at
         for _ in range(due.sentries):
@@ -172,7 +171,7 @@ class LadderPlanner:
             ledger.begin(replace(sentry, purpose="sentry", only=() if evidence.passes else only))
         for _ in range(due.rungs):
             why = "It shows whether this change is broken"
-            planned = ledger.planned(suspect, kind, self._shards, setup.priority, why, setup.base)
+            planned = ledger.planned(suspect, "scout", self._shards, setup.priority, why, setup.base)
             ledger.begin(replace(planned, purpose="ladder", also=setup.also, only=only))
 
     def _live(self, ladder: Ladder) -> list[Build]:
@@ -184,10 +183,8 @@ class LadderPlanner:
             self._cancel(ladder, "its ladder has ended")
 
     def _cancel(self, ladder: Ladder, why: str) -> None:
-        state = self._state
         for build in self._live(ladder):
-            if not _may_land(build) or state.passed(state.candidates[build.candidate]):
-                self._ledger.cancel(build, why)
+            self._ledger.cancel(build, why)
 
 
 def _likeliest(failures: Sequence[Build], flaky: Container[str]) -> FirstFailure:
@@ -201,8 +198,3 @@ def _likeliest(failures: Sequence[Build], flaky: Container[str]) -> FirstFailure
 def _was_given_up(evidence: Evidence) -> bool:
     """A failover cancels the builds that have not started."""
     return any(each.state == "cancelled" and each.started_index for each in evidence.controls[-1:])
-
-
-def _may_land(build: Build) -> bool:
-    """Under a flapping service, sentries would otherwise stop every build that was about to pass."""
-    return build.kind == "chain" and not build.binds and not build.silent_index

@@ -33,6 +33,8 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
     wake_at = None
     if head and any(build.failure and not build.excused for build in state.chain_builds(head)):
         wake_at = planner.suspect(head, FIRST)
+    elif head:
+        _make_up_passes(state, planner, head)
     tests = [build for build in controls.of_main(state) if build.live]
     why = _why_test_main(state, planner, head, pauses.machines)
     if why and not tests:
@@ -42,6 +44,14 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
             if build.subject is None and build.priority == FIRST:
                 planner.cancel(build, "main is no longer in doubt")
     return wake_at
+
+
+def _make_up_passes(state: State, planner: Planner, head: Candidate) -> None:
+    """Failures that blame nobody may still outvote its pass. A policy would try one build at a time."""
+    own = state.chain_builds(head)
+    if any(each.state == "passed" for each in own):
+        for _ in range(min(state.passes_lacking(head), planner.capacity) - sum(each.live for each in own)):
+            planner.start(head, "chain", FIRST, "It must pass as often as it has failed")
 
 
 def _why_test_main(state: State, planner: Planner, head: Candidate | None, machines: int) -> str | None:
@@ -107,7 +117,7 @@ def _passes_alone(state: State) -> Iterator[tuple[Change, Build]]:
     for change in map(state.changes.__getitem__, state.queue):
         tried = change.candidates if change.needs else [state.root.children.get(change.id, 0)]
         for candidate in filter(None, map(state.candidates.get, tried if change.builds else ())):
-            passed = None if candidate.void else state.passed(candidate)
+            passed = None if candidate.void else state.pass_in_trouble(candidate)
             if passed and _holds_only_parents(state, candidate):
                 yield change, passed
 

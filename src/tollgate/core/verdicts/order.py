@@ -40,6 +40,12 @@ class Order:
         self.controls = controls.of(state, suspect, max(since, state.blame_from))
         self.passed_controls = [each for each in self.controls if each.state == "passed"]
 
+    @property
+    def passes(self) -> list[Build]:
+        """The suspect's own that ran all the tests of its last failure."""
+        passed = (each for each in self.tries if each.state == "passed" and self.failures)
+        return [each for each in passed if bases.selects_all_of(self.state, each, self.failures[-1])]
+
     def failure_before(self, control: Build) -> Build | None:
         earlier = (each for each in self.failures if begins_after(control, each))
         return next((each for each in earlier if bases.selects_all_of(self.state, control, each)), None)
@@ -71,6 +77,11 @@ class Order:
         is_one_clock = not control.started_index < self.state.trend.elected_index < failed.ended_index
         has_outlasted = control.planned_at + control.seconds >= (failed.ended_at or 0)
         return control.ended_index > failed.ended_index and is_one_clock and has_outlasted
+
+
+def passes_and_fails(state: State, suspect: Candidate) -> bool:
+    has_passed = any(each.state == "passed" for each in state.chain_builds(suspect))
+    return has_passed and bool(Order(state, suspect).passes)
 
 
 def is_failure(state: State, build: Build) -> bool:

@@ -8,7 +8,6 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core.diffs import bases
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
@@ -81,8 +80,7 @@ def _share_of_flakes(state: State, cause: str) -> float:
 
 def _doubts(order: Order) -> int:
     """The suspect's passes, its void ladders, and the controls that failed as it did."""
-    passes = (each for each in order.tries if each.state == "passed")
-    doubts = sum(bases.selects_all_of(order.state, each, order.failures[-1]) for each in passes)
+    doubts = len(order.passes)
     if ladder := order.state.ladders.get(order.suspect.id):
         doubts += ladder.void_tries
     # A control that fails only on a narrower or wider diff says nothing of chance.

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from tollgate.core.model import Build
-from tollgate.core.verdicts.ladder import Evidence
+from tollgate.core.verdicts.ladder import LATE_FAILURES, Evidence
 from tollgate.core.verdicts.tally import unstuck
 from tollgate.core.verdicts.trial import uneven
 
@@ -46,6 +46,11 @@ def starts(evidence: Evidence, now: float) -> Starts:
     count = _lacking(evidence)
     rung_at = _next(evidence.rungs, step, now) if count else math.inf
     sentry_at = _next(evidence.sentries or evidence.rungs[:1], step, now)
+    # Where jobs take turns on a machine, more would only pile up ahead of the builds that the verdict needs.
+    if any(each.state == "running" and each.began_at is None for each in evidence.sentries):
+        rung_at = sentry_at = math.inf
+    if not count and (count := _lacking_late(evidence)):
+        rung_at = now
     wake_at = min(at for at in (now + step, rung_at, sentry_at) if at > now)
     sentries = max(1, min(evidence.lacking_without(hoping=True), MOST_SENTRIES))
     return Starts(count * (rung_at <= now), sentries * (sentry_at <= now), wake_at)
@@ -62,6 +67,16 @@ def _lacking(evidence: Evidence) -> int:
     hopeful = unstuck(evidence.rungs, [*evidence.order.failures, *evidence.failures])
     # Once there is doubt, haste would only crowd more failures into one bad spell.
     return min(max(0, wanted - failures - len(hopeful)), SPARES if evidence.doubt else AT_FIRST)
+
+
+def _lacking_late(evidence: Evidence) -> int:
+    """How many must start beside the deciding builds."""
+    order = evidence.order
+    if not (order.passed_controls and evidence.lacks_late_failures):
+        return 0
+    rungs = *evidence.failures, *unstuck(evidence.rungs, [*order.failures, *evidence.failures])
+    whole = *order.failures, *unstuck(order.tries, order.tries)
+    return max(0, LATE_FAILURES + 1 - evidence.late(rungs, whole))
 
 
 def _next(builds: Sequence[Build], step: float, now: float) -> float:

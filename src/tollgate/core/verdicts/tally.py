@@ -10,10 +10,14 @@ STUCK_PER_FAILURE = 2
 
 
 def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
+    return _alike((each for each in others if not each.excused), failures)
+
+
+def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     """Those of `others` that failed, but for any whose names show that it had another cause."""
     named = Counter(test for each in failures for test in each.named_at)
     common = {test for test, count in named.items() if 2 * count > len(failures)}
-    failed = (each for each in others if each.reason in ("tests", "timeout") and not each.excused)
+    failed = (each for each in others if each.reason in ("tests", "timeout"))
     return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
 
 
@@ -28,21 +32,22 @@ def passes_owed(own: Sequence[Build], controls: Iterable[Build], least: int, for
     passed = [each for each in tries if each.state == "passed" and not each.focus]
     # A pass comes sooner than a timeout, so it waits for builds that show a sign which no pass has shown.
     harmless = set[str]().union(*map(_signs, passed))
-    failed += (each for each in tries if each.live and not each.excused and _signs(each) - harmless)
+    failed += (each for each in tries if each.live and not each.is_explained and _signs(each) - harmless)
     if len(failed) < least:
         return 0
     # A timeout was no hang if a pass has been as silent.
     quietest = max((result.silence or 0 for each in passed for result in each.results), default=0)
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
-    excuses = len(failed_alike(controls, failed)) + sum(each.excused and bool(each.failure) for each in tries)
+    excuses = sum(each.is_explained and bool(each.failure) for each in tries)
+    excuses += len(_alike((each for each in controls if not each.is_explained), failed))
     return max(0, len(failed) - len(passed) - forgiven * excuses)
 
 
 def _counts_against(build: Build) -> bool:
     """The files of other changes in its diff may have failed it."""
     borrows = all(span.new for span in build.also) and any(span.is_borrowed for span in build.also)
-    return build.reason in ("tests", "timeout") and not (build.excused or build.focus or borrows)
+    return build.reason in ("tests", "timeout") and not (build.is_explained or build.focus or borrows)
 
 
 def _signs(build: Build) -> set[str]:

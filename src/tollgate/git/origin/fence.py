@@ -58,7 +58,8 @@ class Promotion(Struct, frozen=True, omit_defaults=True):
     changes: tuple[int, ...]
     urgent: bool
     by: str
-    taken_along: tuple[int, ...] = ()
+    # None if an earlier release wrote it.
+    taken_along: tuple[int, ...] | None = None
 
 
 class Orders(Struct, frozen=True, omit_defaults=True):

@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from tollgate.lab.sim.attempts import Attempt, Json, Path, promise
 
-FAILURES, MORE_PER_FAILED_SENTRY, MOST_LADDERS = 12, 4, 4
+FAILURES, MORE_PER_FAILED_SENTRY, LATE_FAILURES, MOST_LADDERS = 12, 4, 3, 2
 
 
 @dataclass
@@ -66,3 +66,8 @@ class LadderReferee:
         ladder = self._ladders.get(deciding.path)
         stands = ladder and ladder.is_complete and control.started > ladder.opened
         promise(3, stands, f"build {deciding.id} belongs to no complete ladder")
+        own = (each for each in self._builds_of[deciding.path] if each.kind != "main" and each.has_failed)
+        late = sum(each.started > control.ended for each in own)
+        promise(
+            3, late >= LATE_FAILURES, f"an outage and a flake may have failed change {deciding.path.last}"
+        )

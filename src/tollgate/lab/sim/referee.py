@@ -11,6 +11,7 @@ from typing import Any
 from msgspec import json
 
 from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
+from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.ladder_referee import LadderReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
@@ -49,6 +50,8 @@ def _later_parts(landing: Json) -> list[Json]:
 
 class Referee:
     terms: Terms
+    # Only a world in which time passes as jobs run has one.
+    front: FrontReferee | None = None
 
     def __init__(self, origin: Origin[Any], workers: Workers) -> None:
         self._origin, self._workers = origin, workers
@@ -101,6 +104,9 @@ class Referee:
             self._check_confirmed(record)
         elif check := self._checks.get(record["type"]):
             check(record)
+        if self.front:
+            head, capacity = next(iter(self.queue), 0), self.terms.workers // self.terms.shards
+            self.front.stored(record, self.builds.get(record.get("build")), head, capacity)
 
     def acknowledged(self, change: int, commit: str) -> None:
         promise(2, self._approvals.get(change, {}).get("commit") == commit, f"change {change} is not stored")
@@ -533,6 +539,11 @@ class Referee:
         self._check_pass_without(change, last, build)
         if record["second_failure"]:
             self._ladders.check_verdict(control, build)
+            passes = (
+                each for each in self._builds_like(build) if (each.kind, each.state) == ("chain", "passed")
+            )
+            is_steady = not any((each.base, each.also) == (build.base, build.also) for each in passes)
+            promise(3, is_steady, f"a ladder fails change {change}, though its tree has passed")
             return
         failures = [
             each.reason for each in self._builds_of[build.path] if each.kind == "chain" and each.has_failed

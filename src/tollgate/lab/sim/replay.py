@@ -20,6 +20,7 @@ from tollgate.core.policy import MakePolicy
 from tollgate.core.requests import LandingUnderWay
 from tollgate.core.verdicts.main_health import likely_fix, search_rest_seconds
 from tollgate.lab.sim.attempts import Breach
+from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.jobs import Suite, WorkloadJobs
 from tollgate.lab.sim.workload_origin import WorkloadOrigin
 from tollgate.lab.sim.world import World
@@ -39,7 +40,7 @@ from tollgate.policy.registry import POLICIES
 
 REPLICAS = 3
 RECORDS_BETWEEN_ARCHIVES, CHANGES_PER_ARCHIVE = 10_000, 500
-# A run is given up after so many run lengths with no event and no verdict.
+# A run is given up after so many run lengths with no event and no verdict. A timeout counts as one.
 PATIENCE_RUNS = 100
 # A small pool has smaller machines, so that there are still this many.
 WORKERS_PER_MACHINE, FEWEST_MACHINES = 10, 30
@@ -122,6 +123,7 @@ class Simulation:
             config, make_policy or POLICIES[config.queue.policy], self.origin, workers, machines
         )
         self.world.on_record = self._note
+        self.world.referee.front = FrontReferee(workload.header.run_seconds)
         self.jobs = WorkloadJobs(
             self.world, workload, self.truth, self.origin, self._at, self._delays.checkout, suite
         )
@@ -137,6 +139,7 @@ class Simulation:
         self._agenda: list[tuple[float, int, Action]] = []
         self._serial = itertools.count()
         self._progress_at = max((event.at for event in workload.events), default=0.0)
+        self._longest_run = workload.header.run_seconds
         self._archived_at = 0
         self._landing: r.LandingIntended | None = None
         # How many processes of each kind are down, and the events that wait for the gate or the origin.
@@ -181,10 +184,9 @@ class Simulation:
 
     def _run(self, until: float) -> None:
         world, agenda = self.world, self._agenda
-        patience = PATIENCE_RUNS * self.workload.header.run_seconds
         while not self.violations:
             due = min(agenda[0][0] if agenda else math.inf, max(self._wake_at, self._rest_until))
-            if due > min(until, self._progress_at + patience):
+            if due > min(until, self._progress_at + PATIENCE_RUNS * self._longest_run):
                 return
             if due > world.time:
                 elapsed, world.time = due - world.time, due
@@ -303,6 +305,8 @@ class Simulation:
         match record:
             case r.BuildEnded(state="lost"):
                 self.builds_lost += 1
+            case r.BuildEnded(reason="timeout") if self.world.state.health != "red":
+                self._longest_run = max(self._longest_run, self.world.referee.builds[record.build].seconds)
             case r.LandingIntended():
                 self._landing = record
             case r.Landed() if self._landing:
