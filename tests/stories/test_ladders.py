@@ -287,7 +287,8 @@ def test_a_change_whose_first_failures_were_an_outage_gets_its_verdict(gate):
     gate.has_outages((0, 80))
     queue_a_break(gate)
     gate.until(lambda: gate.change("B").state == "failed", runs=6)
-    assert bool(gate.verdict("B").second_failure) == ("sentries_failed" not in gate.setbacks("B"))
+    # A ladder that the outage voids is followed by the plain proof.
+    assert bool(gate.verdict("B").second_failure) == (set(gate.setbacks("B")) <= {"dropped"})
     gate.finish()
     assert gate.change("C").state == "merged"
 

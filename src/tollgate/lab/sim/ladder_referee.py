@@ -1,5 +1,6 @@
 """The referee's check of ladders. It uses none of the core's code, and states each number again."""
 
+import math
 from dataclasses import dataclass, field
 from itertools import pairwise
 
@@ -55,8 +56,14 @@ class LadderReferee:
         promise(3, not any(map(all, pairwise(struck))), f"an outage began during {what}")
         doubt = MORE_PER_FAILED_SENTRY * sum(struck)
         promise(3, len(failures) >= FAILURES + doubt, f"chance may explain {what}")
+        assert path.before is not None
+        controls = (each for each in self._builds_of[path.before] if each.subject == path.last)
+        passed = [each for each in controls if (each.purpose, each.state) == ("control", "passed")]
+        passed_at = min((each.ended for each in passed if each.started > ladder.opened), default=math.inf)
+        own = (each for each in self._builds_of[path] if each.kind != "main" and each.has_failed)
+        late = sum(each.started > passed_at for each in own)
+        promise(3, late >= LATE_FAILURES, f"an outage and a flake may explain {what}")
         if passes := sum(each.state == "passed" for each in ladder.rungs):
-            assert path.before is not None
             ahead = (each for each in self._builds_of[path.before] if each.is_whole)
             steady = sum(each.state == "passed" and each.started > ladder.opened for each in ahead)
             promise(3, doubt + passes < FAILURES <= steady - doubt - passes, f"{what} has a pass")
@@ -66,8 +73,3 @@ class LadderReferee:
         ladder = self._ladders.get(deciding.path)
         stands = ladder and ladder.is_complete and control.started > ladder.opened
         promise(3, stands, f"build {deciding.id} belongs to no complete ladder")
-        own = (each for each in self._builds_of[deciding.path] if each.kind != "main" and each.has_failed)
-        late = sum(each.started > control.ended for each in own)
-        promise(
-            3, late >= LATE_FAILURES, f"an outage and a flake may have failed change {deciding.path.last}"
-        )
