@@ -21,7 +21,7 @@ None of these was timed. They were weighed by what can go wrong.
 | [One rule for verdicts](one-rule.md) | `Thresholds.whole_results`, `Rejected.whole_results`, `Setup.by_results` and `Probe.is_bare` |
 | Passes that must match failures | `Thresholds.outvoted_from`, `Thresholds.forgiven_failures` and `Build.excused_by_guess` |
 | The likely fix of a red main | `Doubt.well_until` |
-| Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, and archive rows under `owed/` |
+| Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, `traits` in both, and archive rows under `owed/` |
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` |

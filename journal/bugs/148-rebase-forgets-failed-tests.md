@@ -25,4 +25,17 @@ Another independent, model-run tester found three ways round it, and one new bug
 
 A failed change now takes up to two rows for each of its files, of which at most 100 are known. An approval takes one more read, and a failed chain build one walk of the queue.
 
-**Still open.** A cut-down version that touches every file of the failed one repays it all (`test_a_cut_down_version_does_not_repay_for_what_it_left_out`). Never repaying would close that, but a branch that is used again would then owe for ever, and could pause the gate as above.
+## Two more ways round it
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A cut-down version touched the same file and landed. The full one then skipped its failed test. | A landing repaid for the whole of each file. | Each edit is a name too: a file's new content, and each line that it gains or loses. Only a landing that makes that edit repays for it. |
+| A version under a child skipped the test if the old one first failed after the child's approval. | The titles below a commit were read only at its approval. | They stay with the change. |
+
+**Tests.** `test_a_cut_down_version_does_not_repay_for_what_it_left_out`, `test_an_edit_that_has_not_landed_stays_owed` and `test_a_later_version_shows_what_failed_though_the_old_one_was_queued`.
+
+**What was not chosen.** Never repaying is simpler, and was only argued. A bot that keeps one title, or a person who keeps one branch, would then gather debts for ever. Once a debt's commit is pruned, the diff shows every file, so any red package would pause the gate.
+
+**Cost.** An approval reads up to 50 changed files and 512 KiB (`git/mirror/edit_marks.py`), unless every job runs all tests. It stores up to 100 checksums, and a failed change takes up to two more rows for each.
+
+**Still open.** After a version has landed, work on its files counts as new unless it repeats a known edit. So the rest is missed if it is written anew, or if it lies outside the 50 sampled lines and its file differs from the failed one.

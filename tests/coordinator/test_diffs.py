@@ -14,7 +14,9 @@ from tests.coordinator.test_history import all_archived
 from tests.git.rig import run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging.job_bases import JobBases
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import ALL_FILES, Build, Debt, Probe
+from tollgate.core.requests import Requests
 from tollgate.core.thresholds import THRESHOLDS
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
@@ -513,29 +515,60 @@ async def test_a_version_that_is_rebased_under_a_child_shows_what_failed(site, j
     assert await diff_of(jobs, child) == {"a/test", "b/code", "c/code"}
 
 
-REPAID_BY_A_PART = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a landing repays for the whole of each file"
-)
-
-
-@pytest.mark.parametrize("path", ["b/test", pytest.param("b/code", marks=REPAID_BY_A_PART)])
+@pytest.mark.parametrize("path", ["b/test", "b/code"])
 async def test_a_cut_down_version_does_not_repay_for_what_it_left_out(site, jobs, abandoned, path):
     names = {"title": abandoned.title, "ref": abandoned.ref}
     await land(site, jobs, await site.approve(edit(site, path, "harmless"), **names))
     assert "a/test" in await diff_of(jobs, await site.approve(edit(site, "b/code"), **names))
 
 
+@pytest.mark.parametrize(
+    ("landed", "later", "owes"),
+    [
+        pytest.param("harmless\n", "harmless\nnew\n", True, id="the same line is added"),
+        pytest.param("b code\nharmless\n", "other\nharmless\n", True, id="the same line is removed"),
+        pytest.param("harmless\n", "harmless\nother\n", False, id="other work"),
+    ],
+)
+async def test_an_edit_that_has_not_landed_stays_owed(site, jobs, abandoned, landed, later, owes):
+    await land(site, jobs, await site.approve(edit(site, "b/code", landed)))
+    assert ("a/test" in await diff_of(jobs, await site.approve(edit(site, "b/code", later)))) == owes
+
+
+@pytest.mark.parametrize("under_a_child", [False, True])
 @pytest.mark.parametrize("fails", ["before the approval", "after it"])
-async def test_a_later_version_shows_what_failed_though_the_old_one_was_queued(site, jobs, fails):
+async def test_a_later_version_shows_what_failed_though_the_old_one_was_queued(
+    site, jobs, fails, under_a_child
+):
     await site.elect()
     ahead, old = await site.approve(edit(site, "a/test")), await site.approve(edit(site, "b/code"))
     build = await jobs.of(old)
     if fails == "before the approval":
         await jobs.end(build, passes=False)
-    later = await site.approve(edit(site, "b/code", "amended"))
+    amended = edit(site, "b/code", "amended")
+    if under_a_child:
+        later = await site.approve(edit(site, "c/code", on=amended), author="someone else")
+    else:
+        later = await site.approve(amended)
     await jobs.end(build, passes=False)
     # One push may fail the old one and land this one.
     assert jobs.state.debts[later.id].spans
     await site.ask(lambda service: service.withdraw(old.id))
     await site.ask(lambda service: service.withdraw(ahead.id))
-    assert await diff_of(jobs, later) == {"a/test", "b/code"}
+    assert await diff_of(jobs, later) == {"a/test", "b/code", *["c/code"] * under_a_child}
+
+
+async def test_a_parent_that_is_withdrawn_while_its_childs_debts_are_read_does_not_land(site, monkeypatch):
+    await site.elect()
+    site.farm.held = True
+    parent, owed_by = await site.approve(edit(site, "b/code")), Archive.owed_by
+
+    async def overtaken(*arguments):
+        engine = site.current.leader.engine
+        engine.request(Requests.withdraw, engine.state.changes[parent.id])
+        return await owed_by(*arguments)
+
+    monkeypatch.setattr(Archive, "owed_by", overtaken)
+    child = await site.approve(edit(site, "c/code", on=parent.commit))
+    site.farm.held = False
+    assert (await site.verdict(child.id)).reason == "parent"

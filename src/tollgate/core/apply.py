@@ -229,6 +229,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
+    change.traits = record.traits
     apply_debts.approved(state, change, record.owes)
     _cover(state, change)
     note_needs(state, change)
@@ -394,7 +395,7 @@ def _recover(state: State, record: r.Recovered) -> None:
     if told.id not in state.changes:
         _approve(state, r.Approved(told.approved_at, Approval(id=told.id, commit=told.commit, key=told.key)))
     change = _end_change(state, told.id, told.state, told.ended_at or record.at)
-    for name in set(told.__struct_fields__) - {"place", "builds", "candidates"}:
+    for name in set(told.__struct_fields__) - {"place", "builds", "candidates", "traits"}:
         setattr(change, name, getattr(told, name))
     state.keys |= dict.fromkeys(change.other_keys, change.id)
     if change.state == "merged":

@@ -104,6 +104,18 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     asked_at: float | None = None
 
 
+class Traits(Struct, frozen=True, omit_defaults=True, gc=False):
+    """What a change's commits say about which others are versions of it. See `versions`."""
+
+    # Checksums of what it does to its files.
+    edits: tuple[int, ...] = ()
+    # The authors and titles of the commits below its own.
+    titles_below: tuple[tuple[str, str], ...] = ()
+
+
+NO_TRAITS = Traits()
+
+
 class Change(Approval, kw_only=True):
     approved_at: float
     # Sorts the queue. Only `promote` makes it differ from the order of ids.
@@ -116,6 +128,7 @@ class Change(Approval, kw_only=True):
     also_by: tuple[str, ...] = ()
     # An earlier version of it had failed, and left tests that it must pass.
     inherits: bool = False
+    traits: Traits = NO_TRAITS
     state: ChangeState = "queued"
     ended_at: float | None = None
     # The approvals from this id on came after its ending. 0 if that is not known.

@@ -9,6 +9,7 @@ from msgspec import UNSET, Struct, UnsetType
 
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import (
+    NO_TRAITS,
     Approval,
     BuildKind,
     Ending,
@@ -23,6 +24,7 @@ from tollgate.core.model import (
     ShardResult,
     Span,
     Symptom,
+    Traits,
 )
 from tollgate.core.thresholds import Thresholds
 from tollgate.core.verdicts.ladder_model import Cited, Setback, Setup, Witness
@@ -133,6 +135,7 @@ class Approved(Fact, frozen=True, omit_defaults=True):
     first_at: float | None = None
     # What the failed builds of its earlier versions showed. See `versions`.
     owes: tuple[Span, ...] = ()
+    traits: Traits = NO_TRAITS
 
 
 class KeyAdded(Fact, frozen=True):

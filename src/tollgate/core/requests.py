@@ -12,7 +12,7 @@ from tollgate.core import urgency
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.model import Approval, Change, Pause, Span
+from tollgate.core.model import NO_TRAITS, Approval, Change, Pause, Span, Traits
 from tollgate.core.pause_wording import pauses_by_id
 from tollgate.core.state import State
 
@@ -45,11 +45,16 @@ class Requests:
 
     @fatal_errors
     def approve(
-        self, now: float, approval: Approval, first_at: float | None = None, owes: tuple[Span, ...] = ()
+        self,
+        now: float,
+        approval: Approval,
+        first_at: float | None = None,
+        owes: tuple[Span, ...] = (),
+        traits: Traits = NO_TRAITS,
     ) -> Change:
         """`repeat` must have found nothing."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
-        self._write(r.Approved(now, approval, first_at, owes))
+        self._write(r.Approved(now, approval, first_at, owes, traits))
         return self._state.changes[approval.id]
 
     @fatal_errors

@@ -16,15 +16,18 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.diffs import versions
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import Approval, Change
+from tollgate.core.model import NO_TRAITS, Approval, Change, Traits
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
+from tollgate.git.mirror.edit_marks import edit_marks
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.path_check import survey_whole
+from tollgate.git.objects import MOST_TEXT
 from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
 from tollgate.runtime.turns import thin_out
@@ -74,6 +77,7 @@ class _Applicant:
     # Of a large change, once it has been checked.
     paths: tuple[str, ...] | None = None
     is_set_aside: bool = False
+    traits: Traits = NO_TRAITS
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -278,6 +282,9 @@ class Admission:
         if unanswered and room <= 0:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
+        for applicant, result in zip(unanswered, results, strict=True):
+            if isinstance(result, Inspected) and applicant.traits is NO_TRAITS:
+                applicant.traits = await self._traits(result)
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
@@ -376,9 +383,15 @@ class Admission:
             needs=(*unmet, *lost),
         )
 
-    def _author_and_title(self, commit: str) -> tuple[str, str]:
+    async def _traits(self, found: Inspected) -> Traits:
+        if self._state.runs_all_tests:
+            return NO_TRAITS
         objects = self._mirror.objects
-        return objects.author_of(commit), objects.title_of(commit)
+        below = (
+            (objects.author_of(id)[:MOST_TEXT], objects.title_of(id))
+            for id in versions.commits_below(found.covers)
+        )
+        return Traits(await edit_marks(objects, found.base, found.commit), tuple(dict.fromkeys(below)))
 
     def _is_queued(self, commit: str) -> bool:
         return any(self._state.changes[id].commit == commit for id in self._state.holders.get(commit, ()))
@@ -401,8 +414,10 @@ class Admission:
             for each in repeats
             if (change := each.queued_as)
         ]
-        owed = await self._archive.owed_by([approval for _, approval in accepted], self._author_and_title)
+        # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
+        traits = {approval.id: applicant.traits for applicant, approval in accepted}
+        owed = await self._archive.owed_by(approvals, traits)
         await self._pins.add(approvals, other_keys)
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
@@ -415,7 +430,8 @@ class Admission:
             unmet = tuple(id for id in approval.needs if id not in merged)
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)
-            applicant.accept(self._engine.request(Requests.approve, current, None, owes), created=True)
+            change = self._engine.request(Requests.approve, current, None, owes, applicant.traits)
+            applicant.accept(change, created=True)
 
 
 def _named_by(applicant: _Applicant) -> list[int]:

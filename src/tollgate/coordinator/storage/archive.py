@@ -3,7 +3,7 @@
 import hashlib
 import math
 import zlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Self, TypeVar
 
 import msgspec
@@ -12,7 +12,7 @@ from msgspec import Struct
 from tollgate.base.errors import TollgateError
 from tollgate.core.diffs import apply_debts, debts, versions
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import Approval, Build, Change, Span
+from tollgate.core.model import NO_TRAITS, Approval, Build, Change, Span, Traits
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
 from tollgate.store.interface import Store, Term
@@ -92,7 +92,11 @@ def change_rows(state: State, change: Change) -> dict[str, bytes]:
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
-        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), other_keys=keys, candidates=[]))
+        ChangeRow(
+            msgspec.structs.replace(
+                change, paths=kept_paths(change), other_keys=keys, candidates=[], traits=NO_TRAITS
+            )
+        )
     )
     return rows
 
@@ -129,16 +133,13 @@ class Archive:
         return {key: changes[id] for key, id in ids.items() if id in changes}
 
     async def owed_by(
-        self, approvals: Sequence[Approval], author_and_title: Callable[[str], tuple[str, str]]
+        self, approvals: Sequence[Approval], traits: Mapping[int, Traits]
     ) -> list[tuple[Span, ...]]:
         """For each: what the failed builds of its earlier versions showed."""
         state, left = self._state, dict[str, tuple[Span, ...]]()
         if state.runs_all_tests or not approvals:
             return [()] * len(approvals)
-        labels = {
-            each.id: versions.labels(each, map(author_and_title, versions.commits_below(each)))
-            for each in approvals
-        }
+        labels = {each.id: versions.labels(each, traits[each.id].titles_below) for each in approvals}
         all_labels = set[str]().union(*labels.values())
         ended = (each for each in state.changes.values() if each.state != "queued")
         for change in sorted(ended, key=lambda each: each.ended_at or 0):
@@ -152,7 +153,12 @@ class Archive:
         left |= await self._owed_rows(all_labels - left.keys())
         known = set(left).union(*queued.values())
         names = [
-            versions.names(each, filter(known.__contains__, labels[each.id]), versions.commits_below(each))
+            versions.names(
+                each,
+                traits[each.id],
+                known.intersection(labels[each.id]),
+                versions.commits_below(each.covers),
+            )
             for each in approvals
         ]
         left |= await self._owed_rows(set[str]().union(*names) - left.keys())

@@ -3,19 +3,22 @@
 A commit or a pull request *names* one change. A ref or a title is only a *label*, which unrelated changes
 may share, and a wrong match can pause the gate on tests that main fails. So a label names a change only
 together with its author and one of its files.
+
+A landing repays for its files, or a label that is used again would owe for ever. But it may have left out the
+very edit that failed. So each edit is a name too, and only a landing that makes it repays for it.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
-from tollgate.core.model import Approval, Change, Span
+from tollgate.core.model import Approval, Change, Span, Traits
 from tollgate.core.state import State
 
 # A fix comes on top of the commit that failed, so only the newest are looked for.
 MOST_COMMITS = 50
 
 
-def commits_below(approval: Approval) -> Sequence[str]:
-    return approval.covers[1:MOST_COMMITS]
+def commits_below(covers: Sequence[str]) -> Sequence[str]:
+    return covers[1:MOST_COMMITS]
 
 
 def labels(approval: Approval, others: Iterable[tuple[str, str]] = ()) -> list[str]:
@@ -25,14 +28,17 @@ def labels(approval: Approval, others: Iterable[tuple[str, str]] = ()) -> list[s
     return [*found, f"ref {approval.author}: {approval.ref}"] if approval.ref else found
 
 
-def names(approval: Approval, labelled: Iterable[str], commits: Iterable[str] = ()) -> list[str]:
+def names(
+    approval: Approval, traits: Traits, labelled: Collection[str], commits: Iterable[str] = ()
+) -> list[str]:
     found = [f"commit {commit}" for commit in (approval.commit, *commits)]
     found += (f"{label}\0{path}" for label in labelled for path in approval.paths)
+    found += (f"{label}\0\0{edit}" for label in labelled for edit in traits.edits)
     return [*found, f"pull {approval.pull}"] if approval.pull else found
 
 
-def _own_names(approval: Approval) -> list[str]:
-    return names(approval, labels(approval))
+def _own_names(change: Change) -> list[str]:
+    return names(change, change.traits, labels(change))
 
 
 def left_by(state: State, ended: Change) -> dict[str, tuple[Span, ...]]:
@@ -52,12 +58,15 @@ def queued_after(state: State, change: Change) -> list[Change]:
     alike = (
         each
         for each in map(state.changes.__getitem__, state.queue)
-        if each.id > change.id and (each.author == change.author or (each.pull and each.pull == change.pull))
+        if each.id > change.id
+        if each.author == change.author
+        or each.traits.titles_below
+        or (each.pull and each.pull == change.pull)
     )
     own, own_labels = set(_own_names(change)), set(labels(change))
     return [
         each
         for each in alike
-        if own.intersection(names(each, own_labels.intersection(labels(each))))
+        if own.intersection(names(each, each.traits, own_labels & {*labels(each, each.traits.titles_below)}))
         and change.commit not in each.covers
     ]
