@@ -11,12 +11,16 @@ from types import SimpleNamespace
 
 from msgspec.structs import replace
 
+from tollgate.base.config import ForgeSettings
 from tollgate.forge.claims import Claims
 from tollgate.forge.clock import ForgeClock
+from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
 from tollgate.forge.interface import Event, ForgeError, History, Judged, Listing, Pull, Push, Ruling, Setup
 from tollgate.forge.memory import Memory
+from tollgate.forge.request_log import RequestLog
 from tollgate.forge.stack_reader import StackReader
+from tollgate.forge.terms import Terms
 
 # Longer than any story's outage, so that only a stall is late.
 SYNC_SECONDS = 300
@@ -233,6 +237,13 @@ class World:
     async def ruling_if_asked_for(self, number):
         is_asked_for = self.proposals[number].asked_at
         return Ruling(pending="a check runs" * (number in self.pending)) if is_asked_for else None
+
+    async def is_taken_back(self, merged):
+        terms = Terms(
+            "forge", ForgeSettings(url="http://127.0.0.1", repo="a/b", label="go"), "main", self.clock
+        )
+        self.requests = RequestLog(self, terms, Memory(self.rows, "forge"))
+        return await Eligibility(self, terms, self.requests, self, self.claims).is_taken_back(merged)
 
     # As git.
 

@@ -1,6 +1,7 @@
 """Whose commit is it? The stories run in memory. `test_stacks.py` holds the main ones to a real forge."""
 
 import pytest
+from msgspec.structs import replace
 
 from tests.forge.stack_world import Proposal
 
@@ -75,6 +76,34 @@ def test_but_not_while_someone_objects_to_them(world, objection, is_answered):
     bottom.say("/cancel", by="eve")
     bottom.merge(squash=True)
     assert ("never cleared" in top.ask()) != is_answered
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_nor_once_it_is_cancelled_after_its_squash(world, is_deleted):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.merge(squash=True)
+    assert top.ask() == ""
+    bottom.say("/cancel")
+    if is_deleted:
+        *events, cancel = bottom.pull.events
+        world.run(world.requests.note_objections(bottom.number, [cancel]))
+        bottom.pull = replace(bottom.pull, events=tuple(events))
+    assert "never cleared" in top.at_landing().obstacle
+
+
+@pytest.mark.parametrize("how", ["a refused /merge", "the label"])
+def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.approve()
+    if how == "the label":
+        bottom.note("unlabel", by="rob", text="go")
+    else:
+        bottom.say("/cancel")
+        bottom.say("/merge 1234567890")
+    bottom.merge(squash=True)
+    assert "never cleared" in top.ask()
 
 
 def test_a_refused_head_does_not_land_through_a_twin(world):

@@ -95,6 +95,13 @@ class Eligibility:
         (judged,) = await self.judge([number])
         return judged.ruling if self._is_asked_for(judged) else None
 
+    async def is_taken_back(self, merged: Pull) -> bool:
+        """A squash by hand may have been made to keep its commits out of main's history."""
+        judged = await self._requests.recall(Judged(await self._requests.with_objections(merged), Ruling()))
+        timeline = self._terms.timeline(without_its_merge(judged.pull))
+        speakers = filter(None, timeline.speakers)
+        return timeline.is_taken_back({each for each in speakers if await self._forge.may_write(each)})
+
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""
         terms, pull = self._terms, own.pull

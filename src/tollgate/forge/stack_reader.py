@@ -11,7 +11,6 @@ from tollgate.forge.claims import AT_ONCE, Claims, covers_if_known
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.interface import LOG_LAG_SECONDS, Commits, Forge, GateService, History, Pull
 from tollgate.forge.stacks import Beneath, Other, Snapshot
-from tollgate.forge.timeline import is_cancel, may_ask
 
 MOST_KEPT = 5000
 
@@ -66,8 +65,6 @@ class StackReader:
         kinds = ("rejection", "approval") if theirs.state == "merged" and not is_here else ("rejection",)
         people = {each.by for each in theirs.events if each.kind in kinds}
         is_by_hand = is_here and theirs.state == "merged" and is_landed is None
-        if is_by_hand and any(map(is_cancel, theirs.events)):
-            people |= {each.by for each in theirs.events if is_cancel(each) or may_ask(each)}
         if theirs.number > seen.pull.number and theirs.author != seen.pull.author:
             people.add(theirs.author)
         is_partner = is_queued or seen.pull.number in self._awaited_by(theirs.number)
@@ -80,6 +77,7 @@ class StackReader:
             covers={each: await covers_if_known(self._commits, each) or () for each in walked},
             is_landed_by_gate=is_landed,
             is_work_on_main=is_by_hand and await self._is_work_on_main(history, seen),
+            is_taken_back=is_by_hand and await self._eligibility.is_taken_back(theirs),
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
         )
@@ -118,7 +116,12 @@ class StackReader:
         unknown = [number for number in numbers if number not in self._merged]
         for first in range(0, len(unknown), AT_ONCE):
             found += await self._forge.histories(unknown[first : first + AT_ONCE])
-        self._merged |= {each.pull.number: each for each in found if each.pull.state == "merged"}
+        self._merged |= {each.pull.number: each for each in found if self._is_settled(each.pull)}
         while len(self._merged) > MOST_KEPT:
             del self._merged[next(iter(self._merged))]
         return found
+
+    def _is_settled(self, pull: Pull) -> bool:
+        """One that was merged here by hand can still be cancelled."""
+        is_by_hand = pull.target == self._branch and pull.merged_by != self._forge.standing.account
+        return pull.state == "merged" and not is_by_hand

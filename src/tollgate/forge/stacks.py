@@ -11,7 +11,6 @@ from msgspec import Struct
 
 from tollgate.forge.claims import Claim
 from tollgate.forge.interface import Event, Pull, Ruling, Setup
-from tollgate.forge.timeline import is_cancel, is_command
 
 _REBASE = "rebase it to drop that commit, or with --force-rebase to take it over"
 
@@ -43,6 +42,8 @@ class Other(Struct, frozen=True):
     is_landed_by_gate: bool | None
     # Only if it was merged here by hand, which any writer can claim: whether git bears that out.
     is_work_on_main: bool
+    # Only then too: whether a `/cancel` or a removed label stands against it.
+    is_taken_back: bool
     # Only if it was asked for and can't be queued first: it waits for this one, or this one is queued.
     ruling: Ruling | None
     # It was closed while the two had the same head.
@@ -179,7 +180,7 @@ class _Relation:
         if theirs.state != "merged" or not all(map(self._is_answered, self._refusals)):
             return False
         if theirs.target == self._seen.branch:
-            return self._other.is_work_on_main and not self._is_cancelled()
+            return self._other.is_work_on_main and not self._other.is_taken_back
         # Another branch may have no rules, so being moved there and merged is no way round this one's.
         is_approved = any(
             (each.kind, each.commit, each.dismissed) == ("approval", theirs.head, False)
@@ -187,15 +188,6 @@ class _Relation:
             if each.by in self._other.writers
         )
         return is_approved or not self._has_left
-
-    def _is_cancelled(self) -> bool:
-        """A squash may have been made to keep its commits out of main's history."""
-        for each in reversed(self.theirs.events):
-            if is_cancel(each) and each.by in {self.theirs.author, *self._other.writers}:
-                return True
-            if (each.kind == "approval" or is_command(each)) and each.by in self._other.writers:
-                break
-        return False
 
     def _refuses(self, refusal: Event, commit: str) -> bool:
         """Until it is answered, it goes on to each later head, which may be a copy of the refused commit."""

@@ -122,6 +122,13 @@ class Timeline:
         )
         return any(not each.void or each.is_only_ended for each in vouching)
 
+    def is_taken_back(self, mergers: Set[str]) -> bool:
+        """Whether it was cancelled or lost its label, and no later request that counts has lifted that."""
+        if any(not each.void or each.is_only_ended for each in self.signals(mergers)):
+            return False
+        stops = (each for each in self._pull.events if is_cancel(each) or each.kind == "unlabel")
+        return bool(self._pull.cancelled_at) or any(self._reset(each, mergers) for each in stops)
+
     def lasting_voids(self, mergers: Set[str]) -> dict[str, str]:
         """By event id. A command is answered as it stands, while a review's commit may be the head again."""
         found = {

@@ -1,0 +1,13 @@
+# A stack landed the commits of a cancelled pull request that was squashed by hand
+
+**Found by** an independent, model-run tester.
+
+**How it showed.** The top brought the bottom's secret into main's history if the `/cancel` came after the squash, was deleted, or was followed by a request that did not count. A removed label did not stop it either.
+
+**Cause.** `stacks.py` had its own, simpler reading of a timeline. It got the bare events, from a cache that took a merged pull request for final.
+
+**Fix.** That reading is gone. The bottom is read anew, and judged by `Timeline` with the stored objections, as if it were still open.
+
+**Test.** `test_nor_once_it_is_cancelled_after_its_squash` and the test after it, in `tests/forge/test_stack_rules.py`.
+
+**Cost.** Each look at such a top reads its bottom again. A `/merge` after the squash no longer lifts a `/cancel`, so the top must then be rebased.
