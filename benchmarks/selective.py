@@ -20,7 +20,7 @@ from tollgate.lab.workloads.workload import Approve, Defect, Header, Workload
 from tollgate.policy.registry import POLICIES
 
 RUN_SECONDS, SLOW_SECONDS = 3.0, 38.0
-CHANGES, SLOW_CHANGE, RENAMES, BROKEN_SHARE = 120, "c080", 6, 0.04
+CHANGES_PER_RENAME = 20
 DELAYS = Delays(merge=0.01, checkout=0.2, push=0.2, step=0.25, read=0.1)
 
 
@@ -30,12 +30,16 @@ class Day(NamedTuple):
     squash: bool = False
     # Approvals a second.
     rate: float = 3.0
+    changes: int = 120
+    slow_change: str = "c080"
+    broken_share: float = 0.04
 
 
 def workload_of(day: Day, seed: int) -> Workload:
     """In a rename, the later change breaks a test that only the earlier one's diff selects."""
-    chance, names = random.Random(seed), [f"c{number:03}" for number in range(CHANGES)]
-    renamed = chance.sample([n for n in range(CHANGES - 3) if SLOW_CHANGE not in names[n : n + 4]], RENAMES)
+    chance, names = random.Random(seed), [f"c{number:03}" for number in range(day.changes)]
+    may_rename = [n for n in range(day.changes - 3) if day.slow_change not in names[n : n + 4]]
+    renamed = chance.sample(may_rename, day.changes // CHANGES_PER_RENAME)
     approvals, at = [], 0.0
     for number, name in enumerate(names):
         at += chance.expovariate(day.rate)
@@ -43,7 +47,7 @@ def workload_of(day: Day, seed: int) -> Workload:
         defects: tuple[Defect, ...] = ()
         if number in renamed:
             defects = (defect(with_=(names[number + chance.randint(1, 3)],)),)
-        elif name != SLOW_CHANGE and chance.random() < BROKEN_SHARE:
+        elif name != day.slow_change and chance.random() < day.broken_share:
             defects = (defect(),)
         approvals.append(Approve(at=at, id=name, edits=((number, 0, 0),), defects=defects))
     header = Header(
@@ -65,7 +69,7 @@ def workload_of(day: Day, seed: int) -> Workload:
 def simulation_of(day: Day, seed: int, slow_seconds: float = SLOW_SECONDS) -> Simulation:
     workload = workload_of(day, seed)
     config = sim_config(workload, Queue(policy=day.policy), squash=day.squash)
-    suite = Suite(selective=True, slow=frozenset([SLOW_CHANGE]), slow_seconds=slow_seconds)
+    suite = Suite(selective=True, slow=frozenset([day.slow_change]), slow_seconds=slow_seconds)
     return Simulation(workload, config, delays=DELAYS, suite=suite)
 
 
@@ -86,6 +90,9 @@ def slow_runs_lost(day: Day, seed: int) -> float:
 @click.option("--policy", default="scouted", type=click.Choice(list(POLICIES)))
 @click.option("--workers", default=Day().workers)
 @click.option("--rate", default=Day().rate, help="Approvals a second.")
+@click.option("--changes", default=Day().changes)
+@click.option("--slow-change", default=Day().slow_change)
+@click.option("--broken-share", default=Day().broken_share)
 @click.option("--squash", is_flag=True)
 @click.option("--jobs", default=4)
 def main(seeds, jobs, **settings) -> None:

@@ -516,7 +516,6 @@ def test_once_a_slow_change_has_landed_nobody_waits_for_its_tests_again(gate, sl
     assert "B" not in diff(gate, start(gate, "C"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its first build got C's base, to carry C")
 def test_a_change_that_came_after_a_slow_landing_does_not_owe_its_tests(gate, slow):
     for name in "EFG":
         gate.withdraw(name)
@@ -531,3 +530,23 @@ def test_a_change_that_came_after_a_slow_landing_does_not_owe_its_tests(gate, sl
     gate.passes("ABC")
     land(gate, ahead)
     assert "B" not in diff(gate, start(gate, "L"))
+
+
+@pytest.mark.parametrize("failures", [1, 2])
+def test_a_pass_without_the_slow_tests_speaks_for_nobody_who_owes_them(gate, slow, failures):
+    for name in "DEFG":
+        gate.withdraw(name)
+    for build in [start(gate, "BC") for _ in range(failures)]:
+        gate.shard_ends(gate.workers.history[build.id][0], 0, "failed")
+    land_slow(gate, slow)
+    gate.approve("L")
+    quick, own = start(gate, "CL"), start(gate, "C")
+    gate.passes("ABCL")
+    assert "B" not in diff(gate, quick)
+    with pytest.raises(RuleViolation):
+        land(gate, quick)
+    for run in [run for run in gate.workers.runs if gate.name(run.build) == "ABC"]:
+        if run.build == own.id or "B" not in gate.world.diff(run):
+            gate.passes(run)
+    state = gate.world.state
+    assert state.can_land(own, state.candidates[own.candidate]) == (failures == 1)

@@ -100,6 +100,10 @@ class Planner:
         """In a pause, the pass of an ordinary change can't land an urgent one."""
         return change.urgent or not carried.urgent or self._pauses.may_decide(urgent=False)
 
+    def would_slow(self, carried: Change, carrier: Change) -> bool:
+        """If so, a new build of the `carrier` leaves out slow tests that the `carried` change must pass."""
+        return bases.would_slow(self._state, carried.id, carrier.id)
+
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
 

@@ -353,6 +353,7 @@ class State(Struct, kw_only=True, dict=True):
         own = self.builds_of(candidate)
         if len(own) < of_tree:
             own += self._failures_of_twins(candidate)
+        own = [each for each in own if each.state != "passed" or self._selects_what_failed(each, candidate)]
         parents = {self.candidates[each.candidate].parent or 0 for each in own}
         ahead = (
             each for id in parents & self.candidates.keys() for each in self.builds_of(self.candidates[id])
@@ -368,11 +369,12 @@ class State(Struct, kw_only=True, dict=True):
                 yield build
 
     def passes_on_top(self, candidate: Candidate, most: int) -> int:
-        """How many chain builds of later changes have passed with it."""
+        """How many chain builds of later changes have passed with it, and with the tests that it owes."""
         builds = (
             build for each in islice(self.subtree(candidate), 1, None) for build in self.chain_builds(each)
         )
-        return len([*islice((each for each in builds if each.state == "passed"), most)])
+        passes = (each for each in builds if each.state == "passed")
+        return len([*islice((each for each in passes if self._selects_what_failed(each, candidate)), most)])
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it.
@@ -381,6 +383,9 @@ class State(Struct, kw_only=True, dict=True):
         """
         if build.state == "passed" and self.is_outvoted(candidate):
             return False
+        return self._selects_what_failed(build, candidate)
+
+    def _selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
         if not (self.failed_bases or candidate.owes):
             return True
         failed = self.failed_bases.get(candidate.change or 0)

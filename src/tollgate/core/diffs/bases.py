@@ -87,8 +87,20 @@ def required(state: State, candidate: Candidate, max_carry: int) -> Base:
     Nor is it newer than that of a build on top: that one might fail a test which this one skips, and the
     wrong change would be blamed.
     """
-    failed = (state.failed_bases.get(each.change or 0) for each in _carried(state, candidate, max_carry))
+    carried = (each.change or 0 for each in _carried(state, candidate, max_carry))
+    failed = (
+        state.failed_bases.get(id) for id in carried if not would_slow(state, id, candidate.change or 0)
+    )
     return min([of_main(state), *filter(None, failed), *state.bases_on_top(candidate)])
+
+
+def would_slow(state: State, carried: int, carrier: int) -> bool:
+    """Whether only the `carried` change owes a slow landing's tests. It then needs a pass of its own.
+
+    A carrier that failed would owe them too, and hand them on. But a red main may need both changes at once.
+    """
+    owes_them = state.is_slow(state.failed_bases.get(carried))
+    return owes_them and not state.is_slow(state.failed_bases.get(carrier)) and state.health != "red"
 
 
 def selects_all_of(state: State, build: Build, other: Build) -> bool:

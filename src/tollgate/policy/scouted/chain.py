@@ -145,7 +145,10 @@ class Chain:
         planner, carried = self._planner, self._carried
         # A pause may begin at any time, and an ordinary change's pass then lands nothing.
         is_last_urgent = entry.change.urgent and not (behind and behind.change.urgent)
-        if planner.max_carry == 1 or is_last_urgent or (behind and not _may_carry(behind, candidate)):
+        is_barred = behind and (
+            planner.would_slow(entry.change, behind.change) or not _may_carry(behind, candidate)
+        )
+        if planner.max_carry == 1 or is_last_urgent or is_barred:
             return self._copies(entry), "Nothing can carry it"
         if self._is_first(entry):
             # After several failures, one try at a time may hold everyone up for several runs.
