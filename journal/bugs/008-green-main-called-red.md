@@ -32,3 +32,14 @@ A last trial gave the middle control one stand-in only. On a running gate, the b
 **Tests.** `test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause`. `test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause` is expected to fail for a red package, and passes for a lint, a demand and a ban that go by the true base.
 
 **Cost.** A failed control is followed by three builds, one of which runs every test.
+
+## Whether a red package has a safe fix
+
+A review argued that it has none. That holds wherever the package fails on every main that the gate can build. Take two histories. In one, the package is broken. In the other, a service that its tests need is down. Every build gives the same result in both, so the gate must act alike.
+
+| The change | If it is failed | If it lands |
+| --- | --- | --- |
+| It adds a package that fails beside the red one. | In the outage it may be good, and merely need that service. | It has no pass. |
+| It passes alone, but failed behind a withdrawn change that selected the red one. | It may be good in both. | In the outage it may have broken that package, which promise 4 rules out. |
+
+So only the pause is right in both. The argument does not cover a package that passes on an earlier main, for which the design above is still unbuilt. Nor does it cover the direct pushes that a restore makes a change owe, since the origin could record which of them a lost build showed. Neither was tried.
