@@ -510,6 +510,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good
+- [new-cancel-of-a-renamed-writer](new-cancel-of-a-renamed-writer.md): A deleted `/cancel` was missed if its writer was renamed at once
 - [new-objection-lost-at-a-squash](new-objection-lost-at-a-squash.md): A stack landed the commits of a cancelled pull request that was squashed by hand
 - [k-a65-heads-never-seen](k-a65-heads-never-seen.md): A stack landed a refused commit that the gate had never seen as a head
 - [new-removed-person-stays-signed-in](new-removed-person-stays-signed-in.md): A person whom the provider removes stays signed in

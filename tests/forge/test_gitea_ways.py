@@ -300,7 +300,7 @@ def test_a_repository_without_an_issue_tracker_is_gated(gitea_team):
 @pytest.fixture
 async def api(gitea_team, tmp_path):
     (tmp_path / "gitea").write_text(
-        gitea_team.bot.new_token(gitea_team.repo, "read:repository", "read:issue")
+        gitea_team.bot.new_token(gitea_team.repo, "read:repository", "read:user", "read:issue")
     )
     async with client_session() as session:
         yield GiteaApi(
@@ -551,6 +551,13 @@ def test_connecting_again_forgets_no_request_that_waits(gitea_team):
     team.gate.cli("up")
     team.report(pull.commit, "lint", "success")
     pull.merged()
+
+
+async def test_a_writer_keeps_the_right_to_cancel_under_a_former_name(gitea_team, api):
+    gitea_team.grant(gitea_team.server.account("maiden"), "write")
+    gitea_team.owner.call("POST", "/admin/users/maiden/rename", {"new_username": "married"})
+    assert await rights.may_merge(api, "maiden", wire.Protection())
+    assert not await rights.may_merge(api, "nobody-at-all", wire.Protection())
 
 
 async def test_a_renamed_repository_is_named(gitea_team, api):

@@ -38,6 +38,12 @@ class Unwritable(ForgeError):
     """Gitea's reply is empty, or broken JSON, if it would have a commit with an impossible date."""
 
 
+class Moved(ForgeRefused):
+    def __init__(self, message: str, code: int, location: str) -> None:
+        super().__init__(message, code)
+        self.location = location
+
+
 def segment(name: str) -> str:
     return quote(name, safe="")
 
@@ -85,9 +91,8 @@ class GiteaApi:
                 said = msgspec.json.decode(reply, type=_Complaint).message[:300] or said
             if moved := response.headers.get("Location"):
                 said = f"it is at {moved} now, so correct `url` or `repo` under [gitea]"
-            raise ForgeRefused(
-                f"Gitea refused {method} {url.path} with {response.status}: {said}", response.status
-            )
+            why = f"Gitea refused {method} {url.path} with {response.status}: {said}"
+            raise Moved(why, response.status, moved) if moved else ForgeRefused(why, response.status)
         self.clock.note(response.headers, sent_at)
         return reply
 

@@ -1,9 +1,10 @@
 """Who may merge into the gate's branch, and the rule that protects it."""
 
 import msgspec
+from yarl import URL
 
 from tollgate.forge.gitea import wire
-from tollgate.forge.gitea.api import GiteaApi, Unwritable, segment
+from tollgate.forge.gitea.api import GiteaApi, Moved, Unwritable, segment
 from tollgate.forge.gitea.globs import names_branch
 from tollgate.forge.interface import ForgeError, ForgeRefused
 
@@ -52,13 +53,25 @@ async def read_protection(api: GiteaApi, branch: str) -> wire.Protection:
 
 async def may_merge(api: GiteaApi, login: str, rule: wire.Protection) -> bool:
     path = f"{api.repo}/collaborators/{segment(login)}/permission"
-    if not login or (access := await api.find(path, wire.Access)) is None:
+    if not login:
         return False
+    if (access := await api.find(path, wire.Access)) is None:
+        # A stored objection keeps the name that its writer had then.
+        return await may_merge(api, await _renamed_to(api, login), rule)
     if not await _may_write_code(api, login, access.permission):
         return False
     if not rule.enable_merge_whitelist or login in (rule.merge_whitelist_usernames or ()):
         return True
     return await _in_any(api, login, _allowlisted(await _teams(api), rule))
+
+
+async def _renamed_to(api: GiteaApi, login: str) -> str:
+    try:
+        await api.unless_refused(lambda: api.send("GET", f"/users/{segment(login)}"), 403, 404)
+    except Moved as moved:
+        folder, _, name = URL(moved.location).path.rpartition("/")
+        return name if folder.endswith("/users") and name != login else ""
+    return ""
 
 
 async def _may_write_code(api: GiteaApi, login: str, overall: str) -> bool:
