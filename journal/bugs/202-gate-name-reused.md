@@ -15,3 +15,6 @@
 **Older data.** A store that this release has never led does not know its repository. A named gate adopts one only if that has its fence, or after a `take-over` (`tests/coordinator/test_reused_names.py`). Two cases stay open, each with an expected failure.
 A mirror has every ref and commit of the original, so neither the store nor the origin can tell it from an ordinary upgrade. And for the default gate, a fork looks like the documented restore after the loss of `refs/tollgate/`.
 `up` refuses both. Git's `FETCH_HEAD` in an old leader's folder may name the old address, but only on that one machine, and that was not tried.
+
+**The remembered fence.** An independent, model-run tester still landed a change in a fork. Where the origin had no fence, the check went by the last one that the coordinator's mirror had seen, which was the old repository's. Our tests had given each leader an empty folder.
+Now only a fence that the origin has can vouch for it (`test_the_fence_that_a_coordinator_remembers_vouches_for_no_fork`). A dry run on older data still adopts the address that it is given. Nothing landed in that trial, since the gate then pauses as restored.

@@ -544,3 +544,6 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-webhook-address-not-as-written](new-webhook-address-not-as-written.md): A webhook's address was not used as written
 - [new-webhooks-after-take-over](new-webhooks-after-take-over.md): Webhooks told of an inherited pause under a new id, and of a refusal late
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store
+- [new-seclusion-beside-idle-machine](new-seclusion-beside-idle-machine.md): A build waited for another gate's job beside an idle machine
+- [new-drain-lost-in-new-store](new-drain-lost-in-new-store.md): A restore into a new store lost a stopped gate's drain
+- [new-signed-out-session-reads](new-signed-out-session-reads.md): A signed-out session could still read

@@ -1,5 +1,6 @@
 """A named gate's data from before 0.6.0 does not say which repository it is of."""
 
+import shutil
 from unittest import mock
 
 import pytest
@@ -42,5 +43,12 @@ async def test_it_is_refused_in_a_fork_until_its_url_is_put_right(old):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mirror has the gate's fence too")
 async def test_it_is_refused_in_a_mirror(old):
     point_at_a_clone(old, "--mirror")
+    await old.elect()
+    assert await is_refused(old)
+
+
+async def test_the_fence_that_a_coordinator_remembers_vouches_for_no_fork(old):
+    point_at_a_clone(old, "--bare")
+    shutil.copytree(old.folder / "coordinator-1", old.folder / "coordinator-2")
     await old.elect()
     assert await is_refused(old)

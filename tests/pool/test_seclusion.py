@@ -95,3 +95,15 @@ def test_a_reservation_ends_with_its_leader():
     second.want(20)
     world.wait(1)
     assert world.held == [0, 12]
+
+
+def test_it_takes_whichever_machine_is_clear_first():
+    world = SharedWorld((1, 1), (1, 1), machines=((), ()), each=1)
+    busy, other = world.leaders
+    busy.want(2)
+    world.wait(1)
+    other.want(1, may_be_deadly=True)
+    world.wait(2)
+    busy.finish(next(build for build in busy.running if busy.machines(build) == {"m1"}))
+    world.wait(3)
+    assert other.running == [1]

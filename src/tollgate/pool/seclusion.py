@@ -67,9 +67,13 @@ class Seclusion:
             return []
         if not (self._wait and self._still_serves(self._wait.machines, request)):
             self._wait = _Wait(self._choose_machines(request), self._now)
+        elif not self._are_clear(self._wait.machines) and self._are_clear(
+            others := self._choose_machines(request)
+        ):
+            self._wait = _Wait(others, self._now)
         names, since = self._wait
         self._is_wait_renewed = bool(names)
-        if self._now - since < NOTICE_SECONDS or any(map(_taken, self._machines(names))):
+        if self._now - since < NOTICE_SECONDS or not self._are_clear(names):
             return []
         there = Request(
             replace(request.dispatch, prefer=tuple(sorted(names))), request.ticket, request.groups
@@ -111,6 +115,9 @@ class Seclusion:
             if _can_hold(rest := [each for each in chosen if each is not machine], request):
                 chosen = rest
         return frozenset(each.name for each in chosen)
+
+    def _are_clear(self, names: Set[str]) -> bool:
+        return not any(map(_taken, self._machines(names)))
 
     def _machines(self, names: Set[str]) -> list[Machine]:
         return [*filter(None, map(self._roster.machines.get, names))]

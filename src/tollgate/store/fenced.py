@@ -132,11 +132,12 @@ class FencedStore:
         await self._delete(term, layout.archive_key(start), layout.archive_key(end))
 
     async def save_drains(self, term: Term, machines: frozenset[str]) -> None:
-        await self._write_in_order(term, put=[(layout.DRAINS, encode(machines))])
+        await self._write_in_order(term, put=[(key, encode(machines)) for key in layout.DRAINS])
 
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
-        rows = await _get_all(whole_of(self._backend), [prefix_of(gate) + layout.DRAINS for gate in gates])
-        return {gate: decode(row, type=frozenset[str]) for gate, row in zip(gates, rows, strict=True) if row}
+        owners = {prefix_of(gate) + key: gate for gate in gates for key in layout.DRAINS}
+        rows = zip(owners.values(), await _get_all(whole_of(self._backend), [*owners]), strict=True)
+        return {gate: decode(row, type=frozenset[str]) for gate, row in rows if row}
 
     async def sign_out(self, session: str, expires_at: float) -> None:
         while True:

@@ -20,8 +20,9 @@ SNAPSHOT = b"m/snapshot"
 # Never exists. Deleting it makes etcd commit, and changes nothing.
 BARRIER = b"m/barrier"
 LOG_END = b"l0"
-# The machines that a gate has drained. It lies past `EVERY_KEY`, so no restore brings back an older one.
-DRAINS = b"\xff/drains"
+# The machines that a gate has drained, twice. Backups have the first row. The second overrides it, and lies
+# past `EVERY_KEY`, so no restore brings back an older one.
+DRAINS = b"a/drains", b"\xff/drains"
 # So do these, which all gates share: when each ended session expires, and a nonce that changes with that.
 SIGNED_OUT, SIGNED_OUT_SERIAL = b"\xff/signed-out", b"\xff/signed-out-serial"
 

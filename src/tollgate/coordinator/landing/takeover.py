@@ -326,7 +326,7 @@ class Takeover:
 
     async def _check_repository(self, fence: Fence) -> None:
         is_named = gate_at(self._term.url) != DEFAULT_GATE
-        self._other_repository = self._lineage.other_repository(fence, is_named=is_named)
+        self._other_repository = await self._lineage.other_repository(fence, is_named=is_named)
         if self._other_repository:
             await self._succeed(fence.owner if fence.mark.epoch else None)
         await self._identity.move_to(repository_of(self._repo.url))

@@ -65,10 +65,11 @@ class Lineage:
             f" Correct repo.branch, or restore a backup of the gate of {self._branch}"
         )
 
-    def other_repository(self, fence: Fence, *, is_named: bool) -> str | None:
+    async def other_repository(self, fence: Fence, *, is_named: bool) -> str | None:
         """The gate's fence vouches for a new address. But a name may be used again, even for a mirror."""
         was, now = self._identity.repository, repository_of(self._mirror.repo.url)
-        has_own_fence = fence.owner.gate == self._identity.owner.gate
+        # Where the origin has none, `fence` is the last that the mirror saw, maybe in the old repository.
+        has_own_fence = fence.owner.gate == self._identity.owner.gate and await self._origin.has_fence()
         if is_named and self._identity.is_repository_assumed:
             if has_own_fence:
                 return None

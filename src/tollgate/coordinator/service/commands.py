@@ -58,7 +58,7 @@ class Commands:
             if refusal := await self._owners.objection(by, change):
                 raise refusal
             if change.note == REPLACED_BY_RETRY != note:
-                raise Conflict(f"a retry has replaced change {id}: withdraw the new change of its commit")
+                raise Conflict(f"a retry has replaced change {id}: withdraw any later change of its commit")
             if change.state in ("merged", "failed"):
                 await self._guard.settled_change(id)
             await self._between_landings(

@@ -17,7 +17,7 @@ class SignOuts:
     def __init__(self, store: Store) -> None:
         self._store = store
         self._ended: Collection[str] = ()
-        self._look_at = -math.inf
+        self._look_at, self._looking = -math.inf, asyncio.Lock()
 
     async def add(self, token: str, expires_at: float) -> None:
         await self._store.sign_out(_id_of(token), expires_at)
@@ -27,13 +27,17 @@ class SignOuts:
         """A read goes by the last look, since `status` must answer while the store does not."""
         if not only_reads:
             self._ended = await self._store.signed_out()
-        elif time.monotonic() >= self._look_at:
-            self._look_at = time.monotonic() + LOOK_SECONDS
-            with contextlib.suppress(StoreUnavailable, TimeoutError):
-                async with asyncio.timeout(LOOK_SECONDS):
-                    self._ended = await self._store.signed_out()
+        else:
+            await self._look_if_due()
         if _id_of(token) in self._ended:
             raise Unauthorized("you have signed out: sign in again")
+
+    async def _look_if_due(self) -> None:
+        with contextlib.suppress(StoreUnavailable, TimeoutError):
+            async with asyncio.timeout(LOOK_SECONDS), self._looking:
+                if time.monotonic() >= self._look_at:
+                    self._look_at = time.monotonic() + LOOK_SECONDS
+                    self._ended = await self._store.signed_out()
 
 
 def _id_of(token: str) -> str:

@@ -66,14 +66,9 @@ class Sender:
 
     async def _send_some(self, session: aiohttp.ClientSession, queries: Queries, receiver: Receiver) -> None:
         items, events = await self._feed.next_for(receiver.name, ITEMS_AT_ONCE), receiver.settings.events
-        if items[0].pause and not self._config.repo.dry_run:
-            # A gate that is refused, or has yet to reach the origin, can tell of that but of no change.
-            items, changes = list(takewhile(lambda item: item.pause, items)), dict[int, ChangeView]()
-            await queries.status()
-        else:
-            changes = await queries.for_webhooks(
-                [each.change for each in items if each.change and each.event in events]
-            )
+        changes = await queries.for_webhooks(
+            [each.change for each in items if each.change and each.event in events]
+        )
         # A restore could undo an ending that the API still shows as queued. All that follows waits for it.
         hidden = {id for id, change in changes.items() if change.state == "queued"}
         ready = list(takewhile(lambda item: item.change not in hidden, items))
