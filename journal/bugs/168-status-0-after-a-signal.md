@@ -14,7 +14,9 @@
 - A suspended child showed as `t`, and not `T`. It is let go too.
 - In a process namespace of the job's making, an outsider and the job's own outer process both have the id 0, and that doubt counted as a pass. It now loses the build. If it comes again for that tree, or has come for three trees, the signal is taken for the job's own.
 
-**A parent that catches SIGTERM is traced after all**, since letting go of it missed most Python runners. A child's end can then cut its `write` short. The tracer sees that in the registers, and off x86-64 it assumes so. A failure after that loses the build, and the tree's next build lets go of such parents. That precaution never becomes the job's habit, since broken trees ask for it too. `test_a_write_that_tracing_cut_short_fails_no_job` shows it.
+**Tracing a parent that catches SIGTERM was tried, and undone.** It covered most Python runners, but a child's end could then cut the parent's `write` short. The tracer saw that in the registers, and a failure after it was repeated with such parents let go. The wrong guess was that a short write can only make a job fail. A third independent, model-run tester piped 280 kB from an unbuffered Python runner into a checker. The write ended at 64 KiB, Python dropped the rest, and a broken change landed. A timeout after such a write counted too.
+
+Repeating every such result was weighed, and not built. The short write would still reach caches and servers, and such a job would lose a build for each tree. The old bug is the lesser one, since it needs a handler that exits with status 0, and the new one struck correct jobs. The design is kept in `experiments/watched-jobs.patch`. `test_a_childs_end_cuts_no_write_short` fails with it.
 
 | Other option | Why not, by reasoning |
 | --- | --- |
@@ -26,4 +28,4 @@
 
 **Cost.** Each new process, thread, program and signal makes a trip through the reaper. A job that only starts 2,000 processes took 8.0 s, against 5.3 s under 0.5.0, in one run each at a load of over 100. Real `gdb`, `strace -f` and LeakSanitizer still ran. A job can see that it is traced. One that signals into its own namespace loses its first builds. Once a thread is let go, a line that looks like a replay [is believed again](172-replays-and-their-likeness.md).
 
-**Left.** A parent that catches neither SIGCHLD nor SIGTERM is not traced, so its handler for another signal is missed. A process below it is traced only from the next look, up to a second later. An ignored signal that somebody sends can still cut a traced call short. No tracer is told of a signal that is read by `sigwait` or `signalfd`, which has a strict xfail. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.
+**Left.** A runner that has children and no handler for SIGCHLD, as one in Python may, is not traced, which has a strict xfail. No tracer is told of a signal that is read by `sigwait` or `signalfd`, which has a strict xfail. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.

@@ -6,15 +6,7 @@
 
 **Cause.** All jobs have the worker's temporary folder.
 
-**Fix, for the temporary folder.** It stays shared. The seccomp filter shows each `mkdir` and each `open` with `O_EXCL`, and the reaper marks what the job makes there by its inode and time of birth (`sandbox/temporary.py`). A job that starts while no other runs first deletes what other builds have marked. So nothing goes from under a running job, and an outsider's folder, held lock or live socket stays. On a busy machine, a job that calls `mkdir` on another build's folder with data in it needs the machine, and so gets a clean folder. Two builds that asked for a folder while it was empty both lose their result, if it ends with data in it.
-
-Two jobs that began together at first left a folder unmarked: the second worked in it before the first one's reaper had looked. A reaper now announces a name before the call goes on. Two runs of pytest that raced for one numbered folder also counted as sharing it, and three such races would have made every job run alone. Those folders are exempt.
-
-**Cost.** Each such call, in any folder, took about 0.55 ms more, in one run of 2,000 on a busy machine. Jobs that build in a fixed folder there run one at a time, and from nothing. A signal can end a watched call, so on x86-64 the tracer makes it again. Where it can't, a failure is repeated without the watch. None of 313 failing runs of real Go, pytest, npm, Java and Make beside a neighbour was repeated.
-
-**Left.** A plain `> $TMPDIR/name` is not seen, since an `open` without `O_EXCL` may wait for a pipe and so can't be made again safely. On a busy machine, a job that only reads a leftover is not seen either. Nor is anything in a run that is repeated without the watch, or in an ordinary account's job without isolation. The caches in the home are still open.
-
-**The first fix was undone.** Each job got an empty `TMPDIR` inside that folder, which was deleted afterwards, and a job that called `flock` directly in it ran alone. It is kept as `experiments/own-tmpdir.patch`. Another independent, model-run tester showed three wrong verdicts that 0.5.0 does not give:
+**It is open. Two fixes were undone.** In the first, each job got an empty `TMPDIR` inside that folder, which was deleted afterwards, and a job that called `flock` directly in it ran alone. It is kept as `experiments/own-tmpdir.patch`. Another independent, model-run tester showed three wrong verdicts that 0.5.0 does not give:
 
 - Jobs that took turns by `lockf`, `mkdir` or a `flock` in a subfolder of `tempfile.gettempdir()` all held the lock at once, and a broken change landed.
 - A job that mounts its own `/tmp`, as the manual's recipe for a container does, had a `TMPDIR` that did not exist.
@@ -22,9 +14,25 @@ Two jobs that began together at first left a folder unmarked: the second worked 
 
 The first has no repair: `mkdir $TMPDIR/x` may be a lock, which other jobs must see, or output, which they must not. Running every job alone that writes there would take nearly every job. The old bug is the lesser one, since it needs a job that also goes wrong when it is run twice in a shell. The new ones struck correct jobs.
 
-**Test.** `tests/worker/test_temporary.py` shows the fix, has strict xfails for the plain file and for `~/.cache`, and tests that locks and the variable are as in a shell.
+**The second fix swept the shared folder.** The seccomp filter showed each `mkdir` and each `open` with `O_EXCL`, and the reaper marked what the job made by its inode and time of birth. A job that started while no other ran first deleted what other builds had marked. On a busy machine, a job that called `mkdir` on another build's folder with data in it started again alone. Each such call took about 0.55 ms more, in one run of 2,000 on a busy machine. It is kept in `experiments/watched-jobs.patch`. A third independent, model-run tester showed these faults, on default settings:
 
-**Other designs.** The same happens in `~/.cache`. `experiments/swept-cache.patch` turns the fix on that folder. The bug's test then passes, but Go's cache is gone for every job: a second run took 9.6 s, against 0.75 s. That breaks the promise that caches last, and nothing tells a cache from output. These were weighed by reasoning, and none was built:
+| What happened | Why |
+| --- | --- |
+| A Makefile's folder of test vectors went, and its stamp stayed. The tests were skipped and a broken change landed, or main stayed red. | A plain `touch` is not seen, so only part of what the job left was deleted. |
+| An outside service lost its `mkdir` lock. | It took the name just after a job had given it back, and the next look marked it. |
+| An operator's file went, and main stayed red. | A job had updated it with `mktemp` and `mv`, and the mark followed. |
+| A service lost a file that it had open. | A job had been the first to make its folder. |
+| A tool's folder was gutted but stayed, and main stayed red. | A subfolder was renamed before the look, and so had no mark. |
+| A running build's folder went between two of its shards, and a broken change landed. | Another build's shard ran in between, and spared only its own build. |
+| A cache that `MAVEN_OPTS` named went. | Only a variable's whole value was spared. |
+| A running job of a 0.5.0 worker lost a file, and its build failed. | Such workers don't hold the lock that showed the machine to be busy. |
+| A change still passed on a leftover whose files were in subfolders. | The check looked one level deep. |
+
+All but the last were new. The first has no repair short of seeing every write: a job that is right with a warm folder and with an empty one may be wrong with half of one. And having made a file does not make a job its owner. Deleting other people's files is worse than the old bug.
+
+**Test.** `tests/worker/test_temporary.py` has strict xfails for the bug, and tests that locks, stamps, edited files and the variable are as in a shell.
+
+**Other designs.** The same happens in `~/.cache`. `experiments/swept-cache.patch` turns the sweep on that folder. The bug's test then passes, but Go's cache is gone for every job: a second run took 9.6 s, against 0.75 s. That breaks the promise that caches last, and nothing tells a cache from output. These were weighed by reasoning, and none was built:
 
 | Design | What is wrong with it |
 | --- | --- |

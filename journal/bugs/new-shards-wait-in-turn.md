@@ -6,7 +6,9 @@
 
 **Cause.** Each had the machine to itself, so the second never started while the first ran.
 
-**Fix.** One start's shards can share a turn at the machine. They then have no lock in the home between them, so main must first show that they need it (`shell/teamwork.py`). It must fail while it keeps another shard waiting, pass together, and fail in turn again. One outage can't explain that order, and none of the three results counts. A shard that has ever passed on that machine while it kept another waiting is never tried.
+**It is open. The fix was undone.** One start's shards could share a turn at the machine, with no lock in the home between them. Main first had to fail while it kept another shard waiting, pass together, and fail in turn again. On a running gate with such a job, two good changes merged and a broken one failed. It is kept in `experiments/watched-jobs.patch`.
+
+But a flaky main can fail, pass and fail in that order too, before its job has ever passed in turn. In a trial of the worker's runner with those three results, a change's shards then ran together though they locked a file in the home. That lasted until the leader changed, and is the condition in which 171 landed a broken change. The old bug is the lesser one: it lands nothing, and `locks_in_home = false` ends it.
 
 | Other option | Why not, by reasoning |
 | --- | --- |
@@ -14,8 +16,4 @@
 | Try a change's build together after it fails | A broken change could land in the same way. |
 | Give those shards one copy of the home | It would be exact. But that copy is in one worker's folder and one job's namespaces, and would have to outlast both. It is the one to try next. |
 
-**Test.** `tests/worker/test_teamwork.py`. On a running gate with such a job, two good changes merged and a broken one failed.
-
-**Cost.** Each new leader learns it again, which takes two failures of main, or two timeouts if the shards wait without a limit. Until a job has passed in turn, a red main takes two or three more builds to show.
-
-**Left.** If main fails by chance in its one trial together, it stays red until the precaution lapses after four hours. A job that has never passed in turn, and whose main fails, passes and fails by chance, runs together though it need not.
+**Test.** `test_shards_that_write_in_the_home_can_wait_for_each_other` is its strict xfail.

@@ -137,7 +137,7 @@ LISTED = {
     ),
     "worker/sandbox/home_watch.py": (
         (NEIGHBOURS,),
-        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and has_record_lock(own)", "False"),
+        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(own)", "False"),
     ),
     "worker/sandbox/ports.py": (
         (NEIGHBOURS,),
@@ -148,11 +148,7 @@ LISTED = {
             "self._need_machine_for(self._home.look())",
             "self._home.look()",
         ),
-        (
-            "a call that was cut short is noticed",
-            "return not self._tracer.rules_out_harm(self._missed_calls)",
-            "return False",
-        ),
+        ("a call that was cut short is noticed", "return self._missed_a_call", "return False"),
         ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
     ),
     "worker/shell/runner.py": (

@@ -1,5 +1,7 @@
 """Known issues of jobs that have no fix yet. See docs/known-issues.md."""
 
+import asyncio
+
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
@@ -28,6 +30,14 @@ async def test_a_quoted_line_fails_no_build_of_main_though_gradle_has_run(tmp_pa
     (tmp_path / "java").symlink_to("/bin/sh")
     command = "$OUTSIDE/java -c true org.gradle.launcher.GradleMain; echo '> Task :fixture FROM-CACHE'"
     assert await passes(tmp_path, command, "main")
+
+
+async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, monkeypatch):
+    (tmp_path / "home").mkdir()
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    meet = "until [ -e a/up -a -e b/up ]; do sleep 0.02; done"
+    command = f"flock ~/.tool true; touch $OUTSIDE/up; cd {tmp_path}; timeout 5 sh -c '{meet}'"
+    assert await asyncio.gather(*(passes(tmp_path / shard, command) for shard in "ab")) == [True, True]
 
 
 @needs_root

@@ -62,7 +62,7 @@ async def test_status_0_after_a_signal_from_outside_is_no_pass(tmp_path, isolati
     [
         f"threading.Thread(target=time.sleep, args=[600]).start(); {BLOCKS}\n{WAITS}",
         pytest.param(f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])", marks=UNSEEN),
-        f"subprocess.Popen(['sleep', '600']); {WAITS}",
+        pytest.param(f"subprocess.Popen(['sleep', '600']); {WAITS}", marks=UNSEEN),
     ],
     ids=["another thread", "sigwait", "parent that ignores SIGCHLD"],
 )
@@ -140,7 +140,7 @@ async def test_a_job_may_signal_and_trace_its_own_processes(tmp_path, isolation,
     assert await job == Verdict(True), output
 
 
-async def test_a_write_that_tracing_cut_short_fails_no_job(tmp_path):
+async def test_a_childs_end_cuts_no_write_short(tmp_path):
     code = """import fcntl, termios
 source, sink = os.pipe(); size = 2 * fcntl.fcntl(sink, fcntl.F_GETPIPE_SZ)
 if not (helper := os.fork()):
@@ -152,5 +152,5 @@ if not os.fork():
     time.sleep(0.1)
     while True: os.read(source, size)
 assert os.write(sink, bytes(size)) == size"""
-    verdict, output = await run_to_the_end(shell_runner(tmp_path, python(code)))
-    assert verdict == Verdict(True), output
+    job, output = start(tmp_path, python(code))
+    assert await job == Verdict(True), output

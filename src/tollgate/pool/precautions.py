@@ -5,14 +5,12 @@ A worker names each precaution, such as a port that the job must have to itself.
 
 from collections.abc import Iterable
 
-from tollgate.protocol.messages import ALL_THE_ROOM, LEFT_IN_PEACE, SHARDS_WAIT, TRIAL_STEPS
+from tollgate.protocol.messages import ALL_THE_ROOM
 
 # What so many trees have needed is the job's habit, and no chance meeting on a port that was picked freely.
 HABITUAL_TREES = 3
 # A job that has a precaution never shows that it no longer needs it.
 KEPT_SECONDS = 4 * 3600.0
-# A tree that is simply broken may ask for these, so they show no habit.
-AFTER_ANY_FAILURE = (ALL_THE_ROOM, LEFT_IN_PEACE, *TRIAL_STEPS)
 
 
 class Precautions:
@@ -24,9 +22,7 @@ class Precautions:
     def learn(self, job: str, tree: str, names: Iterable[str], now: float) -> None:
         for name in names:
             self._trees.setdefault(job, {}).setdefault(name, set()).add(tree)
-            # It takes two failures of main to learn this again.
-            if name != SHARDS_WAIT:
-                self._needed_at[job, name] = now
+            self._needed_at[job, name] = now
 
     def forget_old(self, now: float) -> None:
         for job, name in [key for key, at in self._needed_at.items() if now - at > KEPT_SECONDS]:
@@ -36,7 +32,5 @@ class Precautions:
         return tuple(
             name
             for name, trees in self._trees.get(job, {}).items()
-            if tree in trees
-            or name == SHARDS_WAIT
-            or (len(trees) >= HABITUAL_TREES and name not in AFTER_ANY_FAILURE)
+            if tree in trees or (len(trees) >= HABITUAL_TREES and name != ALL_THE_ROOM)
         )

@@ -35,15 +35,6 @@ LOG_CHUNK_BYTES = 256 * 1024
 PREPARING_SECONDS = 1.0
 # Stands in the place of a label.
 ANY_WORKER = ""
-# The precaution for a job that failed when being watched may have disturbed it: it is watched less closely.
-LEFT_IN_PEACE = "peace"
-# The precaution for shards that wait for each other, and the steps of the trial that leads to it.
-SHARDS_WAIT = "shards wait"
-TRIAL_STEPS = TRY_TOGETHER, PASSED_TOGETHER, FAILED_TOGETHER = (
-    "together",
-    "passed together",
-    "failed together",
-)
 # The precaution for a job that failed while its machine was short of disk or memory: it runs alone.
 ALL_THE_ROOM = "room"
 

@@ -95,10 +95,6 @@ class Runner(ABC):
     async def run(self, log: LogSink) -> Verdict:
         """Runs the job. However this ends, cancellation included, nothing of the job may be left running."""
 
-    def after_timeout(self) -> None:
-        """After `run` was stopped for taking too long. It may raise `Disturbed`."""
-        return
-
     def was_signalled(self) -> bool:
         """After `run`: whether a signal seems to have reached the job, as in a shutdown of the machine."""
         return False

@@ -385,7 +385,6 @@ class Shard:
             if hung_after is not None:
                 why = HUNG.format(seconds=watchdog.seconds, silence=hung_after)
             self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
-            runner.after_timeout()
             return "timeout", Verdict(False), hung_after
         if verdict.passed:
             return "passed", verdict, round(watchdog.longest_silence, 3)

@@ -22,9 +22,8 @@ PORTS = 2**16
 EVERY_ADDRESS, MACHINE = 2**46, 2**47
 # A name's bytes in the file: one for a job that wants it to itself, one for its users, and one for deciding.
 # Two more ranges mark each socket that a job has bound, by its inode, and each job that wants the whole
-# machine, by when it asked. Two are for the temporary folder, and what is being made in it. The last two
-# mark each team that has a shard waiting, or a turn that its shards may join.
-_RESERVED, _USED, _DECIDING, _SOCKET, _IN_LINE, _TEMPORARY, _MAKING, _WAITING, _OPEN = range(9)
+# machine, by when it asked.
+_RESERVED, _USED, _DECIDING, _SOCKET, _IN_LINE = range(5)
 # How long a neighbour that was just allowed a port takes to bind it, and how long one may take to decide.
 SETTLE_SECONDS = 0.05
 DECIDE_SECONDS = 2.0
@@ -42,12 +41,10 @@ def name_of(socket_address: bytes) -> int:
 class Claims:
     """One job's locks. The file's content says when a job last had each port, or was refused each socket."""
 
-    def __init__(self, file: Path, team: int = 0) -> None:
-        """`team` is a name that only the shards of one start share."""
-        self.file, self.team = file, team
+    def __init__(self, file: Path) -> None:
         self._descriptor = os.open(file, os.O_RDWR | os.O_CREAT, 0o600)
         self._used: set[int] = set()
-        self._has_all = self._has_machine = self._is_first = self.is_in_team = False
+        self._has_all = self._is_first = False
         self._asked_at = time.monotonic_ns() // 10**4
         self._began_ns = 0
 
@@ -59,35 +56,8 @@ class Claims:
             os.pwrite(self._descriptor, time.time_ns().to_bytes(8), _LAST_END)
         os.close(self._descriptor)
 
-    def take_turn(self, names: Sequence[int], *, is_open: bool = False) -> bool:
-        """Returns whether the job may start, with `names` to itself. Call it until it may.
-
-        A turn at the whole machine that `is_open` is the whole team's.
-        """
-        joins = self._join_team()
-        may_start = joins or self._take_own_turn(names)
-        if joins or (may_start and is_open):
-            for purpose, name in ((_RESERVED, MACHINE), (_USED, MACHINE), (_OPEN, self.team)):
-                self._try_lock(fcntl.F_RDLCK, purpose, name)
-            self.is_in_team = True
-        self._try_lock(fcntl.F_UNLCK if may_start else fcntl.F_RDLCK, _WAITING, self.team)
-        return may_start
-
-    def keeps_team_waiting(self) -> bool:
-        """Whether another shard of its start waits while this one has the machine."""
-        return self._has_machine and self._held_by_another(_WAITING, self.team)
-
-    def _join_team(self) -> bool:
-        if not (
-            self._held_by_another(_OPEN, self.team) and self._try_lock(fcntl.F_RDLCK, _RESERVED, MACHINE)
-        ):
-            return False
-        # That turn may have just ended.
-        if not (is_still_open := self._held_by_another(_OPEN, self.team)):
-            self._try_lock(fcntl.F_UNLCK, _RESERVED, MACHINE)
-        return is_still_open
-
-    def _take_own_turn(self, names: Sequence[int]) -> bool:
+    def take_turn(self, names: Sequence[int]) -> bool:
+        """Returns whether the job may start, with `names` to itself. Call it until it may."""
         if MACHINE in names and not self._leads_the_line():
             return False
         # In order, so that no two jobs wait for each other.
@@ -102,7 +72,6 @@ class Claims:
         self._try_lock(fcntl.F_RDLCK, _USED, MACHINE)
         if waits := self._held_by_another(_RESERVED, MACHINE):
             self._try_lock(fcntl.F_UNLCK, _USED, MACHINE)
-        self._has_machine = MACHINE in names and not waits
         return not waits
 
     def _leads_the_line(self) -> bool:
@@ -114,22 +83,11 @@ class Claims:
 
     def take_machine(self) -> bool:
         """Returns whether the job has been alone since it began. If so, it stays alone."""
-        self._has_machine = (
+        return (
             self._try_lock(fcntl.F_WRLCK, _RESERVED, MACHINE)
             and not self._held_by_another(_USED, MACHINE)
             and int.from_bytes(os.pread(self._descriptor, 8, _LAST_END)) < self._began_ns
         )
-        return self._has_machine
-
-    def take_temporary_folder(self, *, alone: bool) -> bool:
-        """Each job shares it while it runs."""
-        return self._try_lock(fcntl.F_WRLCK if alone else fcntl.F_RDLCK, _TEMPORARY, 0)
-
-    def announce(self, path: Path, *, is_making: bool) -> None:
-        self._try_lock(fcntl.F_RDLCK if is_making else fcntl.F_UNLCK, _MAKING, name_of(bytes(path)))
-
-    def is_announced(self, path: Path) -> bool:
-        return self._held_by_another(_MAKING, name_of(bytes(path)))
 
     def bind(self, name: int, inode: int, family: int, kind: int, host: str) -> bool:
         """Returns False if the name is another job's for now."""

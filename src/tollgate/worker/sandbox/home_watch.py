@@ -17,7 +17,7 @@ LOOK_SECONDS = 0.05
 # Looking takes at most this share of the time.
 _SHARE = 0.05
 # It is CLOCK_REALTIME_COARSE, which moves in ticks.
-CLOCK_OF_FILES, _LONGEST_TICK_MS = 5, 20
+_CLOCK_OF_FILES, _LONGEST_TICK_MS = 5, 20
 _DESCRIPTORS = Path("/proc/self/fd")
 
 
@@ -45,9 +45,9 @@ class HomeWatch:
         """Call it while the job waits. What the sandbox and the worker have written so far does not count."""
         self._at_first = {path: facts.st_ctime_ns for _, path, facts in self._copies()}
         self._began_ns = time.time_ns()
-        tick, self.due = time.clock_gettime_ns(CLOCK_OF_FILES), 0.0
+        tick, self.due = time.clock_gettime_ns(_CLOCK_OF_FILES), 0.0
         for _ in range(_LONGEST_TICK_MS):
-            if time.clock_gettime_ns(CLOCK_OF_FILES) != tick:
+            if time.clock_gettime_ns(_CLOCK_OF_FILES) != tick:
                 break
             time.sleep(0.001)
 
@@ -71,7 +71,7 @@ class HomeWatch:
             path
             for own, path, facts in self._copies()
             if self._has_changed(path, facts.st_ctime_ns)
-            or (stat.S_ISREG(facts.st_mode) and has_record_lock(own))
+            or (stat.S_ISREG(facts.st_mode) and _has_record_lock(own))
         )
         found = next(touched, None)
         self.due = time.monotonic() + max(LOOK_SECONDS, (time.thread_time() - began) / _SHARE)
@@ -113,7 +113,7 @@ def _changed_ns(path: Path) -> int:
     return 0
 
 
-def has_record_lock(file: Path) -> bool:
+def _has_record_lock(file: Path) -> bool:
     follows = 0 if file.parent == _DESCRIPTORS else os.O_NOFOLLOW
     with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
         stack.callback(os.close, descriptor := os.open(file, os.O_RDONLY | os.O_NONBLOCK | follows))

@@ -4,8 +4,7 @@ The kernel shows the reaper each address that a job binds, connects to or sends 
 address, the call never returns: the job is stopped, and runs again once it has the address to itself. So no
 result depends on what a program would have made of a refusal. A lock in a job's own copy of the home would
 exclude nobody, so a job that writes or locks there needs the whole machine. A job that switches to another
-account is stopped too, if that account could not reach its checkout. The same filter shows the folders that
-a job makes, for `TemporaryFolder`.
+account is stopped too, if that account could not reach its checkout.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
@@ -28,7 +27,6 @@ from typing import NamedTuple, TypeVar
 
 from tollgate.worker.sandbox.claims import MACHINE, PORTS, Claims, name_of
 from tollgate.worker.sandbox.home_watch import HomeWatch
-from tollgate.worker.sandbox.temporary import AT_CWD, TemporaryFolder
 from tollgate.worker.sandbox.tracer import ATTACHING, Tracer
 
 # A neighbour may bind an address between the look at it and the client's call, so it is looked at again.
@@ -51,18 +49,15 @@ class _Calls(NamedTuple):
     ptrace: int
     # `setuid`, `setreuid` and `setresuid`, which take one, two and three ids.
     switches: tuple[int, ...]
-    # `mkdirat` and `openat`, each before its older form, which takes no descriptor.
-    mkdirs: tuple[int, ...]
-    opens: tuple[int, ...]
 
 
 _BY_PROCESSOR = {
-    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 46, 307, 73, 101, (105, 113, 117), (258, 83), (257, 2)),
-    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 211, 269, 32, 117, (146, 145, 147), (34,), (56,)),
+    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 46, 307, 73, 101, (105, 113, 117)),
+    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 211, 269, 32, 117, (146, 145, 147)),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
 _LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
-_LOAD, _JUMP_IF_EQUAL, _JUMP_IF_SET, _RETURN = 0x20, 0x15, 0x45, 0x06
+_LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
 _NUMBER, _PROCESSOR, _FIRST_ARGUMENT, _SIXTH_ARGUMENT = 0, 4, 16, 56
 _ROOT, _UNCHANGED = 0, 2**32 - 1
 _NOTIFY, _ALLOW = 0x7FC00000, 0x7FFF0000
@@ -71,7 +66,7 @@ _RECEIVE, _ANSWER, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _PR_SET_NO_NEW_PRIVS = 38
 # The kernel's own error, after which it makes the call again.
 _RESTART = -513
-_LONGEST_ADDRESS, _LONGEST_PATH = 128, 4096
+_LONGEST_ADDRESS = 128
 _MOST_MESSAGES, _MESSAGE_HEADER_BYTES = 1024, 64
 # By the kernel's name for a socket's protocol.
 _SOCKETS = {
@@ -108,7 +103,6 @@ class AddressWatch:
         self.is_ending = False
         self._claims, self._tracer = claims, tracer
         self._home: HomeWatch | None = None
-        self._temporary: TemporaryFolder | None = None
         # When to look again at each that the job has called, soonest first.
         self._called: dict[Address, float] = {}
         self._socket_files: set[int] = set()
@@ -116,7 +110,7 @@ class AddressWatch:
         self._servers: dict[int, tuple[Path, int]] = {}
         # The kernel numbers a job's calls in turn, so a gap is one that a signal has cut short.
         self._last_id: int | None = None
-        self._missed_calls, self._is_alone = 0, False
+        self._missed_a_call = self._is_alone = False
         # The filter stays on this thread, the job's parent, which makes the first and the last call.
         self._thread = ThreadPoolExecutor(1)
 
@@ -127,24 +121,21 @@ class AddressWatch:
         clients: bool,
         servers: bool = True,
         accounts: bool = False,
-        files: bool = False,
         sudo: bool = False,
     ) -> T:
-        """Watches what the job calls, what it binds, locks or makes, and whether it leaves root's account.
+        """Watches what the job calls, what it binds or locks, and whether it leaves root's account.
 
         With `sudo`, the job may gain privileges. The kernel then shows its calls only to root.
         """
-        listening = self._thread.submit(_listen_to_calls, clients, servers, accounts, files, sudo)
-        self.listeners = listening.result()
+        self.listeners = self._thread.submit(_listen_to_calls, clients, servers, accounts, sudo).result()
         self._mark()
         return self._thread.submit(launch).result()
 
     def watch_home(self, places: list[str], shared: list[str], init: int) -> None:
         self._home = HomeWatch(places, shared, init)
 
-    def begin(self, temporary: TemporaryFolder, *, is_alone: bool) -> None:
+    def begin(self) -> None:
         """The job's own command comes next."""
-        self._temporary, self._is_alone = temporary, self._is_alone or is_alone
         if self._home:
             self._home.begin()
 
@@ -157,7 +148,7 @@ class AddressWatch:
     def missed_a_call(self) -> bool:
         """A signal can end a call that waits for its answer. Python then takes a `connect` for made."""
         self._mark()
-        return not self._tracer.rules_out_harm(self._missed_calls)
+        return self._missed_a_call
 
     def lost_a_socket_file(self) -> bool:
         """Most servers delete the file before they bind it, and so before they can be stopped."""
@@ -191,14 +182,7 @@ class AddressWatch:
         """Once the job has ended by itself."""
         self.recheck(math.inf)
 
-    def look_at_leftovers(self, *, has_result: bool) -> None:
-        """Once no process of the job is left."""
-        if self._temporary and (shared := self._temporary.end()) and has_result and not self.taken:
-            self._need_machine_to_clear(shared)
-
     def recheck(self, until: float) -> None:
-        if self._temporary:
-            self._temporary.mark_new()
         if self._home and self._home.due < until:
             self._need_machine_for(self._home.look())
         while self._called and self._next_recheck <= until:
@@ -216,23 +200,22 @@ class AddressWatch:
                 self._last_id = id
                 return
             earlier, self.taken = self.taken, None
-            makes_a_file = _CALLS and number in (*_CALLS.mkdirs, *_CALLS.opens)
             with contextlib.suppress(OSError, ValueError, OverflowError):
                 try:
                     self._judge(thread, number, descriptor, arguments)
                 except PermissionError:
                     # A program such as ssh-agent hides itself from an ordinary account, and serves no test.
-                    if not makes_a_file and os.geteuid() in (0, (thread / "mem").stat().st_uid):
+                    if os.geteuid() in (0, (thread / "mem").stat().st_uid):
                         self._need_machine("this worker may not read which addresses the job uses")
             # A stopped job needs its other calls to clear up, unless it has a lock that keeps nobody out.
-            is_held = self.taken or (earlier and earlier[0] == MACHINE and not makes_a_file)
+            is_held = self.taken or (earlier and earlier[0] == MACHINE)
             self.taken = earlier or self.taken
             # The reaper's own call must return in any case.
             if not is_held or Path(f"/proc/self/task/{thread_id}").exists():
                 fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
             else:
                 self.held.append(thread_id)
-            self._missed_calls += 0 if self._last_id is None else id - self._last_id - 1
+            self._missed_a_call |= self._last_id not in (None, id - 1)
             self._last_id = id
 
     def _make_way(self, listener: int, id: int, caller: int, request: int, target: int) -> None:
@@ -254,10 +237,6 @@ class AddressWatch:
         if number in _CALLS.switches:
             why = "the job switches to another account, which needs a way into the checkout"
             self.taken = None if self.is_ending else (OTHER_ACCOUNTS, why)
-        elif number in (_CALLS.mkdirs[0], _CALLS.opens[0]):
-            self._note_making(thread, ctypes.c_int(descriptor).value, arguments[0])
-        elif number in (*_CALLS.mkdirs, *_CALLS.opens):
-            self._note_making(thread, AT_CWD, descriptor)
         elif number == _CALLS.flock:
             if self._home:
                 self._need_machine_for(self._home.locked(thread / f"fd/{descriptor}"))
@@ -276,15 +255,6 @@ class AddressWatch:
         self._called.pop(address, None)
         if not self._serves(address):
             self._called[address] = time.monotonic() + RECHECK_SECONDS
-
-    def _note_making(self, thread: Path, start: int, name_at: int) -> None:
-        if self._temporary:
-            name = os.fsdecode(_read(thread, name_at, _LONGEST_PATH).partition(b"\0")[0])
-            if (used := self._temporary.before_making(thread, start, name)) and not self.is_ending:
-                self._need_machine_to_clear(used)
-
-    def _need_machine_to_clear(self, folder: Path) -> None:
-        self._need_machine(f"the job uses {str(folder)[:300]!a}, where another build may have left files")
 
     def _serves(self, address: Address) -> bool:
         """Then no neighbour can be about to bind it, though one may pick it once it is free again."""
@@ -337,7 +307,7 @@ def _make_idle_call() -> None:
     signal.pthread_sigmask(signal.SIG_SETMASK, blocked)
 
 
-def _listen_to_calls(clients: bool, servers: bool, accounts: bool, files: bool, sudo: bool) -> list[int]:
+def _listen_to_calls(clients: bool, servers: bool, accounts: bool, sudo: bool) -> list[int]:
     """Has this thread and what it starts wait for an answer at each address. Empty if the kernel can't."""
     if not _CALLS or _LINUX < (5, 5):
         return []
@@ -349,12 +319,8 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool, files: bool, 
         (_LOAD, 0, 0, _NUMBER),
     ]
     calling = [_CALLS.connect, _CALLS.sendmsg, _CALLS.sendmmsg]
-    for number in [_CALLS.bind, _CALLS.flock] * servers + calling * clients + [*_CALLS.mkdirs] * files:
+    for number in [_CALLS.bind, _CALLS.flock] * servers + calling * clients:
         program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
-    # Any other `open` may wait for a pipe, and then a signal must be able to end it.
-    for number, argument in zip(_CALLS.opens * files, (2, 1), strict=False):
-        program += [(_JUMP_IF_EQUAL, 0, 4, number), (_LOAD, 0, 0, _FIRST_ARGUMENT + 8 * argument)]
-        program += [(_JUMP_IF_SET, 0, 1, os.O_EXCL), notify, allow]
     attaches = [(_LOAD, 0, 0, _FIRST_ARGUMENT)]
     for request in ATTACHING:
         attaches += [(_JUMP_IF_EQUAL, 0, 1, request), notify]

@@ -2,7 +2,7 @@
 
 A job that is told to end may exit with status 0, though it has not run all its tests. System calls are not
 traced. A traced thread is woken even by a signal that it ignores, so one that has children is traced only if
-it catches SIGCHLD or SIGTERM. The reaper imports this module, so it needs only the standard library.
+it catches SIGCHLD. The reaper imports this module, which therefore needs only the standard library.
 """
 
 import contextlib
@@ -32,13 +32,7 @@ _RELEASE_SECONDS = 5.0
 _HAS_REGISTERS = os.uname().machine == "x86_64"
 _RESULT, _CALL = 80, 120
 _WAITS, _EPOLL_WAITS = (0, 1, 19, 20, *range(42, 48), 65, 128, 220, 288, 299, 307), (232, 281, 441)
-# These return early if a signal comes when they have moved a part of their data.
-_TRANSFERS = (1, 20, 40, *range(44, 48), 275, 299, 307)
-# For each `open`, the register with its flags.
-_MKDIRS, _OPENS = (83, 258), {2: 104, 257: 96}
-# The other calls that the reaper watches. A job may want a signal to end one, such as `connect` or `flock`.
-_WATCHED_WAITS = (42, 44, 46, 49, 73, 101, 105, 113, 117, 307)
-_RESTART_IF_ASKED, _RESTART, _RESTART_UNLESS_HANDLED = -512, -513, -514
+_RESTART_UNLESS_HANDLED = -514
 _libc = ctypes.CDLL(None)
 _libc.ptrace.restype = ctypes.c_long
 
@@ -46,15 +40,8 @@ _libc.ptrace.restype = ctypes.c_long
 class Tracer:
     """Use it from one thread, which must wait for its children through `wait` alone."""
 
-    def __init__(
-        self, tools: CachingTools, processes: Callable[[], Iterable[int]], *, is_gentle: bool = False
-    ) -> None:
-        """`processes` lists the job's. If it `is_gentle`, no child's end wakes a parent that ignores it."""
-        self._is_gentle = is_gentle
-        # Such an end has cut a call short.
-        self.may_have_disturbed = False
-        # Of those that a signal ended while they waited for the reaper's answer.
-        self._calls_made_again, self._saw_one_fail = 0, False
+    def __init__(self, tools: CachingTools, processes: Callable[[], Iterable[int]]) -> None:
+        """`processes` lists the job's."""
         self.is_tracing = self.was_told_to_end = self.may_have_been_told = False
         self._tools, self._processes = tools, processes
         self._has_let_go = self._has_debugger = False
@@ -78,18 +65,13 @@ class Tracer:
             self._traced.add(thread)
             self._members.add(thread)
             number = self._note(thread, status)
-            if self._would_be_disturbed(thread, status):
+            if _would_be_disturbed(thread, status):
                 self._let_go(thread, number)
             else:
                 _ptrace(_CONTINUE, thread, number)
         else:
             self._traced.discard(thread)
         return thread, status
-
-    def rules_out_harm(self, missed_calls: int) -> bool:
-        """Whether the job can't have noticed that signals ended so many of its watched calls."""
-        saw_all = _HAS_REGISTERS and self.is_tracing and not self._has_let_go
-        return missed_calls <= self._calls_made_again or (saw_all and not self._saw_one_fail)
 
     def catch_up(self) -> None:
         """Traces what was let go or born since, if it catches a request to end and would not be disturbed."""
@@ -103,19 +85,9 @@ class Tracer:
         self._tools.note(process)
         for thread in (int(task.name) for task in Path(f"/proc/{process}/task").iterdir()):
             is_free = _status(thread, b"TracerPid") == [b"0"] and _status(thread, b"State")[0] != b"T"
-            if is_free and not self._needs_peace(thread) and _ptrace(_SEIZE, thread, _OPTIONS):
+            if is_free and not _ignores_its_children(thread) and _ptrace(_SEIZE, thread, _OPTIONS):
                 self._traced.add(thread)
                 self._members.add(thread)
-
-    def _would_be_disturbed(self, thread: int, status: int) -> bool:
-        number, event = os.WSTOPSIG(status), status >> 16
-        if event in (*_FORKS, _EXEC):
-            return self._needs_peace(thread)
-        # A suspended process would show as traced, and not as stopped.
-        return number != signal.SIGTRAP if event == _STOP else number == signal.SIGSTOP
-
-    def _needs_peace(self, thread: int) -> bool:
-        return _ignores_its_children(thread) and (self._is_gentle or not catches(thread, signal.SIGTERM))
 
     def _let_go(self, thread: int, number: int) -> None:
         _ptrace(_DETACH, thread, number)
@@ -153,11 +125,6 @@ class Tracer:
             self._traced.add(born.value)
         # The second is how SIGCONT wakes each thread.
         elif not event or (event, number) == (_STOP, signal.SIGTRAP):
-            if number == signal.SIGCHLD and not catches(thread, number):
-                self.may_have_disturbed |= _may_be_cut_short(thread)
-            call = _interrupted_call(thread)
-            self._calls_made_again += _resume_making(thread, call)
-            self._saw_one_fail |= call in _WATCHED_WAITS
             _resume_wait(thread)
             if number in _REQUESTS_TO_END:
                 with contextlib.suppress(OSError):
@@ -189,22 +156,12 @@ def catches(thread: int, *numbers: int) -> bool:
     return False
 
 
-def _may_be_cut_short(thread: int) -> bool:
-    if not _HAS_REGISTERS:
-        return True
-    result = _register(thread, _RESULT)
-    return result == -errno.EINTR or (result > 0 and _register(thread, _CALL) in _TRANSFERS)
-
-
-def _interrupted_call(thread: int) -> int:
-    is_interrupted = _HAS_REGISTERS and _register(thread, _RESULT) == _RESTART_IF_ASKED
-    return _register(thread, _CALL) if is_interrupted else -1
-
-
-def _resume_making(thread: int, call: int) -> bool:
-    """No program expects a signal to end such a call, which waits only because it is watched."""
-    is_watched = call in _MKDIRS or (call in _OPENS and _register(thread, _OPENS[call]) & os.O_EXCL)
-    return bool(is_watched) and _ptrace(_WRITE_REGISTER, thread, _RESTART, _RESULT)
+def _would_be_disturbed(thread: int, status: int) -> bool:
+    number, event = os.WSTOPSIG(status), status >> 16
+    if event in (*_FORKS, _EXEC):
+        return _ignores_its_children(thread)
+    # A suspended process would show as traced, and not as stopped.
+    return number != signal.SIGTRAP if event == _STOP else number == signal.SIGSTOP
 
 
 def _ignores_its_children(thread: int) -> bool:

@@ -66,16 +66,13 @@ def _take() -> _Reaper:
 class JobProcess:
     """Asks for a turn in which the job has `names` to itself. The caller must always await `close`."""
 
-    def __init__(
-        self, claims_file: Path, names: Iterable[int], lease_seconds: float, run: str, *, is_open: bool
-    ) -> None:
+    def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float) -> None:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
-        self._is_over = self.catches_sigterm = self.kept_waiting = False
+        self._is_over = self.catches_sigterm = False
         # As `CachingTools` reports them.
         self.tools: set[str] = set()
-        request = [str(claims_file), list(names), lease_seconds, run, is_open]
-        self._tell(reaper.WAIT + json.dumps(request).encode())
+        self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
         self._is_reusable = False
@@ -86,15 +83,7 @@ class JobProcess:
         return self._has_turn.is_set()
 
     async def start(
-        self,
-        launch: Launch,
-        check: str,
-        job: Job,
-        env: dict[str, str],
-        output: int,
-        *,
-        is_gentle: bool,
-        mark: int,
+        self, launch: Launch, check: str, job: Job, env: dict[str, str], output: int, *, mark: int
     ) -> None:
         """Runs `job` as `launch` says, if `check` passes in its shell."""
         order = {
@@ -102,7 +91,6 @@ class JobProcess:
             "steps": launch.steps,
             "own": [launch.own_home, launch.not_copied] if job.locks_in_home else [],
             "is_closed": launch.is_closed,
-            "is_gentle": is_gentle,
             "mark": mark,
             "cwd": str(launch.checkout),
             "check": check,
@@ -172,8 +160,6 @@ class JobProcess:
                     self._has_turn.set()
                 elif answer == reaper.CATCHES:
                     self.catches_sigterm = True
-                elif answer == reaper.KEPT_WAITING:
-                    self.kept_waiting = True
                 elif answer.startswith(reaper.USES):
                     self.tools.add(answer[1:].decode())
                 else:

@@ -24,16 +24,14 @@ from itertools import filterfalse
 from pathlib import Path
 
 from tollgate.worker.sandbox.caching_tools import CachingTools
-from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims, name_of
+from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
-from tollgate.worker.sandbox.temporary import TemporaryFolder
 from tollgate.worker.sandbox.tracer import Tracer, catches
 
-# From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, the
-# lease, the id of its start, and whether that start's shards may join it. RUN comes after GO, with
-# descriptors: a pipe with the job as JSON, and its output.
-# DONE ends the turn, once the worker has deleted what the job left.
+# From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
+# the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
+# ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
 GO = b"g"
@@ -41,8 +39,6 @@ GO = b"g"
 CATCHES = b"c"
 # To the worker, followed by a word from `CachingTools`.
 USES = b"u"
-# To the worker, if another shard of the same start waited for the machine when the job ended.
-KEPT_WAITING = b"o"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
@@ -52,8 +48,6 @@ PASSED_IN_DOUBT = b"q"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
 # count. After this one, nothing does.
 TAKEN = b"t"
-# In place of a name: the job should be watched less closely.
-PEACE = -2
 # By exit status. A shell adds 128 to the signal that ended its command.
 ENDINGS = {0: PASSED} | {
     status: SIGNALLED
@@ -244,24 +238,13 @@ def marking(number: int) -> Iterator[None]:
         resource.setrlimit(RLIMIT_LOCKS, before)
 
 
-def clear_and_share(temporary: TemporaryFolder, worker: Worker, claims: Claims, *, sweeps: bool) -> None:
-    if sweeps and temporary.has_marks() and claims.take_temporary_folder(alone=True):
-        temporary.sweep()
-    while not claims.take_temporary_folder(alone=False):
-        worker.wait(time.monotonic() + TURN_POLL_SECONDS)
-
-
 def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: int) -> bytes:
     line, its_input = line_to_init()
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
-        is_gentle = given["is_gentle"]
-        temporary = TemporaryFolder(claims, given["env"].values())
-        # What it makes gets no marks, so the old ones had better stay.
-        clear_and_share(temporary, worker, claims, sweeps=not is_gentle)
         tools = CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
-        tracer = Tracer(tools, partial(descendants, os.getpid()), is_gentle=is_gentle)
+        tracer = Tracer(tools, partial(descendants, os.getpid()))
         addresses = stack.enter_context(contextlib.closing(AddressWatch(claims, tracer)))
         launch = partial(
             subprocess.Popen,
@@ -279,11 +262,10 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 "clients": is_watched and widest_name < EVERY_ADDRESS,
                 "servers": is_watched,
                 "accounts": is_closed,
-                "files": not is_gentle,
             }
             with marking(given["mark"]):
                 job = addresses.start(launch, **calls, sudo=not given["steps"])
-        ending, missed_a_call = INTERRUPTED, False
+        ending = INTERRUPTED
         try:
             if given["steps"]:
                 wait_for(line, worker, addresses)
@@ -299,15 +281,13 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 tracer.begin(shell)
             if not tracer.is_tracing:
                 tools.may_be_any()
-            addresses.begin(temporary, is_alone=widest_name == MACHINE)
+            addresses.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
             ending = watch(job.pid, worker, addresses, tracer)
             addresses.look_last()
-            # Now, since stopping the job cuts its calls short too.
-            missed_a_call = addresses.missed_a_call()
         except Interrupted:
-            ending, missed_a_call = INTERRUPTED, addresses.missed_a_call()
+            ending = INTERRUPTED
         finally:
             if ending == INTERRUPTED:
                 with contextlib.suppress(OSError):
@@ -315,41 +295,31 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             kill_all(job.pid, tracer)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-            addresses.look_at_leftovers(has_result=ending != INTERRUPTED)
         if addresses.taken:
             name, why = addresses.taken
             return TAKEN + f"{name} {why}".encode()
         if addresses.lost_a_socket_file():
             return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
-        if widest_name < EVERY_ADDRESS and missed_a_call:
+        if widest_name < EVERY_ADDRESS and addresses.missed_a_call():
             return (
                 ending
                 + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
             )
-        if not is_gentle and (tracer.may_have_disturbed or missed_a_call):
-            return (
-                ending + b"%d the job failed, and being watched may have cut one of its calls short" % PEACE
-            )
         return ending
 
 
-def serve(
-    worker: Worker, claims_file: str, names: list[int], lease_seconds: float, start: str, is_open: bool
-) -> None:
+def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> None:
     """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
-    with contextlib.closing(Claims(Path(claims_file), name_of(start.encode() or os.urandom(8)))) as claims:
+    with contextlib.closing(Claims(Path(claims_file))) as claims:
         ending = INTERRUPTED
         with contextlib.suppress(Interrupted):
-            while not claims.take_turn(names, is_open=is_open):
+            while not claims.take_turn(names):
                 worker.wait(time.monotonic() + TURN_POLL_SECONDS)
             worker.line.send(GO)
             while not (descriptors := worker.wait(math.inf)):
                 pass
-            widest_name = MACHINE if claims.is_in_team else max(names, default=0)
-            ending = run(worker, claims, widest_name, *descriptors)
-            if claims.keeps_team_waiting():
-                worker.line.send(KEPT_WAITING)
+            ending = run(worker, claims, max(names, default=0), *descriptors)
         worker.line.send(ending)
         worker.wait_until_done()
 

@@ -13,7 +13,7 @@ from pathlib import Path
 import psutil
 
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
-from tollgate.protocol.messages import ALL_THE_ROOM, LEFT_IN_PEACE
+from tollgate.protocol.messages import ALL_THE_ROOM
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
@@ -28,7 +28,6 @@ from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
 from tollgate.worker.shell.result_caches import SHORT_RUN, STILL_REPLAYS, Replays, switches
 from tollgate.worker.shell.room import RoomWatch
-from tollgate.worker.shell.teamwork import Teamwork
 from tollgate.worker.shell.tool_files import ToolFiles
 
 KERNEL_COUNTERS = Path("/proc/vmstat")
@@ -66,9 +65,8 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # Each is a number that the reaper has named, a tool that replays, or a word such as `ALL_THE_ROOM`.
+        # Each is a number that the reaper has named, a tool that replays, `SIGNALS_ITSELF` or `ALL_THE_ROOM`.
         self._precautions = set(assignment.precautions)
-        self._teamwork = Teamwork(assignment, self._precautions)
         self._job: JobProcess | None = None
         self._check = ""
         self._bytes_read = 0
@@ -81,7 +79,7 @@ class ShellRunner(Runner):
     def _needs(self) -> list[int]:
         """What it must have to itself, as `Claims` names it."""
         needs = [int(each) for each in self._precautions if each.isdecimal()]
-        needs += [MACHINE] * (ALL_THE_ROOM in self._precautions or self._teamwork.is_open)
+        needs += [MACHINE] * (ALL_THE_ROOM in self._precautions)
         is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs, default=0) < EVERY_ADDRESS
         return needs if is_narrow else [max(*needs, EVERY_ADDRESS)]
 
@@ -111,14 +109,7 @@ class ShellRunner(Runner):
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        self._teamwork = Teamwork(self.assignment, self._precautions)
-        self._job = job = JobProcess(
-            claims_file(),
-            self._needs,
-            self.assignment.lease_seconds,
-            self.assignment.run,
-            is_open=self._teamwork.is_open,
-        )
+        self._job = job = JobProcess(claims_file(), self._needs, self.assignment.lease_seconds)
         try:
             if not await job.turn():
                 raise MachineFault("the job lost its turn: its worker froze, or the process that waits died")
@@ -158,7 +149,6 @@ class ShellRunner(Runner):
                 raise self._disturbed(
                     "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
                 )
-            self._judge_teamwork(passed=verdict.passed)
             if verdict.passed:
                 verdict = await self._unless_replayed(verdict, replays, log)
             elif self._is_short and replays.insists_on_cache:
@@ -171,15 +161,6 @@ class ShellRunner(Runner):
             await self.workspace.after_job(
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
             )
-
-    def after_timeout(self) -> None:
-        self._judge_teamwork(passed=False)
-
-    def _judge_teamwork(self, *, passed: bool) -> None:
-        # Shards that lacked room would have less of it together.
-        kept_waiting = bool(self._job and self._job.kept_waiting) and ALL_THE_ROOM not in self._precautions
-        if step := self._teamwork.next_step(passed=passed, kept_waiting=kept_waiting):
-            raise self._disturbed(*step)
 
     async def _unless_replayed(self, passed: Verdict, replays: Replays, log: LogSink) -> Verdict:
         if replays.has_short_run and not self._is_short:
@@ -274,10 +255,8 @@ class ShellRunner(Runner):
                     lambda: asyncio.StreamReaderProtocol(output), for_transport(read_end, "r")
                 )
                 pipe.callback(transport.close)
-                is_gentle, mark = LEFT_IN_PEACE in self._precautions, _number_of(self.workspace.folder)
-                await job.start(
-                    launch, first, given.job, environment, write_end, is_gentle=is_gentle, mark=mark
-                )
+                mark = _number_of(self.workspace.folder)
+                await job.start(launch, first, given.job, environment, write_end, mark=mark)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
             try:
@@ -300,7 +279,7 @@ class ShellRunner(Runner):
         passed = ending == reaper.PASSED and not watch.failed
         if ending == reaper.TAKEN or (doubt and has_ended and not passed):
             # Each loss must add a precaution, or there would be no end to them.
-            for lacked in (LEFT_IN_PEACE if name == str(reaper.PEACE) else name, str(MACHINE)):
+            for lacked in (name, str(MACHINE)):
                 if lacked not in self._precautions:
                     raise self._disturbed(doubt, lacked)
             raise MachineFault(doubt)
