@@ -20,6 +20,11 @@ if [ "$TOLLGATE_BASE" ]; then
     facts="$facts&base=$TOLLGATE_BASE&fork=$(git merge-base "origin/$BRANCH" HEAD)" || outcome=error
     changed=$(git diff --name-only --no-renames "origin/$BRANCH...HEAD") || outcome=error
 fi
+# The name is split, since a gate gives a job that has it to no worker of an old release.
+if true_base=$(printenv TOLLGATE_TRUE_"BASE"); then
+    hidden=$(git diff --name-only --no-renames "$true_base" HEAD | grep -cvxF -e "$changed")
+    facts="$facts&true_base=$true_base&hidden=$hidden"
+fi
 
 # A job that selects by diff tests only the top-level folders that the diff touches.
 selected() {

@@ -12,7 +12,7 @@ from verification.client import Client
 from verification.origin import Origin
 from verification.sequels import SEQUELS
 from verification.tape import FORMAT, Tape, now
-from verification.wire import Gate, JobReports
+from verification.wire import UNSETTLED, Gate, JobReports
 
 READERS = 6
 # Pairs that only a job which selects by diff can miss.
@@ -76,6 +76,7 @@ class Recorder:
         self.spawn(self.origin.watch_pins, self.stop)
         for _ in range(READERS):
             self.spawn(self.read_along)
+        self.spawn(self.read_new_builds)
         if self.options.selective:
             self.spawn(self.watch_failures)
         for number in range(len(self.gate.urls)):
@@ -130,6 +131,15 @@ class Recorder:
         if named and self.reports.main_fails.startswith("left-"):
             print(f"withdrawing change {named[1]} to end a pause", flush=True)
             self.gate.settle("DELETE", f"/v1/changes/{named[1]}", expect=(200, 409), right="approver")
+
+    def read_new_builds(self) -> None:
+        """Reads each chain build as soon as it runs, since a restore may lose it."""
+        read: set[int] = set()
+        while not self.stop.wait(0.1):
+            for build in self.reports.chain_builds.copy() - read:
+                if self.gate.once("GET", f"/v1/builds/{build}", timeout=3)[0] in UNSETTLED:
+                    break
+                read.add(build)
 
     def watch_failures(self) -> None:
         """Reads each chain build with a failed test until it has ended, to learn when the gate knew."""

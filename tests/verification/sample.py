@@ -223,7 +223,7 @@ class Sample:
                 "shown": [*FILES[number]],
             }
             job |= {"commit": f"head-{number}", "date": at - 4}
-            job |= dict.fromkeys(("base", "fork"), self.line[-1].id)
+            job |= dict.fromkeys(("base", "fork", "true_base"), self.line[-1].id) | {"hidden": 0}
             for outcome, when in (("started", at - 3), (result, at - 1)):
                 self.note("job", when, **job, tree=tree, head=tree, told=tree, uptime=when, outcome=outcome)
         build = {"kind": "chain", "base": self.line[-1].id, "ahead": [], "change": number, "tree": tree}

@@ -68,6 +68,18 @@ def one_shard(s: Sample, kind: str, listed: int) -> None:
     s.call(51, "GET", "/v1/builds/60", s.builds[6] | {"kind": kind, "shards": [{"shard": listed}]})
 
 
+def refused(s: Sample, **body) -> None:
+    """Its story could not know whether it would be taken."""
+    again(s, 6, {"error": "no"}, 409, key="b", **body)
+    s.edit("call", {"reply": {"error": "no"}}, expect=[200, 201, 409])
+
+
+def silent_first(s: Sample, outcome: str = "hang", job_timeout: int = 1) -> None:
+    """The first build of change 2 falls silent 2 s before its control."""
+    s.edit("start", {}, job_timeout=job_timeout)
+    s.first_failure.update(outcome=outcome)
+
+
 def made_base(s: Sample, build: int) -> None:
     s.edit("job", {"build": build}, base="made", fork="made")
 
@@ -179,7 +191,9 @@ LIES = {
     "answers: a crash": lambda s: again(s, 1, {"error": "oops"}, 500),
     "answers: never": lambda s: s.note("unanswered", 99, method="POST", path="/", body={}, reply="later"),
     "answers: no message": lambda s: again(s, 1, {}, 503),
-    "answers: in main, but it is not": lambda s: again(s, 6, {"error": "in main"}, 409, key="b"),
+    "answers: in main, but it is not": refused,
+    "answers: a first approval with an `after` is refused": lambda s: refused(s, after=2, commit="new"),
+    "answers: so is the `after` that it has": lambda s: (s.verdicts[6].update(after=2), refused(s, after=2)),
     "acknowledgement_order: overtaken": lambda s: s.verdicts[1].update(seq=10),
     "queue_order: no promote": lambda s: s.promote.update(status=409),
     "queue_order: an earlier change was queued": lambda s: s.read(25.5, 2),
@@ -285,6 +299,15 @@ LIES = {
         without_slow(s, base="main-7", fork="main-7"),
         s.edit("job", {"build": 60}, shown=["p/6"]),
     ),
+    "job_base: a made base hides a path": lambda s: (without_slow(s), s.edit("job", {"build": 61}, hidden=1)),
+    "job_base: it is made from an older main": lambda s: (
+        without_slow(s),
+        s.edit("job", {"build": 61}, true_base="root"),
+    ),
+    "job_base: a control's is made from no main": lambda s: (
+        control(s, "main"),
+        s.edit("job", {"build": 60}, true_base="made"),
+    ),
     "job_base: the wrong kind": lambda s: s.edit("job", {"build": 6}, build_kind="scout"),
     "job_base: no kind": lambda s: s.edit("job", {"build": 6}, build_kind=""),
     "pauses_end: its cause is long gone": lambda s: long_pause(s, cause_ends=110),
@@ -313,6 +336,15 @@ LIES = {
     "in_turn: the first was of another tree": lambda s: s.first_failure.update(tree="other"),
     "in_turn: the first was a scout's": lambda s: s.first_failure.update(build_kind="scout"),
     "in_turn: the control was of another tree": lambda s: s.edit("job", {"build": 50}, tree="other"),
+    "in_turn: the control began before the hang was stopped": lambda s: silent_first(s, job_timeout=10),
+    "in_turn: the silence ended in a pass": lambda s: (
+        silent_first(s, "stuck"),
+        s.record.append(s.first_failure | {"outcome": "pass", "at": 12.5}),
+    ),
+    "in_turn: a timeout with no failure before its control": lambda s: (
+        s.time_out(),
+        s.record.remove(s.first_failure),
+    ),
     "in_turn: the control began before it": lambda s: s.first_failure.update(at=15),
     "in_turn: the control overlaps the deciding build": lambda s: s.edit("job", {"build": 50}, at=18),
     "in_turn: only rungs began after the control": lambda s: (s.ladder(12), s.rerun(50, 14, 18)),
@@ -390,6 +422,8 @@ NEAR_MISSES = {
     "exact_prefix: queued until its push is confirmed": lambda s: s.fail_in_a_push(50.5),
     "whole_diff: an undone file, for a job that runs every test": lambda s: runs_all_tests(s, is_undone=True),
     "job_base: a suspect is tried without a slow landing": without_slow,
+    "answers: a repeat can add no `after`": lambda s: refused(s, after=2),
+    "in_turn: the hang was stopped before the control": silent_first,
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
     "retries: the withdrawn parent was named": lambda s: retried_child(s, named=[4, 6]),
     "failures_bind: that test passes on what landed": lambda s: void_failure(s, {}),

@@ -136,6 +136,15 @@ def pins(run: Run):
         yield f"{commit} was still pinned at the end"
 
 
+def _adds_a_condition(run: Run, call: dict) -> bool:
+    """Whether that commit had a change already, which does not wait for the call's `after`."""
+    body, parent = call["body"], run.changes.get(call["body"].get("after"))
+    if not parent or (parent["state"] == "merged" and run.ending(parent["id"])[1] < call["sent"]):
+        return False
+    same = (change for change in run.changes.values() if change["commit"] == body["commit"])
+    return any(each["after"] != parent["id"] and run.asked_at(each) < call["at"] for each in same)
+
+
 def answers(run: Run):
     for call in run.entries["call"]:
         status, reply = call["status"], call["reply"]
@@ -149,7 +158,7 @@ def answers(run: Run):
     merged = {change["commit"]: change for change in run.ended("merged")}
     for call in run.calls("POST", "/v1/changes", 409):
         change = merged.get(call["body"]["commit"], {"merged_as": None})
-        if 200 not in call["expect"] or call["body"].get("after"):
+        if 200 not in call["expect"] or _adds_a_condition(run, call):
             continue
         latest = sum(since < call["at"] for since, _ in run.came) - 1
         is_early = call["at"] < run.came[run.index.get(change["merged_as"], -1)][0]

@@ -110,13 +110,27 @@ def job_base(run: Run):
             elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
                 yield f"the HEAD of build {number} is dated {report['date']}"
             elif _is_made(report, index) and _may_be_made(run, kind, number, began, first_failure):
-                continue
+                yield from _inside_a_made_base(run, report, kind, build)
             elif index is None or report["fork"] != base or run.came[index][0] > report["at"]:
                 yield f"build {number} got the base {base}, and forks from main at {report.get('fork')}"
             elif kind == "main" and build and index <= run.index.get(build["base"], -1):
                 continue
-            elif build and index not in (run.reached(build, build["ahead"][:n]) for n in _counts(build)):
+            elif build and not _is_on_the_way(run, build, index):
                 yield f"build {number} got the base {base}, which is not on the way from {build['base']}"
+
+
+def _inside_a_made_base(run: Run, report: dict, kind: str, build: dict | None):
+    """It is made from the build's real commit of main, and hides nothing of a chain build's true diff."""
+    number, true_base = report["build"], report.get("true_base")
+    if not true_base and min(each["at"] for each in run.reports[number]) < run.upgraded_at:
+        return
+    index = run.index.get(true_base)
+    if index is None or run.came[index][0] > report["at"]:
+        yield f"build {number} got the true base {true_base}, which main had not been"
+    elif kind == "chain" and build and not _is_on_the_way(run, build, index):
+        yield f"build {number} got the true base {true_base}, which is not on the way from {build['base']}"
+    elif kind == "chain" and int(report["hidden"]):
+        yield f"the base of build {number} hides {report['hidden']} paths of its true diff"
 
 
 def _is_made(report: dict, index: int | None) -> bool:
@@ -180,8 +194,8 @@ def _hides_a_path(run: Run, build: dict) -> bool:
     )
 
 
-def _counts(build: dict) -> range:
-    return range(len(build["ahead"]) + 1)
+def _is_on_the_way(run: Run, build: dict, index: int) -> bool:
+    return any(index == run.reached(build, build["ahead"][:n]) for n in range(len(build["ahead"]) + 1))
 
 
 def isolation(run: Run):

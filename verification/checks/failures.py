@@ -9,6 +9,8 @@ from verification.history import is_broken, is_unbuildable
 
 # The gate's `hang_after_seconds`. No learnt limit is shorter either.
 SHORTEST_HANG_SECONDS = 30
+# The reports after which a job prints nothing.
+SILENCES = ("hang", "stuck")
 # Before a change is failed by tests that fail without it too.
 RUNS_ON_A_FAILING_MAIN = 3
 # A pool of so many builds proves a failure by a ladder. The second holds if the job names no failed tests.
@@ -63,7 +65,7 @@ def justified(run: Run):
         if reason in ("tests", "timeout"):
             ended_by = run.proven_by(change)
             # `outages_blame_nobody` judges a failure that was an outage's.
-            failures = run.results(change["build"], *(FAILURES if reason == "tests" else ("hang", "stuck")))
+            failures = run.results(change["build"], *(FAILURES if reason == "tests" else SILENCES))
             if not any(report["tree"] == merge.tree and report["at"] < ended_by for report in failures):
                 yield f"no job of build {change['build']} had failed on main plus change {number}"
             if is_broken(run.tree(index)) and not run.start["selective"]:
@@ -153,16 +155,31 @@ def controls(run: Run):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
 
 
+def _shortest_timeout(run: Run) -> float:
+    """From a job's first report, which comes a little after its clock has started."""
+    return 0.9 * (run.start["job_timeout"] or SHORTEST_HANG_SECONDS)
+
+
+def _failed_at(run: Run, report: dict) -> float:
+    """At the earliest. A silence is a failure only once the job has been stopped for it."""
+    if report["outcome"] in FAILURES:
+        return report["at"]
+    job = [each for each in run.reports[report["build"]] if each["run"] == report["run"]]
+    if any(each["outcome"] in ("pass", *FAILURES) for each in job):
+        return inf
+    return max(report["at"], min(each["at"] for each in job) + _shortest_timeout(run))
+
+
 def in_turn(run: Run):
     """No one outage explains a verdict: its exact tree fails, a control passes, the deciding build begins."""
-    for change in run.ended("failed", "tests"):
-        deciding = run.results(change["build"], *FAILURES)
+    for change in run.ended("failed", "tests", "timeout"):
+        deciding = run.results(change["build"], *FAILURES, *SILENCES)
         if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
             continue
         tree, last = deciding[0]["tree"], _began(run, change["build"])
-        failures = (each for each in run.jobs if each["outcome"] in (*FAILURES, "hang", "stuck"))
-        own = (each["at"] for each in failures if (each["build_kind"], each["tree"]) == ("chain", tree))
-        first = min(own, default=inf)
+        failures = (each for each in run.jobs if each["outcome"] in (*FAILURES, *SILENCES))
+        own = (each for each in failures if (each["build_kind"], each["tree"]) == ("chain", tree))
+        first = min((_failed_at(run, each) for each in own), default=inf)
         if not any(first < each.start and each.end < last for each in _controls(run, change)):
             yield f"no control passed between two failures of change {change['id']}"
 
@@ -211,8 +228,7 @@ def timeouts(run: Run):
     """A timeout fails a change only once jobs with that change have run out of time on two machines."""
     hangs = [report for report in run.entries["job"] if report["outcome"] == "hang"]
     for change in run.ended("failed", "timeout"):
-        # The report comes a little after the job's clock has started.
-        begun_by = run.ending(change["id"])[1] - 0.9 * (run.start["job_timeout"] or SHORTEST_HANG_SECONDS)
+        begun_by = run.ending(change["id"])[1] - _shortest_timeout(run)
         causes = [path for path in run.files(change["commit"]) if "/hang-" in path]
         tree = run.builds[change["build"]]["tree"]
         own = [report for report in hangs if report["tree"] == tree or report["cause"] in causes]
