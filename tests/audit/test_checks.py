@@ -725,6 +725,15 @@ def lands_with_too_few_workers_just_before_an_election(story):
 
 
 @caught_by("workers")
+def lands_with_too_few_workers_and_a_new_leader_confirms_the_push(story):
+    story.record("pause_changed", reason="in any words", kind="too_few_workers")
+    story.merge(story.approve())
+    landed = story.events.pop()
+    story.record("elected", epoch=2, leader="two", at=story.last("landing_intended")["at"])
+    story.record("landed", landing=landed["landing"], commits=landed["commits"])
+
+
+@caught_by("workers")
 def lands_with_too_few_workers_under_format_1(story):
     story.record("pause_changed", reason="too few workers: 1 live, 2 needed")
     story.merge(story.approve())

@@ -49,8 +49,7 @@ def test_a_ladder_outlives_a_landing_and_its_leader(gate, project, tmp_path, met
     assert events(api, "ladder_opened") == opened
     (verdict,) = events(api, "rejected")
     assert events(api, "planned", build=verdict["control"])[0]["index"] < elected
-    # Only the new leader can complete the proof.
-    assert verdict["control"] < verdict["second_failure"] and events(api, "proved")[0]["index"] > elected
+    assert events(api, "planned", build=verdict["second_failure"])[0]["index"] > elected
     assert project.files() == {"first", "a", "c"}
     gate.check_promises()
     assert gate.json("audit")["checked"]["ladder"]

@@ -51,7 +51,9 @@ class SlowOrigin(LargePool):
                 if self._calm:
                     world.hear_workers()
                     world.report_pool()
-                world.referee.seen["died among a push's records"] += bool(world.recover().confirmed)
+                when = "after" if self._calm else "in"
+                is_amid = bool(world.recover().confirmed)
+                world.referee.seen[f"died among a push's records {when} the storm"] += is_amid
 
     def _note(self, record: Record) -> None:
         super()._note(record)

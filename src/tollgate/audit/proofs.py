@@ -73,7 +73,7 @@ def _has_outlasted(control: Build, failed: Build) -> bool:
 
 def _is_beyond_chance(history: History, suspect: Candidate) -> bool:
     failures = {each for each in suspect.failures if _has_failed(each)}
-    hangs = any(each.endings[0]["reason"] == "timeout" for each in failures)
+    hangs = 2 * sum(each.endings[0]["reason"] == "timeout" for each in failures) > TIMEOUTS
     controls = history.controls.get((suspect.parent, suspect.change), ())
     passes = sum(_is_passed_control(each, suspect) for each in controls)
     return len(failures) >= (TIMEOUTS if hangs else FAILURES) and passes >= PASSES

@@ -53,6 +53,7 @@ class _Checker:
         self._keys: set[str] = set()
         self._last_id = 0
         self._last_intent: Event | None = None
+        self._never_pushed: str | None = None
 
     def check(self, event: Event) -> None:
         if self._index is not None:
@@ -117,13 +118,17 @@ class _Checker:
 
     def _enough_workers(self, event: Event) -> None:
         """A pause's end is recorded after the decisions of the same moment, so look once that has passed."""
-        if event["type"] == "elected":
-            # The old leader may have died before it stored that end.
+        intent, enough, kind = self._last_intent, not self._history.short_of_workers, event["type"]
+        if intent and kind == "elected":
+            # A backup may lack that end. Or the old leader died before it was stored, and so before the push.
+            if not enough and event["index"] not in self._skips_to:
+                self._never_pushed = intent["landing"]["id"]
             self._last_intent = None
-        elif (intent := self._last_intent) and event["at"] != intent["at"]:
-            enough = not self._history.short_of_workers
+        elif intent and (event["at"] != intent["at"] or kind == "landed"):
             self._require("workers", enough, f"landing {intent['landing']['id']} began with too few workers")
             self._last_intent = None
+        elif kind == "landed" and event["landing"] == self._never_pushed:
+            self._require("workers", False, f"landing {event['landing']} began with too few workers")
 
     def _base(self, planned: Event) -> None:
         """Main, or the commit that main was before its last `landed_since` changes."""

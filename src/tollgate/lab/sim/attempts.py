@@ -150,6 +150,8 @@ class Attempt:
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
+    # How many workers were live at its start.
+    pool: int = 0
     # For each shard that was moved: the worker that had it first.
     lost_workers: dict[int, str] = field(default_factory=dict)
     # The shards' stored outcomes, each checked as it came. A deposed leader may have a shard run again.

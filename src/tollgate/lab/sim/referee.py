@@ -310,6 +310,9 @@ class Referee:
         promise(
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
+        build.pool = self.terms.workers
+        offers = len(self._workers.history.get(build.id, ()))
+        promise(4, offers == len(self._runs(build)) == 1, f"build {build.id} did not begin by one offer")
 
     def _on_shard_moved(self, record: Json) -> None:
         build, shard, worker = self.builds[record["build"]], record["shard"], record["seat"]["worker"]
@@ -339,11 +342,10 @@ class Referee:
         return [run for other in self._builds_like(build) for run in self._runs(other)]
 
     def _shard_ends(self, build: Attempt) -> list[tuple[Run, int, str]]:
-        """Shard by shard, since a new leader may take over shards that were begun by different offers."""
         seated = set(zip(build.shards, build.workers, strict=False))
         return [
             (run, shard, outcome)
-            for run in self._workers.history.get(build.id, [])
+            for run in self._runs(build)
             for shard, outcome in run.told
             if (shard, run.seat(shard).worker) in seated
         ]
@@ -444,9 +446,7 @@ class Referee:
             self.seen["landed on an older base"] += passed.base != self._main
 
     def _diff_of(self, build: Attempt) -> Content:
-        # A new leader may have joined its shards from several offers.
-        runs = self._runs(build) or self._workers.history[build.id]
-        return self.diff(build.id, runs[0].tree)
+        return self.diff(build.id, self._runs(build)[0].tree)
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
         content = self._origin.content
@@ -549,7 +549,7 @@ class Referee:
             each.reason for each in self._builds_of[build.path] if each.kind == "chain" and each.has_failed
         ]
         ahead = (each for each in self._builds_of[control.path] if each.subject == change and each.is_whole)
-        to_fail, to_pass = (TIMEOUTS if "timeout" in failures else FAILURES), PASSES
+        to_fail, to_pass = (TIMEOUTS if 2 * failures.count("timeout") > TIMEOUTS else FAILURES), PASSES
         if build.candidate in self._ladders.tries:
             to_fail = to_pass = AFTER_A_LADDER
         is_enough = len(failures) >= to_fail and sum(each.state == "passed" for each in ahead) >= to_pass
@@ -589,4 +589,9 @@ class Referee:
                 if outcome == "timeout"
             ]
             repeated = len(hangs) > 1 and len(set(hangs)) >= min(2, self.terms.machines)
-            promise(3, repeated or len(hangs) >= TIMEOUTS, f"change {change} timed out only on {hangs}")
+            had_no_other = len(hangs) >= TIMEOUTS and any(
+                each.pool - sum(seat.machine == hangs[0] for seat in self._workers.seats) < len(each.shards)
+                for each in self._builds_like(build)
+                if each.reason == "timeout"
+            )
+            promise(3, repeated or had_no_other, f"change {change} timed out only on {hangs}")
