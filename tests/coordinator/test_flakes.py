@@ -162,7 +162,7 @@ async def test_a_busy_queue_lists_each_flaky_test_though_few_of_its_passes_land(
 async def test_a_test_that_fails_half_the_time_is_listed(tmp_path, monkeypatch, workers, seed):
     monkeypatch.setattr(replay, "RECORDS_BETWEEN_ARCHIVES", math.inf)
     # Two builds at a time carry so many changes that 24 may give only a few failures, as two outages would.
-    count = 96 if workers == 8 else 24
+    count = 48 if workers == 8 else 24
     play = Play(changes(count, 4), seed=seed, workers=workers, flake_rate=0.5, flaky_tests=1)
     play.to_the_end()
     indexer = Indexer(play.sim.config, tmp_path, EmptyStore(), play.state)

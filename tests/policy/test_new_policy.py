@@ -10,7 +10,6 @@ from tests.policy.traffic import RUN, Play, changes, defect
 from tollgate.core.model import Build
 from tollgate.lab.sim import Delays
 from tollgate.lab.workloads.workload import Fault, OutsidePush, Withdraw
-from tollgate.policy.scouted import futures
 from tollgate.policy.scouted.tuning import Tuning
 
 BROKEN = {number: defect(number % 7 / 8 + 0.1, test=f"t{number}") for number in range(20, 900, 37)}
@@ -91,10 +90,7 @@ def test_a_new_leader_cancels_nothing_if_there_is_no_news():
 
 def test_a_new_leader_cancels_no_build_for_a_change_that_is_back_in_the_chain():
     play = long_queue(FAILOVER).until(3)
-    # Builds for other outcomes of a doubt are given up under any leader.
-    forked_at = {build.planned_at for build in play.builds if build.why == futures.WHY}
-    mistakes = {build.note for build in given_up(play, "land") if build.planned_at not in forked_at}
-    assert mistakes <= {build.note for build in given_up(long_queue().until(3), "land")}
+    assert not given_up(play, "land")
     assert not [id for id in BROKEN if cancelled_chain_builds(play, 2, f"change {id} is expected to land")]
 
 

@@ -284,7 +284,7 @@ def test_an_unfinished_line_shows_at_once():
 def test_an_endless_word_is_neither_held_back_nor_slow(word):
     mask, began = Mask(SECRETS), time.thread_time()
     # Each of a secret's assignments is masked, which costs far more than passing a byte on.
-    printed = word * (2**16 if word.startswith((b"A_KEY", b"\x1b")) else 2**18)
+    printed = word * (2**16 if word.startswith(b"A_KEY") else 2**18)
     assert len(mask.feed(printed)) > len(printed) // 2
     assert time.thread_time() - began < 2
 

@@ -58,7 +58,7 @@ class Driver:
         self.led_at: list[tuple[float, int]] = []
         self.status: dict[str, Any] = {}
         self.policy = "unknown"
-        # The live builds that may outlast the queue: searches for a partner, and an idle pool's of main.
+        # The live builds that may outlast the queue: searches for a partner.
         self._probes: set[int] = set()
         # Without this wait, which may take hours of the workload, their workers count as leaked.
         self.waits_for_probes = True
@@ -232,7 +232,7 @@ class Driver:
             self.events += page
             self.seen_at += [clock.now()] * len(page)
             for event in page:
-                if event["type"] == "planned" and event.get("purpose") in ("partner", "sentry"):
+                if event["type"] == "planned" and event.get("purpose") == "partner":
                     self._probes.add(event["build"])
                 elif event["type"] == "build_ended":
                     self._probes.discard(event["build"])
