@@ -457,3 +457,78 @@ The maintainer, who wrote none of it, read this replacement and accepted it. The
 | Any rung may be a ladder's later failure. Witnesses and the change ahead may stand in for controls under `runs_all_tests`. | Kept as tightened above. The manual promises no more, and each applies only to the pools and jobs that it names. |
 | A failure may read as queued until its push is confirmed. | Kept as tightened above. The manual says so, and the proof is due before that push. |
 | The story of a pause resumes it by its id. | Kept. No check changed. |
+
+## The 32 loosenings before 0.5.0
+
+An independent, model-run tester listed 32 tests, checkers and promises that had been loosened. A model-run reviewer, who had loosened none of them, settled each on the code of 0.6.0.
+"Already" means that another fix had made it strict. "Read" means that the strict form was judged and not run. Nobody else has read the reviewer's own edits.
+
+| Id | What was loosened | Result | Why, and what is left |
+| --- | --- | --- | --- |
+| L1 | The last control only had to reach the gate after the deciding failure. | Strict already | Its job must outlast that failure. `control_after` goes by the jobs' own times, with no allowance. |
+| L2 | A ladder may fail a change whose rung has passed. | Partly strict, and the rest was wrong (read) | A whole pass voids a ladder again. If one shard's pass did, a change that fails nine runs in ten would mostly land, as it did on 30 days of 40. |
+| L3 | Promise 3 admitted wrong verdicts under `runs_all_tests`. | Strict already | One order holds under every setting. The rule on diffs still does not apply there, since such a job ignores its diff. |
+| L4 | Six open bugs became limits. | Partly strict already | The late `/cancel`, the squash by hand, links across the home, unknown caches and a rule about the diff have strict expected failures. A request for changes that outlasts a merge stays a documented rule, which was not judged again. |
+| L5 | The limit on "fails alone too" was deleted. | Fixed already | See [bug 150](bugs/150-outage-says-fails-alone.md). |
+| L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. |
+| L7 | The independent check tells its user to expect `no_crawl`. | **Still looser** | Two trials with the slow change had 34 and 93 breaches, and one did not drain in time. One without it had a single breach. |
+| L8 | The selective live trial may end as an expected failure. | **Still looser** | It did so in 11 runs of 11. |
+| L9 | The live trial under squash ignores `no_crawl`. | **Still looser** | The failover trial, which heeds it, failed on it in 1 run of 11 on a loaded machine. |
+| L10 | `job_base` excuses made bases, and does not look inside. | Made strict | The true base of each must be a commit of main. A chain build's must be its own, and no path of that diff may be hidden. 372 such builds in two trials passed. Each chain build is now read as it starts, so 4 were unread across a restore, against 17 in a longer trial. Only the excuse for those remains, since nothing can tell what they held. |
+| L11 | `whole_diff` lets an undone file be missing under `runs_all_tests`. | The strict form was wrong (read) | That job is promised a real base, and no diff from it can show a file that is the same on both sides. |
+| L12 | `in_turn` and `controls` took rungs and witnesses. A failure may read as queued. | Strict already, and the rest was wrong (read) | Both take only whole builds. An ending may not show before the origin has it. The margins went with the witnesses. Only the referee and the audit check sentries. |
+| L13 | `answers` ignored a 409 to an approval with an `after`. | Made strict | It excuses one only if the commit had a change already, which does not wait for that parent. |
+| L14 | The audit excused too few workers if an election followed. | Made strict | A leader that died before it stored the pause's end had not pushed. So it is a breach again if that landing happens, unless the election follows a restore. |
+| L15 | The referee let a build join two offers, and takes either ending of a shard. | Made strict, and the rest was wrong (read) | Every build must begin by one offer, and only its results and those of a moved shard count. The storm itself ends a shard twice and reports both, so the gate may take either. |
+| L16 | The audit and the referee took shortcuts for proofs. | Went with the shortcuts | The audit keeps them only for verdicts of earlier releases. |
+| L17 | The audit trusted a short ladder's machines, and skips early logs and some diffs. | Went with short ladders, and the rest was wrong (read) | Workers' names are reused, a job that runs all tests ignores its diff, and a trimmed record may not say which kind ran. |
+| L18 | `bench` waited for builds of bare main before it counted leaks. | Made strict | An idle pool no longer builds main. It waits only for a partner's search. |
+| L19 | A death among a push's records could come after the storm. | Made strict | It must come in the storm and after it, under each policy. The hostile one reached it once in 50 seeds, so it may play up to 1,000. |
+| L20 | The new leader need not have planned the second failure. | Made strict | The assertion is back, and passed 22 runs under load. |
+| L21 | The oracles of merges allow more refusals, and a deleted line that comes back. | Not run again | They follow the rule that plain git must show that nothing is missing, and a refusal loses nothing. The line that comes back was not judged again. |
+| L22 | People in the test of stacks answer the gate's questions. | The strict form was wrong (read) | The gate must ask where it could not see. The old form demanded a guess. |
+| L23 | A failover test ignored a tenth of the chain builds. | Made strict | It ignores none. The policy still need not know of every live scout, which decides nothing. |
+| L24 | Blame may be less sure. | The strict form was wrong | Both old bounds on blame fail. They pin a tuning, and a suspicion decides no verdict. The storm's 0.12 was not run. |
+| L25 | More runs for each change, and a longer wait after an outage | The strict form was wrong | Three jobs exceed 2.5 runs, and both long outages exceed 7. They pin the cost of a proof that could fail good changes. |
+| L26 | The smallest pool gets 48 changes to show a flake. | The strict form was wrong | With 24, two seeds of eight list nothing, and so few failures may be two outages. It had since become 96, and is 48 again. |
+| L27 | The masking test feeds a quarter as much for two words. | The strict form was wrong | They take 1.6 s of the 2 s, so it would fail by chance. A third word had joined them, and has its full size again. |
+| L28 | The test of a carried change has 2 workers. | As strict (read) | Its assertion is the same. With 8, it was chance whether anything was carried. |
+| L29 | A story has 39 builds, and a large pool pauses after 13 controls. | The strict form was wrong (read) | It pinned a small pool's order of builds in a pool that has ladders. Both sizes play the pause. |
+| L30 | Five outside cases held only as copies. | Mended already | They were mended and reviewed outside this repository. |
+| L31 | A count of child processes went from four to five. | The strict form was wrong (read) | The fifth is the machine's link, and the count is still exact. |
+| L32 | The outside case of bug 133 held only as a copy. | **Not settled** | The case is not in this repository. One run of it gave no result within five minutes. |
+
+## Tests that were removed or loosened since 0.5.0
+
+The same reviewer read the removed and changed lines of `tests`, `verification` and the referee from 4227487f to b3e629fc. Of the mutations, and of the deleted tests of short ladders and shared checkouts, it compared mainly the names.
+
+### Restored
+
+| What was lost | Now |
+| --- | --- |
+| A flapping service fails no slower tree in 3,000 seeds. | **The plain proof fails 8**, where a short ladder failed none. A large pool fails none. With 12 failures and 12 passes it still failed 2, so more builds are no fix. It is a strict expected failure in `test_one_cause.py`, beside a bound on the rate. |
+| Two worlds of one outage went with the witnesses. | They tested a promise and not the witnesses. Both are back with their seeds, and pass. |
+| `in_turn` counted a hang from its first silence, even if the job then passed. | It counts from the time limit, and now also judges verdicts on timeouts. |
+| The referee took six timeouts on one machine in any pool. | The other machines must have been too few for a build. |
+| One timeout lowered the referee's and the audit's eight failures to six. | It takes four timeouts, as the gate's rule implies. |
+| Only a scout may ask for named tests. | That test went with the short ladders, though the rule stayed. It is in `test_whole_builds_decide.py`. |
+| A failure that only single shards show fails nobody, and a verdict follows an outage within a ladder. | Those stories are in the same file, and ask for outcomes. |
+| Three limits were looser than the code needs. | They are L23, L26 and L27. |
+| The expected failure for a `/cancel` during the push never reached its assertion. | It started its gate twice. Every mark now names its error, and `test_skips.py` demands that. All failed at their own assertions, and 47 outside the simulators did so again in each of nine runs under load. |
+
+### Accepted
+
+| Change | Judgment |
+| --- | --- |
+| `PROOF` went from 1.5 to 2.5 runs, several drawn days may take up to twice as long, a long outage 7.6 runs, and the wait beside a very flaky test 7.5 for 6. | They are the [cost of whole results](one-rule.md), and each still demands a clean day. But most users of `PROOF` that were run still pass at 1.5, so they have a run or more of slack. |
+| Hostile seed 35 once did not drain. | The calm's bound is as in 0.5.0. The seed passes only because its storm changed, so it shows nothing of the cause, which is a slow proof of hangs. Stories bound that proof, and 100 new hostile seeds of the large pool drained. |
+| `test_short_ladders`, `test_shared_proofs`, `test_hangs_in_turn`, the witnesses in `test_ladder_rules`, and their parts of the referee and the mutations | They went with their shortcuts. Progress through failovers is in `test_endings.py`, and one outage in `test_one_outage.py`. The referee now asks for the order in every verdict. |
+| A ladder's failures need not name one test. | It follows the rule that a name is only a hint, and a story pins it. |
+| `test_shared_checkouts`, and the tests of inherited offers | The code is gone. Their successors demand that no build starts twice. |
+| The simulator's patience counts a timeout as a run. | Looser about progress on days with hangs. It follows promise 3, which counts so too. |
+
+### The promises
+
+Promise 3 had come to allow six timeouts on one machine with no condition. A retry waits for another machine unless those are too few for a build, and the promise now says so.
+Promise 2 now counts a check or question that outlasts `hold_seconds` as a request to withdraw. That is weaker in words, and is the design.
+"No promise depends on a clock" became "on clocks agreeing". That is weaker too, since one leader's clock now times the last control, but it only adds a condition to 0.5.0's rule. The other changes promise more.

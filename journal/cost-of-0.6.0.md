@@ -11,7 +11,7 @@ The case of bug 93 shows again, since a small pool's proof of a hang takes six t
 
 An outside check of a live upgrade from 0.5.0 fails on one point, that no build restarts. One or two builds behind a failing change were cancelled, and why that came only after the upgrade is not traced.
 The storm on real git failed once, when the gate refused a child since main had edited next to its squashed parent's lines. The test now writes a fresh change on main after that refusal. An independent, model-run tester confirmed from the kept repository that the refusal was right.
-That tester also found two checks that are looser than in 0.5.0, and they have yet to be mended. The independent check's `in_turn` may count a hang from its first silence, and no test demands any longer that a flapping service with a slower change fails nobody in 3,000 seeds.
+That tester also found two checks that were looser than in 0.5.0. [Both are back](changed-tests.md#tests-that-were-removed-or-loosened-since-050), one as an expected failure.
 A test that holds a push to main failed once, because `resume` got 503: its order went into that push, and not into one of its own before it. Why is not traced. Those tests now resume through the API, which does not demand the origin's confirmation. The command [now waits for such a push](bugs/new-order-behind-a-slow-push.md).
 
 ## The simulated days of 0.5.0

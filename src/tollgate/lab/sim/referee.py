@@ -311,8 +311,13 @@ class Referee:
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
         build.pool = self.terms.workers
-        offers = len(self._workers.history.get(build.id, ()))
-        promise(4, offers == len(self._runs(build)) == 1, f"build {build.id} did not begin by one offer")
+        # A lost shard may be offered to a stand-in before the start is stored.
+        seated, offers = dict(zip(build.shards, build.workers, strict=True)), self._workers.history[build.id]
+        elsewhere = {
+            shard for run in offers for shard in run.shards if run.seat(shard).worker != seated[shard]
+        }
+        is_one = len(self._runs(build)) == 1 and elsewhere <= set(self._movable_shards)
+        promise(4, is_one, f"build {build.id} did not begin by one offer")
 
     def _on_shard_moved(self, record: Json) -> None:
         build, shard, worker = self.builds[record["build"]], record["shard"], record["seat"]["worker"]
@@ -331,7 +336,7 @@ class Referee:
         first, moved = seated | build.lost_workers, {(shard, seated[shard]) for shard in build.lost_workers}
         offers = ({shard: run.seat(shard).worker for shard in run.shards} for run in runs)
         return [
-            run for run, offer in zip(runs, offers, strict=True) if offer == first or offer.items() <= moved
+            run for run, offer in zip(runs, offers, strict=True) if offer.items() <= first.items() | moved
         ]
 
     def _builds_like(self, build: Attempt) -> list[Attempt]:
