@@ -269,16 +269,14 @@ async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, 
     assert began["pause"]["id"] == ended["pause"]["id"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a refused gate may be a copy, and posts nothing"
-)
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a refused gate may be a copy, and posts nothing")
 async def test_a_gate_tells_that_it_is_refused_before_any_take_over(site, other, hook, monkeypatch):
     monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
     await site.elect()
     await end(site, "A")
     receiver = hook(gate=other)
     await other.elect()
-    await until(lambda: "another gate holds" in str(pauses_heard(receiver, "paused")))
+    await asyncio.wait_for(until(lambda: "another gate holds" in str(pauses_heard(receiver, "paused"))), 10)
 
 
 async def test_an_ending_keeps_its_id_when_a_backup_from_before_the_upgrade_is_restored(site, hook):
