@@ -78,7 +78,8 @@ async def run(changes: int, kills: int, without: bool) -> None:
     async with TestServer(app) as server:
         forms = {} if without else {"plain": "plain", "slack": "slack", "dead": "plain"}
         tables = (
-            f'[[webhooks]]\nurl = "{server.make_url("/")}{n}"\nformat = "{f}"\n' for n, f in forms.items()
+            f'[[webhooks]]\nurl = "{server.make_url("/")}{n}"\nformat = "{f}"\nevents = ["withdrawn"]\n'
+            for n, f in forms.items()
         )
         with tempfile.TemporaryDirectory(prefix="webhooks-") as folder:
             gate = Gate(Path(folder), Project(Path(folder)))

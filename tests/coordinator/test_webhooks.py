@@ -1,5 +1,6 @@
 """Receivers hear of each ending and pause, in order, whatever happens to them or to the leader."""
 
+import asyncio
 import hmac
 import json
 from dataclasses import dataclass, field
