@@ -500,7 +500,7 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 
 ## Tests that were removed or loosened since 0.5.0
 
-The same reviewer read the removed and changed lines of `tests`, `verification` and the referee from 4227487f to b3e629fc. Of the mutations, and of the deleted tests of short ladders and shared checkouts, it compared mainly the names.
+The same reviewer read the removed and changed lines of `tests`, `verification` and the referee from 4227487f to 71c1161d. Of the mutations, and of the deleted tests of short ladders and shared checkouts, it compared mainly the names.
 
 ### Restored
 
@@ -525,6 +525,7 @@ The same reviewer read the removed and changed lines of `tests`, `verification` 
 | `test_short_ladders`, `test_shared_proofs`, `test_hangs_in_turn`, the witnesses in `test_ladder_rules`, and their parts of the referee and the mutations | They went with their shortcuts. Progress through failovers is in `test_endings.py`, and one outage in `test_one_outage.py`. The referee now asks for the order in every verdict. |
 | A ladder's failures need not name one test. | It follows the rule that a name is only a hint, and a story pins it. |
 | `test_shared_checkouts`, and the tests of inherited offers | The code is gone. Their successors demand that no build starts twice. |
+| `test_teamwork` and most of `test_temporary` are gone, and a case of `test_signals` is an expected failure. | They went with three fixes that were undone. None of them was in 0.5.0, and those bugs are open again. |
 | The simulator's patience counts a timeout as a run. | Looser about progress on days with hangs. It follows promise 3, which counts so too. |
 
 ### The promises
