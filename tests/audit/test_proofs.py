@@ -38,6 +38,13 @@ class Record:
         for planned in self.all("planned", purpose=purpose)[which]:
             self.all("build_ended", build=planned["build"])[0].update(state=state, reason=reason)
 
+    def keeps_failures(self, count, failed_sentries=0):
+        """In the ladder, where the queue's own builds count too."""
+        (opened,) = self.all("ladder_opened")
+        own = sum(each["index"] > opened["index"] for each in self.all("planned", purpose="queue"))
+        self.ends("ladder", slice(count - own, None), "cancelled")
+        self.ends("sentry", slice(failed_sentries), "failed", "tests")
+
     @property
     def breaches(self):
         replay(self.events, findings := Findings())
@@ -58,8 +65,8 @@ FALSEHOODS = [
     (SMALL, "too few failures", lambda it: it.ends("queue", slice(-1, None), "cancelled")),
     (SMALL, "too few passes", lambda it: it.ends("control", slice(-1, None), "cancelled")),
     (SMALL, "no complete ladder", lambda it: it.cites("second_failure", "build")),
-    (LARGE, "did not fail 12 times", lambda it: it.ends("ladder", slice(3), "cancelled")),
-    (LARGE, "did not fail 16 times", lambda it: it.ends("sentry", slice(1), "failed", "tests")),
+    (LARGE, "did not fail 12 times", lambda it: it.keeps_failures(11)),
+    (LARGE, "did not fail 16 times", lambda it: it.keeps_failures(15, failed_sentries=1)),
     (LARGE, "two sentries in a row", lambda it: it.ends("sentry", slice(2), "failed", "tests")),
     (LARGE, "passed in its ladder", lambda it: it.ends("ladder", slice(1), "passed")),
 ]
