@@ -60,7 +60,7 @@ async def test_a_withdrawal_of_the_replaced_child_is_refused_and_one_of_its_succ
     parent, child = await stack(paused, "AB")
     await withdraw(paused, parent)
     successor = (await retry(paused, parent)).changes[1]
-    with pytest.raises(Conflict, match="withdraw the new change"):
+    with pytest.raises(Conflict, match="withdraw any later change"):
         await withdraw(paused, child)
     await withdraw(paused, successor)
     await retry(paused, parent)
