@@ -535,6 +535,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-other-repositorys-caches](new-other-repositorys-caches.md): Another repository's home caches filled the disk, and a good change failed
 - [new-deleted-folder-comes-back-open](new-deleted-folder-comes-back-open.md): A node made its deleted folder again, open to every account
 - [new-slow-masks](new-slow-masks.md): A job's output could stall its worker in the masks
+- [new-known-secrets-crowd-out-traced](new-known-secrets-crowd-out-traced.md): A worker with many secrets did not learn those that a job traced
 - [new-note-names-a-mount](new-note-names-a-mount.md): A lost build's note named a file that the job had not written
 - [new-cell-shuts-job-user-out](new-cell-shuts-job-user-out.md): A cell's restart shut `job_user` out of a worker's folder
 - [new-shards-wait-in-turn](new-shards-wait-in-turn.md): Shards that wait for each other ran in turn, and turned main red

@@ -19,7 +19,7 @@ LISTED = {
         ("a login is masked", "_without_logins(data[:cut])", "data[:cut]"),
         ("the start of a credential is held back", "self._held = data[cut:] + unfinished", "cut = len(data)"),
         ("a secret variable is masked", "*secrets_among(variables, job.secrets), ", ""),
-        ("a traced secret is masked", "if len(self._secrets) < MOST_SECRETS:", "if False:"),
+        ("a traced secret is masked", "if len(self._secrets) < self._most:", "if False:"),
         ("so is one in a test's name", "re.sub(form % re.escape(secret), MASK, data)", "data"),
     ),
     "worker/printed_secrets.py": (

@@ -243,6 +243,14 @@ def test_and_one_that_other_output_marks(tmp_path, command, secret):
     assert_hidden_wherever_the_chunks_end(tmp_path, f"{command}; echo the end", secret)
 
 
+def test_the_workers_own_secrets_leave_room_for_traced_ones(tmp_path):
+    (tmp_path / "token").write_text("from-a-file")
+    many = "\n".join(f"number-{number}" for number in range(MOST_SECRETS))
+    (mask := Mask(start=tmp_path)).cover(Job(command="true"), {"A_TOKEN": many})
+    shown = mask.feed(b"+ B_TOKEN=hidden\n+ cat token\nuse hidden from-a-file\n") + mask.end()
+    assert shown.endswith(b"use *** ***\n")
+
+
 def test_and_one_after_more_than_can_be_remembered():
     traces = b"".join(b"+ A_TOKEN=number-%d\n" % number for number in range(MOST_SECRETS))
     assert b"hidden" not in masked([traces, b"+ A_TOKEN=hidden\n"])

@@ -15,7 +15,7 @@ from tollgate.worker.sandbox.secret_files import TracedFiles, secrets_in_files
 from tollgate.worker.wrapped_secrets import WrappedSecrets
 
 LONGEST_URL_BYTES = 8192
-# A job may trace ever new ones.
+# Of those learnt from a job's output, since it may trace ever new ones.
 MOST_SECRETS = 500
 # Narrower than `redact`, which would take all of a line of JSON from a port to an e-mail address.
 _LOGIN = re.compile(
@@ -44,12 +44,14 @@ class Mask:
         self._wrapped = WrappedSecrets(self._secrets.hide)
         self._held = b""
         self._learn(secret for secret in secrets if len(secret) >= SHORTEST_SECRET)
+        self._most = len(self._secrets) + MOST_SECRETS
 
     def cover(self, job: Job, variables: Mapping[str, str]) -> None:
         """Masks the job's own secrets too."""
         self._printed.listed = job.secrets
         self._learn([*secrets_among(variables, job.secrets), *secrets_set_by(job.command, job.secrets)])
         self._learn(secrets_in_files(job, variables))
+        self._most = len(self._secrets) + MOST_SECRETS
 
     def feed(self, chunk: bytes) -> bytes:
         """Returns as much as is safe to show."""
@@ -80,12 +82,12 @@ class Mask:
         self._secrets.add(map(os.fsencode, secrets))
 
     def _learn_traced(self, name: str, value: str) -> None:
-        if len(self._secrets) < MOST_SECRETS:
+        if len(self._secrets) < self._most:
             self._learn(secrets_among({name: value}, self._printed.listed))
 
     def _learn_files(self, output: bytes) -> bytes:
         files = self._files.secrets_after(output)
-        while len(self._secrets) < MOST_SECRETS and (secrets := next(files, None)):
+        while len(self._secrets) < self._most and (secrets := next(files, None)):
             self._learn(secrets)
         return output
 
