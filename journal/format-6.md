@@ -24,7 +24,7 @@ None of these was timed. They were weighed by what can go wrong.
 | Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, `traits` in both, and archive rows under `owed/` |
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
-| Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` |
+| Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` (with `HeldWithdrawal.after_restore`) |
 | Several gates | `repository`, `is_repository_assumed` and `named_since` in the row `identity`, `Fence.named_since`, and each gate's two rows `drains`, of which backups have one |
 | People | The rows `signed-out` and `signed-out-serial`, which all gates share and no backup has, and `also_by` in a pin |
 | Webhooks | `News.inherited` and `Item.is_inherited` |

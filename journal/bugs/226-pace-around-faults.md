@@ -14,4 +14,4 @@
 
 **A first attempt was not enough.** A run with faults then showed four pushes in a row outside the pace, which is as many as one trial makes. By the code, a standby went on with its trial after the leader had stopped waiting or had been replaced. It now stops (`test_a_standby_stops_its_trial_once_the_leader_has_taken_the_turn_back`).
 
-**Still open.** The same run still has two trial pushes 0.7 s apart, just after an outage of the origin. That was not traced, and did not repeat in eight more runs with outages, restores and lost replies. So no test shows it.
+**Still open.** The same run still has two trial pushes 0.7 s apart, just after an outage of the origin. Eight more runs with outages, restores and lost replies did not repeat that. But a later run of an independent, model-run tester's `history_check.py` with seed 6108, on code with both fixes, showed "pushes 0.27 s apart". Neither has been traced, so no test shows them.

@@ -527,6 +527,10 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-reordering-hides-orders](new-reordering-hides-orders.md): A restore lost the admins' orders if an urgent child had ended since the backup
 - [new-order-behind-a-slow-push](new-order-behind-a-slow-push.md): `resume` exited with 1 behind a slow push to main
 - [new-stray-pin-at-a-restore](new-stray-pin-at-a-restore.md): At a restore, the late pin of an unanswered approval outranked a later change
+- [new-widened-build-never-starts](new-widened-build-never-starts.md): A widened build never started on a slow git host
+- [new-held-withdrawal-of-unknown-id](new-held-withdrawal-of-unknown-id.md): A held withdrawal of an unknown id was dropped, or hit a later change
+- [new-copy-passes-for-live-gate](new-copy-passes-for-live-gate.md): A copy passed for the live gate, by a copied lease or one leftover address
+- [new-put-back-abandoned](new-put-back-abandoned.md): A new leader abandons a put-back of direct pushes
 - [new-put-back-never-smaller](new-put-back-never-smaller.md): The push that puts lost merges back timed out for ever
 - [new-roll-back-unsets-variables](new-roll-back-unsets-variables.md): After a roll-back, a job tested nothing
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace

@@ -172,3 +172,33 @@ async def test_a_withdrawal_of_a_change_that_the_backup_lacks(site, name, state)
     bring_origin_back(site)
     await lead_until_caught_up(site)
     assert (await site.change(later.id)).state == state
+
+
+async def test_a_withdrawal_of_a_change_that_only_a_pin_tells_of(site):
+    await one_queued(site)
+    snapshot = await take_backup(site)
+    later = await site.approve(site.host.change("later"))
+    await restore_into(site, snapshot, marked=False)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(later.id))
+    bring_origin_back(site)
+    assert (await site.verdict(later.id)).state == "withdrawn"
+
+
+UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which came first")
+
+
+@pytest.mark.parametrize("after_restore", [False, pytest.param(True, marks=UNDATED)])
+async def test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change(site, after_restore):
+    first = await one_queued(site)
+    if after_restore:
+        await restore_into(site, await take_backup(site, "earlier"))
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(first.id + 1))
+    backup = await take_backup(site)
+    await site.current.kill()
+    (site.folder / "away").rename(site.host.path)
+    await lead_until_caught_up(site)
+    later = await site.approve(site.host.change("later"))
+    await catch_up_from(site, backup)
+    assert (await site.change(later.id)).state == "queued"

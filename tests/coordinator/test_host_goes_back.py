@@ -374,3 +374,27 @@ async def test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller(
     await elect_with_the_last_mirror(site)
     ref = "refs/tollgate/branches/main/@lost" if pushed_since else "refs/heads/main"
     await until(lambda: last in site.host.git("for-each-ref", ref))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old leader knew of the loss")
+async def test_a_new_leader_finishes_putting_back_direct_pushes(site, monkeypatch):
+    copy, landed = await two_landings_after_a_copy(site)
+    site.host.set_main(tip := site.host.change("direct", site.host.main))
+    await until_main_is_read(site)
+    await site.current.leader.engine.stored()
+    await site.current.kill()
+    fail_over(site.host, copy)
+    has_stepped = asyncio.Event()
+
+    async def stop_after_one_step(_, main, move):
+        await move(main.commit, landed[-1].merged_as)
+        has_stepped.set()
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(lost_merges.LostMerges, "_in_steps", stop_after_one_step)
+        await elect_with_the_last_mirror(site)
+        await until(has_stepped.is_set)
+    await elect_with_the_last_mirror(site)
+    await site.ask(lambda service: service.changes())
+    assert site.host.main == tip

@@ -1,11 +1,15 @@
 """A gate whose addresses change is not taken for a copy of itself."""
 
 from functools import partial
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
 from tests.coordinator import rig
 from tests.coordinator.test_cut_off import is_refused, one_queued
+from tollgate.coordinator.leadership import election
+from tollgate.coordinator.leadership.health import CoordinatorHealth
 from tollgate.coordinator.restore.homes import home_of, is_elsewhere
 from tollgate.git.origin.fence import Home
 
@@ -32,3 +36,23 @@ async def test_nor_is_a_standby_of_the_last_leader(site, monkeypatch, was_standb
     monkeypatch.setattr(rig, "Leader", partial(rig.Leader, may_be_first=not was_standby))
     await site.elect()
     assert await is_refused(site) != was_standby
+
+
+def test_a_copy_with_a_store_of_its_own_is_elsewhere_though_it_lists_a_live_coordinator():
+    assert is_elsewhere(Home("own", "own second", ""), Home("live", "first second", ""), is_older=True)
+
+
+@pytest.mark.parametrize(
+    ("is_listed", "leases", "counts"), [(False, 1, False), (False, 4, True), (True, 1, True)]
+)
+async def test_a_copied_lease_makes_no_standby(site, monkeypatch, is_listed, leases, counts):
+    live = "http://live:1"
+    site.configure("cluster", coordinators={"a": live if is_listed else "http://a:1", "b": "http://b:1"})
+    node = election.Election(SimpleNamespace(config=site.config, store=mock.Mock(), session=None), "b")
+    node.other, node._lease_seconds = mock.Mock(url=live), 0.001
+    looks = mock.AsyncMock(side_effect=[CoordinatorHealth("leader")] * leases + [EOFError])
+    monkeypatch.setattr(election, "ask_health", looks)
+    monkeypatch.setattr(election, "LOOK_SECONDS", node._lease_seconds)
+    with pytest.raises(EOFError):
+        await node._watch_leader()
+    assert node._has_seen_leader == counts

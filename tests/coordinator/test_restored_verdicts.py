@@ -10,6 +10,7 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_diffs import Jobs
 from tests.coordinator.test_identity import until_refused
 from tests.git.rig import PINS
+from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.restore.lost_diffs import LostDiffs, with_failure
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change, Ending, ShardResult, Span
@@ -380,6 +381,29 @@ async def test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore(sit
     await catch_up_from(site, file)
 
     assert jobs.diffs[(await jobs.of(second, after=build.id + 1000)).id] == {"a/test", "b/code", "c/test"}
+
+
+async def test_a_widened_build_starts_though_each_read_of_main_outlasts_its_retry(site, monkeypatch):
+    jobs, host, read = Jobs(site, monkeypatch), site.host, Lander._read
+    await lead_until_caught_up(site)
+    earlier = await site.approve(host.commit(host.main, {"c/test": "edited\n"}))
+    await jobs.end(await jobs.of(earlier), passes=True)
+    await site.verdict(earlier.id)
+    test, code = (host.commit(host.main, {path: "edited\n"}) for path in ("a/test", "b/code"))
+    first, second = await site.approve(test), await site.approve(code)
+    await jobs.end(build := await jobs.of(second), passes=False)
+
+    async def read_until_due_again(lander, *arguments, **options):
+        await read(lander, *arguments, **options)
+        lander.read_main()
+
+    monkeypatch.setattr(Lander, "_read", read_until_due_again)
+    await site.ask(lambda service: service.withdraw(first.id))
+    while not (build.kind == "chain" and "c/test" in jobs.diffs[build.id]):
+        await until(lambda: jobs.running)
+        build = jobs.running[0]
+        await jobs.end(build, passes=build.kind != "chain" or jobs.diffs[build.id] == {"b/code"})
+    assert build.change == second.id
 
 
 def test_an_earlier_releases_ending_says_by_its_build_what_it_failed_with():

@@ -5,6 +5,7 @@ On record in an old copy, they would clash with what the origin knows. So they w
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
@@ -14,6 +15,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
 from tollgate.core.owners import owners_on_record
 from tollgate.core.requests import LandingUnderWay, Requests
+from tollgate.git.origin.pins import Pin
 from tollgate.store.backend import BATCH_BYTES
 from tollgate.store.interface import Store, Term
 
@@ -28,6 +30,8 @@ class HeldWithdrawal(Struct, frozen=True, tag="withdrawal"):
     by: str
     # None for a caller who may withdraw it whoever's it is.
     known_as: frozenset[str] | None = None
+    # Given to an older copy, whose epochs say nothing of which pins came before it.
+    after_restore: bool = False
 
     def applies_to(self, change: Change) -> bool:
         is_allowed = not self.known_as or not self.known_as.isdisjoint(owners_on_record(change))
@@ -77,12 +81,24 @@ class HeldOrders:
         }
         await self.save()
 
+    async def drop_premature(self, pins: Iterable[Pin], last_epoch: int) -> None:
+        """The withdrawals, up to `last_epoch`, of ids that were given only after them."""
+        pinned_in = {pin.approval.id: pin.epoch for pin in pins}
+        for order, epoch in list(self._orders.items()):
+            if isinstance(order, HeldPause) or order.commit or order.after_restore:
+                continue
+            if epoch <= min(last_epoch, pinned_in.get(order.change, 0)):
+                del self._orders[order]
+        await self.save()
+
     def add(self, order: HeldOrder) -> None:
         self._orders[order] = self._term.epoch
 
-    def carry_out(self) -> None:
-        """All but the withdrawal of a change whose landing has yet to be settled."""
+    def carry_out(self, *, knows_all_pins: bool) -> None:
+        """All but the withdrawal of a change whose landing has yet to be settled, or whose pin to be read."""
         for order in list(self._orders):
+            if isinstance(order, HeldWithdrawal) and not (order.commit or knows_all_pins):
+                continue
             with contextlib.suppress(LandingUnderWay):
                 self._submit(order)
                 del self._orders[order]

@@ -83,7 +83,8 @@ class Outbox:
 
     @property
     def is_awaited(self) -> bool:
-        return self._waiting > 0
+        """By an answer or a build."""
+        return self._waiting > 0 or lack_spans(self._saved_orders, self._at_stake)
 
     @property
     def has_unconfirmed_request(self) -> bool:

@@ -85,7 +85,7 @@ class Takeover:
         self._replacing: Owner | None = None
         # The holder that this leader was last refused for. A take-over replaces no other.
         self._refused_for: Owner | None = None
-        self._looks_current = False
+        self._looks_current = self._has_adopted = False
         # Why even a take-over is refused.
         self._obstacle: str | None = None
         self._other_repository: str | None = None
@@ -125,7 +125,7 @@ class Takeover:
     async def _release_orders(self) -> None:
         has_caught_up = self._branch is BranchState.CATCHING_UP and self._state.known_below is None
         if self._trusts_store or has_caught_up:
-            self._held.carry_out()
+            self._held.carry_out(knows_all_pins=self._has_adopted)
         await self._held.save()
 
     async def until_may_answer(self) -> None:
@@ -200,6 +200,7 @@ class Takeover:
             await self._take_fence()
             self._must_move_fence = False
         compared = await self._adopt()
+        self._has_adopted = True
         self._fence_was_missing = self._fence_was_lost = False
         await self._release_orders()
         await read_main(compared)
@@ -393,6 +394,7 @@ class Takeover:
             if trace.fence.orders and trace.fence.orders.index > self._state.orders_index:
                 # The backup's held pauses are among those orders, unless they have been ended.
                 await self._held.drop_pauses(min(mark.last_epoch, trace.fence.mark.epoch))
+            await self._held.drop_premature(trace.pins, mark.last_epoch)
             self._recovery.skip_ids(trace, mark)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
@@ -478,6 +480,7 @@ class Takeover:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
             unrecorded = self._last_epoch, state.next_change
             await self._recovery.approve([p for p in pins if (p.epoch, p.approval.id) >= unrecorded])
+            await self._held.drop_premature(origin.pins, self._term.epoch)
         if self._branch is BranchState.CATCHING_UP:
             await self.lost_merges.follow(await origin.read_main(), may_have_lost=True)
         await self._recovery.add_keys(pins)

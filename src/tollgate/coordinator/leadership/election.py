@@ -37,6 +37,8 @@ RESIGN_SECONDS = 1.0
 LOOK_SECONDS = 1.0
 # A leader says that the store is gone once it has renewed no lease for the length of so many.
 SILENT_LEASES = 2
+# A term that outlasts so many leases has been renewed in this store.
+PROVING_LEASES = 3
 ELECTING = "a leader is being elected"
 
 
@@ -129,15 +131,22 @@ class Election:
         return await self._store.campaign(self.name, self._url, self._above_epoch)
 
     async def _watch_leader(self) -> Term:
-        misses, self._looked = Counter[Term](), None
+        misses, sightings, self._looked = Counter[Term](), Counter[Term](), None
         while True:
             await asyncio.sleep(LOOK_SECONDS)
             if term := self.other:
                 health = await ask_health(self._context.session, term.url)
-                self._has_seen_leader |= bool(health and health.role == "leader")
+                if health and health.role == "leader":
+                    sightings = Counter({term: sightings[term] + 1})
+                    self._has_seen_leader |= self._is_of_this_store(term, sightings[term] * LOOK_SECONDS)
                 misses = Counter({term: 0 if health else misses[term] + 1})
                 if health or misses[term] >= MISSES_TO_REPORT:
                     self._looked = term, health
+
+    def _is_of_this_store(self, term: Term, seconds_seen: float) -> bool:
+        """A copy of a store's files has the live gate's lease, until that runs out."""
+        is_a_peer = term.url in self._context.config.cluster.coordinators.values()
+        return is_a_peer or seconds_seen > PROVING_LEASES * self._lease_seconds
 
     async def _keep_mirror_warm(self) -> Term:
         while True:

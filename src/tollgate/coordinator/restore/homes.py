@@ -25,16 +25,13 @@ def home_of(config: Config) -> Home:
 
 
 def is_elsewhere(own: Home | None, holders: Home | None, *, is_older: bool) -> bool:
-    """Two gates can't run on one store, or share an address. Before 0.6.0 a fence named no home."""
+    """Two gates can't share a member, or all coordinators. Before 0.6.0 a fence named no home."""
     if not (own and holders):
         return False
     # A container gets a new name at each start, so that alone says nothing of a store that is current.
     has_moved = is_older and all((own.machine, holders.machine)) and own.machine != holders.machine
-    return has_moved or (own.coordinators != holders.coordinators and _nodes(own).isdisjoint(_nodes(holders)))
-
-
-def _nodes(home: Home) -> set[str]:
-    return {*home.store.split(), *home.coordinators.split()}
+    has_another_store = set(own.store.split()).isdisjoint(holders.store.split())
+    return has_moved or (has_another_store and own.coordinators != holders.coordinators)
 
 
 def _addresses(urls: Iterable[str]) -> list[str]:

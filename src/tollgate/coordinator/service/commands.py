@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tollgate.api.headers import BEHIND_A_PUSH
 from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import Conflict, NotFound, Unavailable
+from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -72,7 +73,9 @@ class Commands:
         if self._takeover.may_answer or (change and change.state != "queued"):
             return None
         if not change:
-            return HeldWithdrawal(id, "", note, by.name, None if by.right == "admin" else by.known_as)
+            known_as = None if by.right == "admin" else by.known_as
+            after_restore = self._takeover.branch is BranchState.BEHIND
+            return HeldWithdrawal(id, "", note, by.name, known_as, after_restore)
         with contextlib.suppress(Unavailable):
             if not await self._owners.objection(by, change):
                 return HeldWithdrawal(id, change.commit, note, by.name)
