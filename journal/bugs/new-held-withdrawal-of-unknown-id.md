@@ -8,6 +8,10 @@
 
 **Fix.** It waits until the pins are adopted. It is dropped if the id was pinned in the order's own epoch or a later one (`HeldOrders.drop_premature`).
 
-**Tests.** `test_a_withdrawal_of_a_change_that_only_a_pin_tells_of` and `test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change`.
+In the same window, a read of the acknowledged change could get 404. A leader that has seen a pin which its store lacks now answers only once it has adopted it.
 
-**Still open.** The later change is still withdrawn if the order was given to a store that had just been restored, which the second test shows as an expected failure. That store's epochs may be lower than those of earlier pins, so dropping its orders could land a withdrawn change. By the code, the same holds if the backup is put back by hand, since its last epoch is then unknown. Comparing the times of the order and the pin has not been tried.
+**Cost.** If the origin then takes no pushes, that leader answers with 503 until it does.
+
+**Tests.** `test_a_leader_that_has_yet_to_adopt_a_pin_does_not_deny_its_change`, `test_a_withdrawal_of_a_change_that_only_a_pin_tells_of` and `test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change`.
+
+**Still open.** The later change is still withdrawn if the order was given to a store that had just been restored, which the last test shows as an expected failure. That store's epochs may be lower than those of earlier pins, so dropping its orders could land a withdrawn change. By the code, the same holds if the backup is put back by hand, since its last epoch is then unknown. Comparing the times of the order and the pin has not been tried.

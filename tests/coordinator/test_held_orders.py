@@ -174,15 +174,36 @@ async def test_a_withdrawal_of_a_change_that_the_backup_lacks(site, name, state)
     assert (await site.change(later.id)).state == state
 
 
-async def test_a_withdrawal_of_a_change_that_only_a_pin_tells_of(site):
+async def go_back_to_just_before_an_approval(site):
     await one_queued(site)
-    snapshot = await take_backup(site)
+    origin = site.current.leader._pins._origin
+    pin = origin.pin
+
+    async def pin_and_copy(*arguments):
+        await pin(*arguments)
+        await site.current.leader.engine.stored()
+        await take_backup(site, "snapshot")
+
+    origin.pin = pin_and_copy
     later = await site.approve(site.host.change("later"))
-    await restore_into(site, snapshot, marked=False)
+    await restore_into(site, site.folder / "snapshot", marked=False)
+    return later
+
+
+async def test_a_withdrawal_of_a_change_that_only_a_pin_tells_of(site):
+    later = await go_back_to_just_before_an_approval(site)
     await elect_without_origin(site)
     assert await is_held(site.current.service.withdraw(later.id))
     bring_origin_back(site)
     assert (await site.verdict(later.id)).state == "withdrawn"
+
+
+async def test_a_leader_that_has_yet_to_adopt_a_pin_does_not_deny_its_change(site):
+    later = await go_back_to_just_before_an_approval(site)
+    site.host.hook("pre-receive", "exit 1")
+    await site.elect()
+    await until(lambda: site.current.leader.engine.view.pauses.find("origin"))
+    assert await is_held(site.current.service.withdraw(later.id))
 
 
 UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which came first")

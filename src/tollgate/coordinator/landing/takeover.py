@@ -85,7 +85,7 @@ class Takeover:
         self._replacing: Owner | None = None
         # The holder that this leader was last refused for. A take-over replaces no other.
         self._refused_for: Owner | None = None
-        self._looks_current = self._has_adopted = False
+        self._looks_current = self._has_adopted = self._lacked_pins = False
         # Why even a take-over is refused.
         self._obstacle: str | None = None
         self._other_repository: str | None = None
@@ -106,6 +106,8 @@ class Takeover:
     def _trusts_store(self) -> bool:
         if self._branch is BranchState.COMPARING:
             return self._looks_current
+        if self._lacked_pins and not self._has_adopted:
+            return False
         return self._branch in NOT_IN_DOUBT or self._branch in ANSWERING
 
     @property
@@ -256,7 +258,12 @@ class Takeover:
         if mark := await self._read_mark():
             # Before the fence moves, which overwrites the ids that it knows of.
             await self._skip_ids(await self._first_trace(fence, pins, mark))
+        self._lacked_pins = bool(self._unrecorded(pins))
         self._move_to(BranchState.CATCHING_UP if await self._is_restored() else BranchState.TAKING)
+
+    def _unrecorded(self, pins: Sequence[Pin]) -> list[Pin]:
+        unrecorded = self._last_epoch, self._state.next_change
+        return [p for p in pins if (p.epoch, p.approval.id) >= unrecorded]
 
     async def _first_trace(self, fence: Fence, pins: Sequence[Pin], mark: RestoreMark) -> Trace:
         has_heard_all = mark.took_over or await self._notes.last_seen.learn_from_peers(
@@ -478,8 +485,7 @@ class Takeover:
             await self._mend()
         elif self._branch is BranchState.TAKING:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
-            unrecorded = self._last_epoch, state.next_change
-            await self._recovery.approve([p for p in pins if (p.epoch, p.approval.id) >= unrecorded])
+            await self._recovery.approve(self._unrecorded(pins))
             await self._held.drop_premature(origin.pins, self._term.epoch)
         if self._branch is BranchState.CATCHING_UP:
             await self.lost_merges.follow(await origin.read_main(), may_have_lost=True)
