@@ -1,10 +1,8 @@
 """Whose a change is, by the record."""
 
-import string
-
 from tollgate.core.model import Change
 
-_LOWER_CASE = str.maketrans(string.ascii_uppercase, string.ascii_lowercase)
+_LOWER_CASE = {code: chr(code).lower() for code in range(ord("A"), ord("Z") + 1)}
 
 
 def caseless(name: str) -> str:
