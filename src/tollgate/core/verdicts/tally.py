@@ -55,8 +55,8 @@ def _signs(build: Build) -> set[str]:
 
 
 def unstuck(tries: Iterable[Build], own: Sequence[Build]) -> list[Build]:
-    """The live ones. If its `own` builds also fail outright, a few silent ones are left out, to be redone."""
-    live = [each for each in tries if each.live]
+    """The live ones that can still count. If its `own` also fail outright, a few silent ones are redone."""
+    live = [each for each in tries if each.live and not each.excused]
     quick = sum(each.reason == "tests" and not each.silent_index for each in own)
     stuck = [each.id for each in live if each.silent_index][: STUCK_PER_FAILURE * quick]
     return [each for each in live if each.id not in stuck]

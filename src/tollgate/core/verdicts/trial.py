@@ -8,7 +8,7 @@ from tollgate.core.diffs import debts
 from tollgate.core.model import ALL_FILES, Base, Build, Span, shows
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.order import Order, begins_after
-from tollgate.core.verdicts.tally import unstuck
+from tollgate.core.verdicts.tally import failed_alike, unstuck
 
 # The last control is timed to end this share of a run after the deciding build.
 MARGIN = 0.1
@@ -22,6 +22,8 @@ CONTROL_COPIES, DECIDING_COPIES = 3, 2
 ROUND_GAP, LEAST_GAP_SECONDS = 0.15, 0.05
 # Builds that wait for workers would all begin together.
 MOST_WAITING = 4
+# Of each side, in a hurry. Among so many builds, one is likely to straggle, flake or be lost.
+SPARES = 2
 # Its multiples make gaps that keep step with no period.
 GOLDEN_RATIO = (1 + math.sqrt(5)) / 2
 
@@ -74,7 +76,7 @@ class Trial:
             needs = self._first_control(firsts, between, has_ladder=has_ladder)
         is_likely = control or (in_a_hurry and len(firsts) >= PROMPT_TRIES and not self._is_in_doubt())
         run = control.seconds if control else state.trend.median_run_seconds
-        return self._with_round(needs, run) if is_likely and not has_ladder else needs
+        return self._with_round(needs, run, SPARES * in_a_hurry) if is_likely and not has_ladder else needs
 
     def _first_control(self, firsts: Sequence[Build], between: Sequence[Build], *, has_ladder: bool) -> Needs:
         # A second try is a flake's chance to pass, without waiting for the control.
@@ -116,26 +118,29 @@ class Trial:
         serving = self._serving(self._base.depth, self._also, min(just_in_time, self._now))
         return Needs(0, serving, 1, just_in_time + MARGIN * max(run, fails_after), self._base)
 
-    def _with_round(self, needs: Needs, run: float) -> Needs:
+    def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
         """Adds what the plain proof lacks, if its next round is due."""
         failures, passes = proof.lacking(self._order)
         running = sum(each.live for each in self._controls)
         if (failures or passes) and self._is_in_doubt():
             return self._one_control()
-        failures, passes = max(0, failures - len(self._live)), max(0, passes - running)
+        failures = failures and max(0, failures + spares - len(self._live))
+        passes = passes and max(0, passes + spares - running)
         waiting = sum(each.state == "waiting" for each in (*self._live, *self._controls))
         if not (failures or passes) or waiting >= MOST_WAITING:
             return needs
         if (due := self._next_round_at(run)) > self._now:
             return needs._replace(next_round_at=due)
-        builds = max(needs.builds, _of_one_round(failures, len(self._order.failures) + len(self._live)))
+        builds = max(
+            needs.builds, _of_one_round(failures, len(self._order.failures) + len(self._live) - spares)
+        )
         needs = needs._replace(
             builds=builds, next_round_at=self._now + max(ROUND_GAP * run / 2, LEAST_GAP_SECONDS)
         )
         if not passes:
             return needs
         wanted, base = (
-            running + _of_one_round(passes, len(self._order.passed_controls) + running),
+            running + _of_one_round(passes, len(self._order.passed_controls) + running - spares),
             needs.base or self._base,
         )
         return needs._replace(serving=running, controls=wanted, controls_at=self._now, base=base)
@@ -160,10 +165,12 @@ class Trial:
         return base >= self._base or not self._state.is_slow(base)
 
     def _is_in_doubt(self) -> bool:
-        """Its last control failed, so a failure now would prove little."""
+        """Its last control failed as it may have, so a failure now would prove little."""
         ended = [each for each in self._controls if each.state in ("passed", "failed")]
         last = max(ended, key=lambda each: each.ended_index, default=None)
-        return bool(last and last.state == "failed" and not controls.has_passed_copy(self._state, last))
+        if not last or last.state == "passed" or controls.has_passed_copy(self._state, last):
+            return False
+        return not last.named_at or bool(failed_alike([last], self._order.failures))
 
     def _serving(self, base_depth: int, also: Sequence[Span], begun_from: float = -math.inf) -> int:
         return sum(

@@ -186,7 +186,7 @@ class Chain:
             has_failed = any(each.reason and not each.excused for each in state.chain_builds(candidate))
             wanted = 0 if has_failed else min(self._copies(entry), SUSPECT_COPIES)
             why = "It is expected to fail, and this build decides it"
-        live = [build for build in state.chain_builds(candidate) if build.live]
+        live = [build for build in state.chain_builds(candidate) if build.live and not build.excused]
         late = sum(self._job.is_overdue(each, now) for each in live)
         self._start(entry, wanted - len(live) + min(late, wanted), why)
 
