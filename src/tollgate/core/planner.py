@@ -25,6 +25,8 @@ from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 RECORDS_PER_PASS = 1000
 # The plain proof of a suspect that holds up more changes than this does not wait for its first control.
 HURRY_FROM = 16
+# It also starts spare builds, while more than one in so many workers is free.
+SPARES_FROM = 10
 
 
 class Planner:
@@ -209,6 +211,9 @@ class Planner:
                 self.prioritize(build, priority)
         base = bases.of_trial(state, candidate, self.max_carry)
         needs = self._needs(candidate, failed, base, priority, is_likely=is_likely)
+        if needs.next_round_at:
+            # The copies of one round would count once.
+            copies = 1
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
         for _ in range(needs.builds):
             self._start_deciding(candidate, priority, base)
@@ -230,7 +235,8 @@ class Planner:
         if not self.needs_ladder(suspect):
             in_a_hurry = self.controls.holds_up(suspect) > HURRY_FROM
             trial = Trial(Order(state, suspect), failed, base, self.now)
-            return trial.needs(in_a_hurry=in_a_hurry, has_ladder=False)
+            has_room = self.room > self.capacity // SPARES_FROM
+            return trial.needs(in_a_hurry=in_a_hurry, has_ladder=False, has_room=has_room)
         if not ladders.serves(suspect):
             order = Order(state, suspect)
             # A second try at a hang would cost a whole limit.

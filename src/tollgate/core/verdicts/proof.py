@@ -6,12 +6,13 @@ passed whole controls. It has a bound, so it ends whatever the job prints. See j
 
 import math
 from collections.abc import Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
-from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.order import Order, begins_after
 from tollgate.core.verdicts.tally import failed_alike
 
 # A failure mostly ends sooner than a pass, and a timeout far later.
@@ -54,8 +55,18 @@ def lacking(order: Order) -> tuple[int, int]:
     to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubts, MOST_FAILURES)
     to_pass = min(max(least, PASSES) + doubts, MOST_PASSES)
     # Those of a void ladder may have met one bad spell together.
-    failed = sum(not each.is_of_ladder for each in failures)
-    return max(0, to_fail - failed), max(0, to_pass - len(order.passed_controls))
+    failed = times_begun([each for each in failures if not each.is_of_ladder])
+    return max(0, to_fail - failed), max(0, to_pass - times_begun(order.passed_controls))
+
+
+def times_begun(builds: Sequence[Build]) -> int:
+    """Copies that run side by side meet the same spell of a flapping service, so they count once."""
+    together = (
+        one.planned_at == other.planned_at and not (one.ended_index and begins_after(other, one))
+        for one, other in pairwise(builds)
+        if other.state != "waiting"
+    )
+    return len(builds) - sum(together)
 
 
 def _least(order: Order) -> int:

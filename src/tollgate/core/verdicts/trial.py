@@ -57,7 +57,7 @@ class Trial:
             if not controls.is_long_shot(order.state, each) and (self._is_quick(each) or not each.live)
         ]
 
-    def needs(self, *, in_a_hurry: bool, has_ladder: bool) -> Needs:
+    def needs(self, *, in_a_hurry: bool, has_ladder: bool, has_room: bool = False) -> Needs:
         """In a hurry, more builds start before the first control has shown that the prefix is sound."""
         order, state, suspect = self._order, self._state, self._order.suspect
         if not debts.may_blame(state, suspect, self._also):
@@ -76,7 +76,7 @@ class Trial:
             needs = self._first_control(firsts, between, has_ladder=has_ladder)
         is_likely = control or (in_a_hurry and len(firsts) >= PROMPT_TRIES and not self._is_in_doubt())
         run = control.seconds if control else state.trend.median_run_seconds
-        return self._with_round(needs, run, SPARES * in_a_hurry) if is_likely and not has_ladder else needs
+        return self._with_round(needs, run, SPARES * (in_a_hurry and has_room)) if is_likely and not has_ladder else needs
 
     def _first_control(self, firsts: Sequence[Build], between: Sequence[Build], *, has_ladder: bool) -> Needs:
         # A second try is a flake's chance to pass, without waiting for the control.
@@ -121,29 +121,27 @@ class Trial:
     def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
         """Adds what the plain proof lacks, if its next round is due."""
         failures, passes = proof.lacking(self._order)
-        running = sum(each.live for each in self._controls)
         if (failures or passes) and self._is_in_doubt():
             return self._one_control()
-        failures = failures and max(0, failures + spares - len(self._live))
-        passes = passes and max(0, passes + spares - running)
-        waiting = sum(each.state == "waiting" for each in (*self._live, *self._controls))
-        if not (failures or passes) or waiting >= MOST_WAITING:
+        # A long proof has its rounds twice as often.
+        if failures + len(self._order.failures) >= proof.UNSTEADY:
+            run /= 2
+        live_controls = [each for each in self._controls if each.live]
+        lacks_build = bool(failures) and failures + spares > proof.times_begun(self._live)
+        lacks_control = bool(passes) and passes + spares > proof.times_begun(live_controls)
+        # Once a control has failed, one bad spell must not fail a row of builds unseen.
+        lacks_control |= lacks_build and bool(failed_alike(self._controls, self._order.failures))
+        waiting = sum(each.state == "waiting" for each in (*self._live, *live_controls))
+        if not (lacks_build or lacks_control) or waiting >= MOST_WAITING:
             return needs
         if (due := self._next_round_at(run)) > self._now:
             return needs._replace(next_round_at=due)
-        builds = max(
-            needs.builds, _of_one_round(failures, len(self._order.failures) + len(self._live) - spares)
-        )
-        needs = needs._replace(
-            builds=builds, next_round_at=self._now + max(ROUND_GAP * run / 2, LEAST_GAP_SECONDS)
-        )
-        if not passes:
+        next_round_at = self._now + max(ROUND_GAP * run / 2, LEAST_GAP_SECONDS)
+        needs = needs._replace(builds=max(needs.builds, lacks_build), next_round_at=next_round_at)
+        if not lacks_control:
             return needs
-        wanted, base = (
-            running + _of_one_round(passes, len(self._order.passed_controls) + running - spares),
-            needs.base or self._base,
-        )
-        return needs._replace(serving=running, controls=wanted, controls_at=self._now, base=base)
+        running, base = len(live_controls), needs.base or self._base
+        return needs._replace(serving=running, controls=running + 1, controls_at=self._now, base=base)
 
     def _next_round_at(self, run: float) -> float:
         builds = (*self._order.tries, *self._controls)
@@ -179,10 +177,6 @@ class Trial:
             for each in self._controls
             if each.started_at is None or each.started_at >= begun_from
         )
-
-
-def _of_one_round(lacking: int, begun: int) -> int:
-    return min(lacking, 1 + (lacking + begun >= proof.UNSTEADY))
 
 
 def uneven(gap: float, count: int) -> float:
