@@ -18,7 +18,7 @@ Short ladders, witnesses, shared sentries and stand-ins are deleted. Their recor
 | How strong is the plain proof? | 8 failures or 6 timeouts, and 6 passes | A test that begins to fail half of all runs has no history, so only counts help. A failure is cheaper than a pass, so there are more of those. |
 | When do its builds start? | In rounds about 0.15 of a run apart, with uneven gaps, once a control has passed | Builds that start together meet the same bad spell of a flapping service. Waiting for one control keeps wrong suspects from filling a small pool. |
 | Ladders in every pool instead? | No | An outside review measured waits two to three times as long in a pool of four builds, and one day that did not finish. |
-| What follows a void ladder? | One more ladder, and then the plain proof with 12 of each | The plain proof has a bound. A tree that both passes and fails goes to it at once. |
+| What follows a void ladder? | The plain proof, with 12 of each | It has a bound, and keeps the control that has passed. A second ladder [was slower](bugs/new-outages-restart-proofs.md). |
 | Which failure is cited? | One that names the tree's usual test, if one of four does | Without that, a flake that stopped the deciding build early was shown to the author. |
 
 The independent check demands the same order, by the jobs' own reports. It takes no witness for a control, no rung for the deciding build, and no pass that merely reached the gate after the failure.

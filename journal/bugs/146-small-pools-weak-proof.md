@@ -11,3 +11,17 @@
 **Test.** `test_chance_seldom_fails_a_good_change_in_any_pool`, `test_a_good_change_survives_four_unlucky_runs_and_lands_on_as_many_passes`.
 
 **Cost.** See [the decision](../one-rule.md#measured).
+
+## A flapping service
+
+Another such tester showed that the model still failed 8 of 3,000 good changes, if their tests reach a flapping service ten minutes later than main's. Copies that began together had each counted, though they meet the same spell. And once enough controls had passed, one bad spell could fail a row of builds with no control beside them.
+
+| Rule | Wrong verdicts |
+| --- | --- |
+| Before, with that day's other fixes | 9 in 3,000 |
+| Builds that begin together count once, and a long proof has its rounds twice as often | 2 in 6,000 |
+| Also, once a control has failed, each round has a control | 0 in 6,000 |
+
+The rules were chosen on those seeds. The tests are `test_copies_that_begin_together_count_once` and `test_a_small_pool_withstands_a_flapping_service`.
+
+What is left has no fix. A good change whose test fails by chance can give any finite list of results that a broken one gives, so a proof that ends is sometimes wrong.

@@ -18,4 +18,4 @@ Another independent, model-run tester let such a retry land. Main and every late
 
 The fixed limit now follows a shard's recent passes, for controls and suspects alike: one pass beyond two hours raises it to 1.2 times that length. The test is `test_once_a_retry_has_passed_beyond_the_fixed_limit_every_build_may_run_as_long`. A hang in that shard then takes as long to stop.
 
-The gate forgets that pass after 100 shorter ones of the shard, or when the jobs change. A suite that only seldom takes over two hours still needs `timeout_seconds` or a longer `hang_after_seconds`.
+At first the gate forgot that pass after 100 shorter ones, so tests that are seldom selected could still turn main red. It now keeps it until the jobs are edited. The test is `test_so_it_may_if_the_job_only_seldom_selects_those_slow_tests`.

@@ -386,6 +386,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [158-urgent-stack-waits](158-urgent-stack-waits.md): An urgent stack did not land in a freeze
 - [159-retry-gets-no-longer-limit](159-retry-gets-no-longer-limit.md): A retry after a timeout did not get the longer limit
 - [160-red-main-grows-state](160-red-main-grows-state.md): The state grew without bound while main was red
+- [161-nameless-jobs-crawl](161-nameless-jobs-crawl.md): The queue crawls if the job names no tests, or a change hangs only sometimes
 - [162-shared-checkout-passes-broken-change](162-shared-checkout-passes-broken-change.md): A shared checkout passed a broken change
 - [163-shared-checkout-cannot-rename](163-shared-checkout-cannot-rename.md): A job could not rename a folder of a shared checkout
 - [164-shared-checkout-hides-scripts](164-shared-checkout-hides-scripts.md): A shared checkout hid the job's scripts from its worker
@@ -507,6 +508,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-sentries-pile-up](new-sentries-pile-up.md): Sentries piled up where jobs take turns on a machine
 - [new-old-pass-shown-as-fix](new-old-pass-shown-as-fix.md): In an outage, a change that had passed before it was shown as main's fix
 - [new-first-change-waits-for-workers](new-first-change-waits-for-workers.md): Slow builds behind the first change could keep its proof from workers
+- [new-outages-restart-proofs](new-outages-restart-proofs.md): On days with outages, one change stayed first for over four hours
 - [new-parent-stays-urgent](new-parent-stays-urgent.md): The parent of a withdrawn urgent change landed in a freeze
 - [new-pause-repeated-as-told](new-pause-repeated-as-told.md): Repeating an unconfirmed `pause` left pauses behind, and `resume --all` ended only one
 - [new-removed-gate-counts-as-gated](new-removed-gate-counts-as-gated.md): A removed gate's branch counted as gated for good

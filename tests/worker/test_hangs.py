@@ -81,7 +81,6 @@ def test_once_a_retry_has_passed_beyond_the_fixed_limit_every_build_may_run_as_l
     assert fixed_limit(Job(command="x", timeout_seconds=60), 1, passes.limit) == 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last 100 passes are known")
 def test_so_it_may_if_the_job_only_seldom_selects_those_slow_tests():
     passes = Passes()
     for seconds in (9000, *[RUN] * THRESHOLDS.recent_runs):

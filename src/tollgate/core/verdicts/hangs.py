@@ -13,7 +13,7 @@ from msgspec import Struct, field
 from tollgate.base.config import HANG_AFTER_SECONDS, Job
 from tollgate.core.thresholds import Thresholds
 
-# No job runs longer than this, unless its own settings allow more, or a recent pass took about as long.
+# No job runs longer than this, unless its own settings allow more, or some pass took about as long.
 FIXED_LIMIT_SECONDS = 2 * HANG_AFTER_SECONDS
 # A hung shard has been silent for at least this share of `hang_after_seconds`.
 SILENT_SHARE = 1 / 6
@@ -73,7 +73,11 @@ class Passes(Struct, gc=False):
 
     def add(self, seconds: float, silence: float, thresholds: Thresholds) -> None:
         self.lengths.append(round(seconds, 2))
+        longest = max(self.lengths)
         del self.lengths[: -thresholds.recent_runs]
+        # Tests that outlast the fixed limit are still on main, however seldom they are selected.
+        if thresholds.whole_results and longest > max(FIXED_LIMIT_SECONDS, *self.lengths):
+            self.lengths[0] = longest
         self.count += 1
         if self.count % thresholds.silence_span_passes == 0:
             self.silence, self.earlier_silence = 0.0, self.silence

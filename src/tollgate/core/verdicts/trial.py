@@ -76,7 +76,11 @@ class Trial:
             needs = self._first_control(firsts, between, has_ladder=has_ladder)
         is_likely = control or (in_a_hurry and len(firsts) >= PROMPT_TRIES and not self._is_in_doubt())
         run = control.seconds if control else state.trend.median_run_seconds
-        return self._with_round(needs, run, SPARES * (in_a_hurry and has_room)) if is_likely and not has_ladder else needs
+        return (
+            self._with_round(needs, run, SPARES * (in_a_hurry and has_room))
+            if is_likely and not has_ladder
+            else needs
+        )
 
     def _first_control(self, firsts: Sequence[Build], between: Sequence[Build], *, has_ladder: bool) -> Needs:
         # A second try is a flake's chance to pass, without waiting for the control.

@@ -1,0 +1,14 @@
+# The queue crawls if the job names no tests, or a change hangs only sometimes
+
+**Found by** the project's own records, which an independent, model-run tester listed. It is open.
+
+**How it shows.** A small pool ends fewer changes than `no_crawl` asks, and a pool of 50 builds has longer waits than under 0.4.0.
+
+**Cause.** `no_crawl` allows eight builds for each change. A verdict takes at least 14, and up to 48 if the test has also flaked. Failures with no name all count as one test.
+So a pool of eight builds can't keep both rules once several neighbours are broken, and the rule of safety stays. Fewer builds are what [failed good changes](146-small-pools-weak-proof.md). A change that hangs only sometimes needs up to 24 timeouts for the same reason.
+
+**Attempts.** [More scouts, a shorter memory and ladders](new-proofs-slow-a-small-pool.md) did not end it. An outside review gave the front a quarter of the pool, and measured longer waits.
+[Cancelling builds behind the first change](new-first-change-waits-for-workers.md), and [spare builds](new-outages-restart-proofs.md), left all three expected failures as they were. Each first change's wait is now bounded, and the referee checks that.
+
+**Tests.** Two expected failures are in `tests/policy/test_scouted.py`, and one is in `tests/policy/test_drawn_days.py`. They are strict, and don't depend on chance.
+The selective live trial used to end as an expected failure whenever it happened to crawl or pause. It now leaves `no_crawl` to those tests, as the trial under squash does, and demands every other check.

@@ -1,0 +1,25 @@
+# On days with outages, one change stayed first for over four hours
+
+**Found by** the project's own measurements.
+
+**How it showed.** On the workload `outages`, the p99 wait was over three times that of 0.5.0.
+
+**Cause.** That job fails only at the end of its run, so [the rule](../one-rule.md) takes three runs, or 105 minutes, and an outage comes about every hour. Traces showed five needless delays on top of that:
+
+- A second ladder threw the first one's control away, and the next outage voided it too.
+- A [false hint](new-old-pass-shown-as-fix.md) had another change promoted.
+- After a red spell, the proof waited for running builds that were already excused.
+- A control that flaked in another test stopped the rounds for a run.
+- The plain proof had no spare builds, so one straggler held up the verdict.
+
+A traced day of `spot` showed no proof that began again without cause. It pays three runs for each verdict, more for each hang, and all of that again after its push from outside.
+
+**Fix.** The plain proof follows the first void ladder. It replaces excused builds, goes on past an unlike flake, and starts two spares of each side if the queue is busy and the pool has room. Spares in a full pool of 32 builds raised one day's p99 beyond its test's limit of 295 minutes, to 368.
+
+FIGURES
+
+The rest is open. A red spell still begins every proof anew, and so does a withdrawal ahead. We did not try to keep results across a red spell, since a flapping service may have caused them.
+
+**Test.** `tests/stories/test_plain_proof.py` and `test_a_ladder_that_comes_to_nothing_is_followed_by_the_plain_proof`.
+
+**Cost.** A busy queue's plain proof may start four more builds.

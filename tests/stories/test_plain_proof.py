@@ -1,0 +1,55 @@
+"""The plain proof counts only builds that began apart, and waits for none that can't help it."""
+
+import pytest
+
+from tests.stories.timed import FAILS_AT, RUN, SHARDS, SMALL, TICK, TimedStory
+from tollgate.core.verdicts.proof import FAILURES, PASSES
+
+
+def busy_gate(policy: str = "classic") -> TimedStory:
+    gate = TimedStory(policy, workers=SMALL)
+    gate.approve("B", effect="breaks")
+    gate.approve(*"CDEFGHIJKLMNOPQRSTU")
+    return gate
+
+
+def is_failed(gate: TimedStory) -> bool:
+    return gate.change("B").state == "failed"
+
+
+def test_copies_that_begin_together_count_once(policy):
+    gate = busy_gate(policy)
+    gate.until(lambda: is_failed(gate))
+    assert len({each.planned_at for each in gate.builds("-B") if each.state == "passed"}) >= PASSES
+    assert len({each.planned_at for each in gate.builds("ZB") if each.state == "failed"}) >= FAILURES
+
+
+@pytest.mark.parametrize("straggler", range(3, 8))
+def test_a_control_that_straggles_does_not_hold_up_a_busy_queue(straggler):
+    gate = busy_gate()
+    gate.is_slow = lambda build: build.subject and build in gate.builds("-B")[straggler : straggler + 1]
+    gate.until(lambda: is_failed(gate), runs=4)
+
+
+def test_a_control_that_fails_another_test_does_not_stop_the_rounds():
+    gate = TimedStory(workers=16 * SHARDS)
+    gate.approve("B", effect="breaks")
+    gate.until(lambda: len(gate.builds("-B")) > 2)
+    gate.fails("-B", test="a flake")
+    before = len(gate.builds("ZB"))
+    gate.goes_on(RUN / 2)
+    assert len(gate.builds("ZB")) > before + 1
+
+
+def test_after_a_red_spell_the_proof_does_not_wait_for_a_build_that_is_already_excused(policy):
+    gate = TimedStory(policy, workers=16 * SHARDS)
+    gate.approve("B", effect="breaks")
+    gate.until(lambda: len(gate.builds("-B")) > 2)
+    slow = [each for each in gate.builds("ZB") if each.live]
+    gate.is_lucky = gate.is_slow = lambda build: build in slow
+    gate.is_down = lambda build: build not in slow
+    gate.until(lambda: gate.paused)
+    gate.is_down = lambda build: False
+    gate.until(lambda: not gate.paused)
+    gate.goes_on(FAILS_AT + 2 * TICK)
+    assert slow and gate.planner.failures(gate.tree("B"))
