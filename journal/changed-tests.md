@@ -506,7 +506,7 @@ The same reviewer read the removed and changed lines of `tests`, `verification` 
 
 | What was lost | Now |
 | --- | --- |
-| A flapping service fails no slower tree in 3,000 seeds. | **The plain proof fails 8**, where a short ladder failed none. A large pool fails none. With 12 failures and 12 passes it still failed 2, so more builds are no fix. It is a strict expected failure in `test_one_cause.py`, beside a bound on the rate. |
+| A flapping service fails no slower tree in 3,000 seeds. | **The plain proof failed 8**, where a short ladder failed none. A large pool fails none. With 12 failures and 12 passes it still failed 2, so more builds are no fix. [It is now fixed](bugs/146-small-pools-weak-proof.md#a-flapping-service), and its test is in `test_one_cause.py`, beside a bound on the rate. |
 | Two worlds of one outage went with the witnesses. | They tested a promise and not the witnesses. Both are back with their seeds, and pass. |
 | `in_turn` counted a hang from its first silence, even if the job then passed. | It counts from the time limit, and now also judges verdicts on timeouts. |
 | The referee took six timeouts on one machine in any pool. | The other machines must have been too few for a build. |

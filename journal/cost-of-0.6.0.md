@@ -3,7 +3,7 @@
 [Performance](../docs/performance.md) has both releases on the same seeds. On an ordinary day the p99 wait rose by about 45% under default settings, and `runs_all_tests` no longer shortens it.
 An outside trial had led us to expect about 110 minutes. It kept a printed name as the first failure, which [the rule](one-rule.md) does not allow.
 
-Days with preemption or outages pay far more. Their cause is not traced, and the fixes were not measured one by one. On seed 11009 of `outages`, under a limit of 170 s of processor time, the table also reported leaked workers. Played again with more time, that day ended with none.
+Days with preemption or outages pay far more. [Traces of such days](bugs/new-outages-restart-proofs.md) found five needless delays, and the rest is the rule's price. On seed 11009 of `outages`, under a limit of 170 s of processor time, the table also reported leaked workers. Played again with more time, that day ended with none.
 
 Several tests' limits on simulated waits were raised with the proof, in `tests/policy` and `tests/lab`. An independent, model-run tester judged them looser than before, and they have not been tightened again.
 The calm of the seeded simulation was loosened too, and that was undone. Its seed passes now only because later edits changed its storm.
@@ -13,6 +13,8 @@ An outside check of a live upgrade from 0.5.0 fails on one point, that no build 
 The storm on real git failed once, when the gate refused a child since main had edited next to its squashed parent's lines. The test now writes a fresh change on main after that refusal. An independent, model-run tester confirmed from the kept repository that the refusal was right.
 That tester also found two checks that were looser than in 0.5.0. [Both are back](changed-tests.md#tests-that-were-removed-or-loosened-since-050), one as an expected failure.
 A test that holds a push to main failed once, because `resume` got 503: its order went into that push, and not into one of its own before it. Why is not traced. Those tests now resume through the API, which does not demand the origin's confirmation. The command [now waits for such a push](bugs/new-order-behind-a-slow-push.md).
+
+On two new seeds of the tester's [busy day](bugs/152-busy-days.md), the p99 waits are 218 and 227 minutes, against 368 and 381 in 0.4.0. On its day whose tests move between shards they are 223 and 185, against 149 and 139. That misses our aim of at most 1.25 times as long, and was not traced.
 
 ## The simulated days of 0.5.0
 

@@ -22,6 +22,6 @@ Another such tester showed that the model still failed 8 of 3,000 good changes, 
 | Builds that begin together count once, and a long proof has its rounds twice as often | 2 in 6,000 |
 | Also, once a control has failed, each round has a control | 0 in 6,000 |
 
-The rules were chosen on those seeds. The tests are `test_copies_that_begin_together_count_once` and `test_a_small_pool_withstands_a_flapping_service`.
+The rules were chosen on those seeds. The tests are `test_copies_that_begin_together_count_once` and `test_a_small_pool_fails_no_slower_tree_for_a_flapping_service`.
 
 What is left has no fix. A good change whose test fails by chance can give any finite list of results that a broken one gives, so a proof that ends is sometimes wrong.

@@ -16,7 +16,14 @@ A traced day of `spot` showed no proof that began again without cause. It pays t
 
 **Fix.** The plain proof follows the first void ladder. It replaces excused builds, goes on past an unlike flake, and starts two spares of each side if the queue is busy and the pool has room. Spares in a full pool of 32 builds raised one day's p99 beyond its test's limit of 295 minutes, to 368.
 
-FIGURES
+These are p99 waits in minutes, on seeds 12001 to 12004. The traces were of three of those days. [A stricter count](146-small-pools-weak-proof.md#a-flapping-service) came later.
+
+| | Days |
+| --- | --- |
+| Before | 409, 305, 229, 319 |
+| One void ladder, and no false hint | 398, 235, 246, 388 |
+| All five | 336, 233, 222, 352 |
+| With the stricter count, as shipped | 400, 230, 225, 287 |
 
 The rest is open. A red spell still begins every proof anew, and so does a withdrawal ahead. We did not try to keep results across a red spell, since a flapping service may have caused them.
 

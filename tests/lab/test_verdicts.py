@@ -71,11 +71,6 @@ def test_a_small_pool_withstands_two_outages(first):
     assert count(WORLDS["two outages, 10 min slower"], SMALL, range(first, first + 1000), "gate").wrong == 0
 
 
-@pytest.mark.parametrize("first", range(0, 3000, 1000))
-def test_a_small_pool_withstands_a_flapping_service(first):
-    assert count(WORLDS["flapping, 10 min slower"], SMALL, range(first, first + 1000), "gate").wrong == 0
-
-
 def test_a_flapping_service_seldom_fails_a_slower_tree():
     """With three builds in turn, about 29,000 in a million failed."""
     assert count(WORLDS["flapping, 10 min slower"], DECLARED, range(500), "gate").rate < 2900

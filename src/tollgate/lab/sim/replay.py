@@ -292,11 +292,14 @@ class Simulation:
         world = self.world
         if world.leader.answer:
             world.learn_outcome()
+        waiting, self._waiting = self._waiting, []
+        # No push may come between a reading of main and the step that relies on it.
+        for push in (each for each in waiting if isinstance(each, OutsidePush)):
+            self._play(push)
         world.read_main()
         self._wake_at = self._rest_until = self.now
-        waiting, self._waiting = self._waiting, []
-        for event in waiting:
-            self._play(event)
+        for request in (each for each in waiting if not isinstance(each, OutsidePush)):
+            self._play(request)
 
     def _note(self, record: r.Record) -> None:
         self.on_record(record)
