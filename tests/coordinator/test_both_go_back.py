@@ -123,7 +123,7 @@ async def test_a_widened_failure_that_the_origin_never_took_is_still_owed(site):
     await until(lambda: leader.engine.state.changes[change.id].builds)
     leader.engine.state.widened[change.id] = (span,)
     leader.engine.request(lambda requests, now: requests.drain(now, "machine-1", drained=True))
-    await leader.engine.stored()
+    await until(lambda: LastSeen(site.disk).read(leader._identity.owner.gate).orders.widened)
     await site.current.kill()
     hook.unlink()
     assert span in (await catch_up_from(site, backup)).leader.engine.state.debts[change.id].spans

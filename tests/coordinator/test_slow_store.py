@@ -47,7 +47,7 @@ async def test_a_coordinator_gets_its_state_though_each_term_carries_only_one_pa
     expected, states = await load_state(site.store), []
     lossy(monkeypatch, site.store, "read", lambda _, __, limit: limit > 2)
 
-    def leader(_context, _term, state):
+    def leader(_context, _term, state, **_):
         states.append(state)
         raise StoreUnavailable("that will do")
 
