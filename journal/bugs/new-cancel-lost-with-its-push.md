@@ -10,6 +10,8 @@
 
 **Fix.** The burden of proof is turned round in `forge/eligibility.py`. A cancel on a former twin counts unless the log or the timeline shows that it had another head then.
 
+**A regression.** An independent, model-run tester cancelled a former twin at a later head, and then amended it. Gitea erased the earlier pushes, so the cancel came to count for the other pull request. The heads that later pushes replaced now count as such proof too (`test_nor_does_it_once_a_forced_push_has_erased_how_that_head_came`).
+
 **Cost.** If the forge hides the pushes of a former twin, as for a private fork, a later `/cancel` there withdraws the other pull request too. The note says where the cancel was made, and `/merge` queues it again.
 
 **Tests.** `test_so_it_does_if_that_push_falls_in_the_second_of_the_opening` in `tests/forge/test_spent_requests.py` and `test_so_it_does_if_the_log_of_pushes_lacks_that_push` in `tests/forge/test_requests.py` fail without the fix.

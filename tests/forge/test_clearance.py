@@ -237,9 +237,11 @@ def passed_in_a_pause(team, *names):
 def test_a_cancel_during_the_push_stops_it(github_team, tmp_path):
     team = github_team
     (pull,) = passed_in_a_pause(team, "late")
+    epoch = team.api.status()["epoch"]
     with push_on_its_way(team, tmp_path / "arrived"):
         pull.say("/cancel")
     assert team.api.endings(pull.id) == ["withdrawn"]
+    assert team.api.status()["epoch"] == epoch, "a new leader's fence stopped the push"
 
 
 def test_a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled(github_team, tmp_path):

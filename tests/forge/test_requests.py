@@ -303,6 +303,19 @@ def test_a_cancel_of_a_later_head_does_not_count_for_a_former_twin(world, is_log
     assert world.may_land(pull.changes[0])
 
 
+def test_nor_does_it_once_a_forced_push_has_erased_how_that_head_came(world):
+    former = world.open((pull := queued(world)).head)
+    former.push()
+    world.now += 1
+    former.say("/cancel")
+    former.log.clear()
+    former.pull = replace(
+        former.pull, events=tuple(each for each in former.pull.events if each.kind != "push")
+    )
+    former.push()
+    assert world.may_land(pull.changes[0])
+
+
 def test_a_request_for_changes_on_a_twin_voids_the_approval_though_it_is_dismissed(world):
     twin = world.open((pull := waiting(world)).head)
     with world.busy():

@@ -157,8 +157,8 @@ class Eligibility:
 
 def _may_have_had(pull: Pull, past_head: str, moment: float, log: Sequence[Push]) -> bool:
     """Unless the forge shows that it had another head then. A log of pushes can be late, cut or hidden."""
-    if any(each.before == past_head and each.at >= moment for each in log):
-        return True
-    listed = (Push(each.at, each.before, each.commit) for each in pull.events if each.kind == "push")
+    listed = [Push(each.at, each.before, each.commit) for each in pull.events if each.kind == "push"]
+    if left_since := {each.before for each in (*log, *listed) if each.before and each.at >= moment}:
+        return past_head in left_since
     earlier = [each for each in (*log, *listed) if each.at < moment]
     return not earlier or max(reversed(earlier), key=lambda each: each.at).after == past_head
