@@ -11,4 +11,4 @@ So a pool of eight builds can't keep both rules once several neighbours are brok
 [Cancelling builds behind the first change](new-first-change-waits-for-workers.md), and [spare builds](new-outages-restart-proofs.md), left all three expected failures as they were. Each first change's wait is now bounded, and the referee checks that.
 
 **Tests.** Two expected failures are in `tests/policy/test_scouted.py`, and one is in `tests/policy/test_drawn_days.py`. They are strict, and don't depend on chance.
-The selective live trial used to end as an expected failure whenever it happened to crawl or pause. It now leaves `no_crawl` to those tests, as the trial under squash does, and demands every other check.
+The selective live trial still ends as an expected failure whenever it happens to crawl or pause. Dropping those marks only hid the breach, so they are back.

@@ -9,7 +9,7 @@ from tests.forge import test_ci_checks
 from tests.forge.gitea_actions import LABEL, Runner
 from tests.forge.github import model
 from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
-from tollgate.forge.ci_reports import NO_START, TWO_STARTS
+from tollgate.forge.ci_reports import NO_START
 from tollgate.forge.gitea import ci_source
 from tollgate.forge.gitea.action_runs import UNTOLD
 from tollgate.forge.github.ci_source import GitHubSource
@@ -141,9 +141,7 @@ async def result_of(team, follow, statuses, name="test"):
         ("success 1, pending 1", "passed"),
         ("pending 1, success 1, pending 1", "error"),
         ("pending 1, pending 1, success 1", "passed"),
-        ("pending, pending, success", TWO_STARTS),
-        ("pending, pending, success, success", "error"),
-        ("pending, success, success", "passed"),
+        ("pending, pending, success", "error"),
         ("pending job/a/", "awaited"),
         ("pending job/7/, success job/7/", "passed"),
         ("pending #/buildrequests/1", "awaited"),
@@ -154,6 +152,13 @@ async def result_of(team, follow, statuses, name="test"):
 )
 async def test_a_status_passes_by_one_run_that_has_begun(gitea_team, follow, statuses, expected):
     assert await result_of(gitea_team, follow, statuses) == expected
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="two jobs of which one has passed post the same"
+)
+async def test_a_run_with_two_pendings_and_no_link_passes(gitea_team, follow):
+    assert await result_of(gitea_team, follow, "pending, pending, success") == "passed"
 
 
 LIKE_A_SOUND_RUN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sound run posts the same")

@@ -19,7 +19,7 @@ from tollgate.ci.crowding import Crowding
 from tollgate.core.ci_runs import CI_MACHINE, NOT_STARTED, UNCONFIRMED, Check, CiRun
 from tollgate.core.model import MAX_SYMPTOMS, Build, ShardResult, Symptom
 from tollgate.forge.ci_checks import ForgeChecks
-from tollgate.forge.ci_reports import TWO_STARTS, CheckResult
+from tollgate.forge.ci_reports import CheckResult
 
 TICK_SECONDS = 0.25
 RETRY_SECONDS = 5.0
@@ -68,8 +68,6 @@ class Followed:
     stray: str = ""
     # Since when the forge has shown a pass that it can't vouch for.
     doubted_at: float = math.inf
-    # It has had `TWO_STARTS` and one pass, and waits until its timeout for a second ending.
-    awaits_second_ending: bool = False
     # Another build's push has begun, with its own or since.
     is_crowded: bool = False
     # When the first later push had arrived.
@@ -92,13 +90,9 @@ class Follower:
         self._losses_in_a_row, self.rest_until = 0, 0.0
         self.crowding = Crowding()
         self._began_at, self._has_heard = listener.now(), False
-        # A repeated request explains `TWO_STARTS` once. If the next build has them too, they are a habit.
-        self._last_had_two_starts = False
 
     @property
     def notices(self) -> list[str]:
-        if held := next((each for each in self.builds.values() if each.awaits_second_ending), None):
-            return [f"a check's pass of build {held.build.id} does not count yet: {TWO_STARTS}"]
         unheard = (each.pushed_at for each in self.builds.values() if not each.run.has_begun)
         silence = self._listener.now() - min(unheard, default=math.inf)
         if self._has_heard or silence < SILENCE_NOTICE_SECONDS:
@@ -146,10 +140,6 @@ class Follower:
         # The webhooks of a run that has ended may have gone to the last leader.
         verified = {(each.name, each.url) for each in followed.run.checks if each.is_verified}
         results = [replace(each, doubt="") if (each.name, each.url) in verified else each for each in results]
-        may_wait = self._last_had_two_starts or followed.awaits_second_ending
-        held = [each for each in results if each.doubt == TWO_STARTS and may_wait]
-        results = [replace(each, state="running", doubt="") if each in held else each for each in results]
-        followed.awaits_second_ending = bool(held)
         followed.doubted_at = (
             min(followed.doubted_at, now) if any(each.doubt for each in results) else math.inf
         )
@@ -186,7 +176,6 @@ class Follower:
             # A cancel may come too late for a run that is near its end.
             halfway = (followed.pushed_at + self._listener.now()) / 2
             self.crowding.note_result(has_outlived_a_push=followed.overtaken_at < halfway)
-            self._last_had_two_starts &= not run.has_passed
         elif run.having("error") and not self.forge:
             self._lose(followed, [])
 
@@ -217,9 +206,7 @@ class Follower:
 
     def _is_due(self, followed: Followed) -> bool:
         ci, run, now = self._ci, followed.run, self._listener.now()
-        timeout = min(
-            ci.timeout_seconds, math.inf if followed.awaits_second_ending else followed.hang_seconds
-        )
+        timeout = min(ci.timeout_seconds, followed.hang_seconds)
         limit = timeout if run.has_begun else ci.start_seconds or ci.timeout_seconds
         is_late = now > max(followed.pushed_at + limit, self._began_at + min(limit, ADOPTION_SECONDS))
         is_late |= now >= followed.doubted_at + DOUBT_SECONDS
@@ -230,8 +217,6 @@ class Follower:
         """A webhook may be lost. And one check is often skipped or cancelled because another has failed."""
         strays = []
         if self.forge:
-            if self._listener.now() > followed.pushed_at + self._ci.timeout_seconds:
-                await self.forge.learn_from(followed.run.commit)
             strays = await self.forge.strays(followed.run.commit)
             self._read(followed, await self.forge.read(followed.run.commit))
         if self._is_due(followed):
@@ -240,7 +225,6 @@ class Follower:
     def _lose(self, followed: Followed, strays: list[str]) -> None:
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
         why = "; ".join(filter(None, [why, *strays, followed.stray]))
-        self._last_had_two_starts |= any(each.said.endswith(TWO_STARTS) for each in followed.run.checks)
         if self.crowding.excuses_loss(followed.tree, was_crowded=followed.is_crowded):
             self._listener.build_lost(followed.build.id, why, None)
         else:

@@ -5,21 +5,20 @@ landing, and ever more rarely until the build's timeout. See journal/checks-from
 """
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 import structlog
 
 from tollgate.base.config import Ci
-from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.errors import Unavailable
 from tollgate.ci import one_run
 from tollgate.ci.follower import CiListener, link
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.forge.ci_checks import ForgeChecks
-from tollgate.forge.ci_reports import CheckResult, has_two_unlinked_runs, of_one_job, outcome
+from tollgate.forge.ci_reports import CheckResult, of_one_job, outcome
 
 log = structlog.get_logger()
 
@@ -45,7 +44,7 @@ class LateReports:
         self._read_at: dict[str, float] = {}
         # Passes to read again at the next turn.
         self._doubted: set[str] = set()
-        self._loaded, self._has_learnt = asyncio.Event(), False
+        self._loaded = asyncio.Event()
 
     def expect(self, build: Build) -> None:
         self._recent |= _by_commit([build])
@@ -71,12 +70,10 @@ class LateReports:
         elif result.state == "failed" or (result.state == "passed" and not result.run):
             self.posted(commit, Check(result.name, result.state, link(result.url)))
 
-    def posted(self, commit: str, late: Check, *, is_another: bool = False) -> None:
+    def posted(self, commit: str, late: Check) -> None:
         if not (passed := self._pass_on(commit)) or all(each.name != late.name for each in passed.run.checks):
             return
-        if reason := one_run.second_ending(
-            passed.build.id, passed.run.check(late.name), late, is_another=is_another
-        ):
+        if reason := one_run.second_ending(passed.build.id, passed.run.check(late.name), late):
             log.warning("the CI has contradicted a pass", reason=reason)
             self._listener.pause(reason)
             self._listener.pass_doubted(passed.build.id, one_run.as_second_run(late))
@@ -103,26 +100,10 @@ class LateReports:
         if not self.forge:
             await asyncio.Event().wait()
         while forge := self.forge:
-            await self._learn_from_an_old_pass(forge)
             for commit in [*filter(self._is_due, reversed(self._recent))]:
                 await forge.until_spare_turn()
                 await self._read(commit)
             await asyncio.sleep(forge.poll_seconds)
-
-    async def _learn_from_an_old_pass(self, forge: ForgeChecks) -> None:
-        """So that no build of a new leader must last its timeout to show what an earlier one has shown."""
-        if self._has_learnt:
-            return
-        until = self._listener.now() - self._ci.timeout_seconds
-        passes = (each for each in reversed(self._recent.values()) if each.state == "passed")
-        # A control's second run was pushed later than the build began.
-        old = (
-            each.ci for each in passes if each.ci and not each.ci.earlier and (each.started_at or 0) < until
-        )
-        if run := next(old, None):
-            with contextlib.suppress(TollgateError):
-                await forge.learn_from(run.commit)
-                self._has_learnt = True
 
     async def _load(self) -> None:
         """The last leader's, which the archive may have taken."""
@@ -169,11 +150,9 @@ class LateReports:
         for history in histories:
             for result in history:
                 self.heard(commit, result)
-            if has_two_unlinked_runs(history) and history[-1].state == "passed":
-                self.posted(commit, Check(history[-1].name, "passed"), is_another=True)
         return [
             Check(each.name, "error", link(each.url), each.said)
-            for each in (outcome(of_one_job(history, repeats_start=True)) for history in histories)
+            for each in (outcome(of_one_job(history)) for history in histories)
             if each.state != "passed"
         ]
 

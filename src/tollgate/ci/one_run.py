@@ -24,9 +24,9 @@ def vetted(run: CiRun, posted: Check) -> Check:
     return known if known.state == "passed" else posted
 
 
-def second_ending(build: int, passed: Check, late: Check, *, is_another: bool) -> str | None:
+def second_ending(build: int, passed: Check, late: Check) -> str | None:
     """The reason to pause, if that report on a build that has passed shows another run."""
-    is_another |= passed.run != late.run if passed.run and late.run else _differ(passed.url, late.url)
+    is_another = passed.run != late.run if passed.run and late.run else _differ(passed.url, late.url)
     if not (late.state == "failed" or (late.state == "passed" and is_another)):
         return None
     return (

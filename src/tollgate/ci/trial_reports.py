@@ -13,7 +13,7 @@ from tollgate.ci.branches import Branch
 from tollgate.ci.cancels import run_command
 from tollgate.core.ci_runs import Check
 from tollgate.forge.ci_checks import ForgeChecks
-from tollgate.forge.ci_reports import NO_START, TWO_STARTS, CheckResult, outcome
+from tollgate.forge.ci_reports import NO_START, CheckResult, outcome
 from tollgate.forge.registry import open_checks
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tokens import Tokens
@@ -38,9 +38,7 @@ class TrialReports:
         results = await self._posted(commit) + (await self._forge.read(commit) if self._forge else [])
         by_check = ([each for each in results if each.name == name] for name in self._ci.checks)
         outcomes = (outcome(each) for each in by_check if each)
-        return [
-            each.as_no_pass(each.doubt) if each.doubt in (NO_START, TWO_STARTS) else each for each in outcomes
-        ]
+        return [each.as_no_pass(NO_START) if each.doubt == NO_START else each for each in outcomes]
 
     async def strays(self, commit: str) -> list[str]:
         if self._forge:

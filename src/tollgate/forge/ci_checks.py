@@ -12,15 +12,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tollgate.base.config import Ci
-from tollgate.forge.ci_reports import (
-    TWO_STARTS,
-    CheckResult,
-    CheckSource,
-    has_two_unlinked_runs,
-    is_by,
-    of_one_job,
-    outcome,
-)
+from tollgate.forge.ci_reports import CheckResult, CheckSource, is_by, of_one_job, outcome
 from tollgate.forge.troubles import Troubles
 from tollgate.runtime.tasks import race
 
@@ -53,8 +45,6 @@ class ForgeChecks:
         self._watched: dict[str, _Watch] = {}
         self._due = asyncio.Queue[str]()
         self._troubles = Troubles()
-        # The checks whose one job is known to write `pending` more than once, with no link.
-        self._repeating = set[str]()
         # Gets a webhook's news of a named check on any other commit.
         self.on_unwatched: Callable[[str, CheckResult], None] = lambda commit, result: None
 
@@ -86,13 +76,6 @@ class ForgeChecks:
             histories = await self._histories(commit)
         self._source.forget(commit)
         return histories
-
-    async def learn_from(self, commit: str) -> None:
-        """Of a build that is past its timeout, by which a second job would have had its own ending."""
-        for history in await self._histories(commit):
-            if outcome(of_one_job(history, repeats_start=False)).doubt == TWO_STARTS:
-                self._repeating.add(history[0].name)
-        self._source.forget(commit)
 
     async def until_spare_turn(self) -> None:
         await asyncio.sleep(SPARE_GAPS * self._source.poll_gap_seconds)
@@ -168,17 +151,12 @@ class ForgeChecks:
         self._note(commit, results)
 
     async def _ask(self, commit: str, *, is_last: bool = False) -> list[CheckResult]:
-        histories = await self._histories(commit, is_last=is_last)
-        return [
-            outcome(of_one_job(each, repeats_start=each[0].name in self._repeating)) for each in histories
-        ]
+        return [outcome(of_one_job(each)) for each in await self._histories(commit, is_last=is_last)]
 
     async def _histories(self, commit: str, *, is_last: bool = False) -> list[list[CheckResult]]:
         history = await self._source.history(commit, is_last=is_last)
         counted = [each for each in history if is_by(each, self._account)]
-        histories = [*filter(None, ([each for each in counted if each.name == name] for name in self._names))]
-        self._repeating -= {each[0].name for each in histories if has_two_unlinked_runs(each)}
-        return histories
+        return [*filter(None, ([each for each in counted if each.name == name] for name in self._names))]
 
     def _note(self, commit: str, results: Iterable[CheckResult]) -> list[CheckResult]:
         if not (watch := self._watched.get(commit)):

@@ -11,10 +11,6 @@ from msgspec.structs import replace
 CI_BRANCHES = "tollgate-ci/"
 TWO_RUNS = "two runs share this name, so give each job its own"
 NO_START = "only a run whose start is on record can pass, so write `pending` first, with the same link"
-TWO_STARTS = (
-    "it was `pending` twice with no link, so a second job of that name may still run."
-    " Give its statuses a link, or one build must last ci.timeout_seconds to show that it is one job"
-)
 State = Literal["running", "passed", "failed", "error"]
 _STATES: dict[str, State] = {"pending": "running", "success": "passed", "failure": "failed"}
 # Jenkins links to a job's page while its run is queued. The run's own link is that with its number put in.
@@ -83,11 +79,8 @@ def is_by(result: CheckResult, account: str) -> bool:
     return account.casefold() in (by, by.removesuffix("[bot]"))
 
 
-def of_one_job(history: Sequence[CheckResult], *, repeats_start: bool) -> list[CheckResult]:
-    """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued.
-
-    `repeats_start` says that its one job is known to write `pending` more than once.
-    """
+def of_one_job(history: Sequence[CheckResult]) -> list[CheckResult]:
+    """Of one check. Only its link tells whose a plain status is, and nothing shows a job that is queued."""
     plain = [each for each in history if not (each.run or each.is_awaited or each.rules_out_a_pass)]
     passes = [each for each in plain if each.state == "passed"]
     queued = [each for each in plain if _is_queue(each.url) and all(each.url != own.url for own in passes)]
@@ -97,21 +90,14 @@ def of_one_job(history: Sequence[CheckResult], *, repeats_start: bool) -> list[C
         return others + (own or [replace(each, is_awaited=True) for each in queued])
     passed, states = passes[0], [each.state for each in own]
     # One `pending` may be overtaken by its own run's pass.
-    starts_again = states.count("running") > 1 and "running" in states[own.index(passed) :]
-    is_two = starts_again or has_two_unlinked_runs(own)
-    is_one = all(each.url == passed.url for each in own) and len(queued) <= 1 and not is_two
+    starts_again = states.count("running") > 1 and (
+        not passed.url or "running" in states[own.index(passed) :]
+    )
+    is_one = all(each.url == passed.url for each in own) and len(queued) <= 1 and not starts_again
     if not (is_one and all(_is_queue_of(each.url, passed.url) for each in queued)):
         why = f"{TWO_RUNS}. If it is one job, give all its statuses one link, or report by `POST /v1/checks`"
         return [*others, passed.as_no_pass(why)]
-    if states.count("running") > 1 and not (passed.url or repeats_start):
-        return [*others, replace(passed, doubt=TWO_STARTS)]
     return [*others, passed if queued or "running" in states else replace(passed, doubt=NO_START)]
-
-
-def has_two_unlinked_runs(history: Sequence[CheckResult]) -> bool:
-    """Whether two runs of one check have begun and ended, with nothing to tell them apart."""
-    are_starts = [each.state == "running" for each in history if not (each.url or each.run)]
-    return min(are_starts.count(True), are_starts.count(False)) > 1
 
 
 def _is_queue(link: str) -> bool:

@@ -236,7 +236,8 @@ def test_a_gate_leaves_a_command_to_the_gate_of_its_branch(github_team):
     text = (team.gate.folder / "tollgate.toml").read_text()
     config.write_text(text.replace("[repo]", '[repo]\nbranch = "release"'))
     # At the same address, it would pass for this installation after the removal of main's gate.
-    tollgate("github", "connect", "--config", config, "--gate-url", f"{team.api.urls[0]}/other", status=None)
+    elsewhere = team.api.urls[0].replace("127.0.0.1", "localhost")
+    tollgate("github", "connect", "--config", config, "--gate-url", elsewhere, status=None)
     team.project.git("push", "origin", f"{team.project.root}:refs/heads/third")
     theirs, nobodys = team.open("theirs", base="release"), team.open("nobodys", base="third")
     team.gate.kill("coordinator-1")
