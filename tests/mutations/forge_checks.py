@@ -6,7 +6,7 @@ LISTED = {
     "forge/ci_reports.py": [
         ("an unknown ending is no pass", '_STATES.get(said, "error")', '_STATES.get(said, "passed")'),
         ("a failure outlasts a rerun", "in history if each.rules_out_a_pass", "in history if False"),
-        ("a status begins once", "starts_again or ", ""),
+        ("a status begins once", " and not starts_again", ""),
         ("and is queued once", " and len(queued) <= 1", ""),
         ("only a run's own job is its queue", " and first.groups() == then.groups()", ""),
         ("and passes once", "all(each.url == passed.url for each in own) and ", ""),
