@@ -181,5 +181,6 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [measurements-0.2.0](measurements-0.2.0.md): Every benchmark figure of 0.2.0
 - [measurements-0.4.0](measurements-0.4.0.md): The figures that release 0.4.0 published
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on real processes
+- [known-rows](known-rows.md): What became of the 165 gaps in the records of 0.5.0
 - [restored-promises](restored-promises.md): Promises that the manual of 0.5.0 had lost, and its contradictions
 - [cost-of-0.6.0](cost-of-0.6.0.md): What the fixes of 0.6.0 cost in the simulator

@@ -1,0 +1,64 @@
+# What became of the gaps in the records of 0.5.0
+
+An outside review drew two overlapping lists from this project's own records: A1 to A112 from the bugs and the manual, and B1 to B53 from the design journal. The lists and their ids are not ours. The results are model-labelled.
+
+A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 23 rows are unsettled.
+
+| Rows | Result | Why |
+| --- | --- | --- |
+| A4, B4, B5, B8 | Fixed | See bug [145](bugs/145-witnesses.md). |
+| A1, A5, B1, B2, B3, B6, B7 | Partly fixed | See bug [146](bugs/146-small-pools-weak-proof.md). |
+| A2, A3 | Fixed | See bug [147](bugs/147-lucky-pass-lands.md). |
+| A7, A8 | Partly fixed | See bug [148](bugs/148-rebase-forgets-failed-tests.md). |
+| A6 | Open | See bug [149](bugs/149-new-test-meets-outage.md). |
+| A13, B44 | Fixed | See bug [150](bugs/150-outage-says-fails-alone.md). |
+| A17, A22, A23, A25, B36, B37 | Open | See bug [161](bugs/161-nameless-jobs-crawl.md). |
+| A18, A19, A20, A21, B31 | Open | See bug [8](bugs/008-green-main-called-red.md). |
+| A24, B35 | Partly fixed | See bug [14](bugs/014-crawl-behind-slow-change.md). |
+| A40, B18 | Fixed | See bug [162](bugs/162-shared-checkout-passes-broken-change.md). |
+| A35 | Partly fixed | See bug [168](bugs/168-status-0-after-a-signal.md). |
+| A36, B52 | Partly fixed | See bug [169](bugs/169-second-start-skips-tests.md). |
+| A39, A47 | Open | See bug [170](bugs/170-pass-on-anothers-leftovers.md). |
+| A38 | Partly fixed | See bug [171](bugs/171-lock-in-the-home.md). |
+| A9, A10, B9, B30 | Partly fixed | See bug [172](bugs/172-replays-and-their-likeness.md). |
+| A48 | Fixed | See bug [174](bugs/174-job-stops-its-worker.md). |
+| A30, A31, A33, B21 | Partly fixed | See bug [183](bugs/183-pass-by-one-of-two-runs.md). |
+| A32 | Partly fixed | See bug [184](bugs/184-control-selects-no-test.md). |
+| A53, A54 | Partly fixed | See bug [195](bugs/195-secret-from-a-file.md). |
+| A55, A56 | Fixed | See bug [196](bugs/196-cloud-logins.md). |
+| A57, A60, B23 | Fixed | See bug [197](bugs/197-other-accounts.md). |
+| A58 | Fixed | See bug [198](bugs/198-chosen-username.md). |
+| A67 | Fixed | See bug [199](bugs/199-far-date-on-main.md). |
+| A102 | Partly fixed | See bug [215](bugs/215-late-request-through-proxy.md). |
+| A88, A89, B24 | Partly fixed | See bug [216](bugs/216-restore-loses-pause-or-failure.md). |
+| A85, A86, A87 | Partly fixed | See bug [217](bugs/217-store-and-refs-go-back.md). |
+| B13 | Fixed | See bug [218](bugs/218-withdrawn-change-after-fail-back.md). |
+| A79 | Open | See bug [219](bugs/219-retry-after-unseen-forced-push.md). |
+| A80, A81, B16 | Partly fixed | See bug [220](bugs/220-reworded-squash-loses-deletion.md). |
+| A92 | Partly fixed | See bug [221](bugs/221-backup-replaces-live-gate.md). |
+| A103 | Partly fixed | See bug [222](bugs/222-two-admins-share-a-pause.md). |
+| A27 | Partly fixed | See bug [223](bugs/223-refusal-names-innocent-change.md). |
+| A77 | Partly fixed | See bug [226](bugs/226-pace-around-faults.md). |
+| A37, B10 | Partly fixed | `sendmsg` showed, and is watched now. `io_uring` and container engines are not. |
+| A45, A46 | Fixed | Both showed with real jobs. |
+| A66 | Fixed | See [its entry](bugs/k-a66-one-404.md). |
+| A65, B15 | Partly fixed | See [its entry](bugs/k-a65-heads-never-seen.md). |
+| A64, B14 | Partly fixed | [Unseen edits](bugs/k-b14-unseen-edits.md) are. A deleted `/cancel` whose webhook is lost is still missed. |
+| A63, A44, B19 | Open | They show. The push shares no transaction with the forge or the LFS server, so nothing can prevent them. |
+| A41, B11, A42, A43, A71, B22, A97 | Open | They show, and have had no new attempt. |
+| A11, A62 | Limit, by reading | The operator declares or turns off something, and the manual says what follows. |
+| A14, B46, A108, A105 | Limit, by reading | These are hints beside a verdict, and the manual says what they hold. |
+| A15 | Limit, by reading | No trigger is known, and `status` would name the change. |
+| A26, A34, B29, B33, A69, A83, B34 | Limit, by reading | The gate pauses or holds, and says why, where it could otherwise give a wrong verdict. |
+| A28, A29, A49, A51, A101, B40, B41, B42 | Limit, by reading | They cost time or workers, and change no answer. |
+| A70, A73, A82, A98, B45, A112 | Limit, by reading | The gate refuses or withdraws on the safe side, and says what to do. |
+| A75, A76, A84 | Limit, by reading | They are habits of the forge or of another service, and nothing unreviewed lands. |
+| A94, B26, A95 | Limit, by reading | The store stops, and loses nothing. The runbook says when. |
+| A50, A93, A99, A100, A104, A106, A110, B47, B17 | Limit, by reading | The manual states each. |
+| A91, B25, A59 | Limit, by reading | They lie in the code of old releases. |
+| B20 | Open | A job on an old worker may lack a variable. It has an expected failure. |
+| B28 | Limit, by reading | It concerns later edits of the rules. Each term records the thresholds that it went by. |
+| A68, A109, A111 | Unsettled | They need GitHub, a hosted provider, Slack or systemd, which we had no access to. |
+| A16, B39, A52, A74, B43, A96, B27, B38, B50 | Unsettled | These untraced leads were not run again. |
+| A12, B48 | Unsettled | Short ladders and witnesses are gone. A jump of the clock amid a ladder was not tried. |
+| A61, A72, A90, A107, B32, B12, B49, B51, B53 | Unsettled | They were not run for this table. |
