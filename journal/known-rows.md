@@ -2,7 +2,7 @@
 
 An outside review drew two overlapping lists from this project's own records: A1 to A112 from the bugs and the manual, and B1 to B53 from the design journal. The lists and their ids are not ours. The results are model-labelled.
 
-A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 23 rows are unsettled.
+A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 22 rows are unsettled.
 
 | Rows | Result | Why |
 | --- | --- | --- |
@@ -52,6 +52,8 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A26, A34, B29, B33, A69, A83, B34 | Limit, by reading | The gate pauses or holds, and says why, where it could otherwise give a wrong verdict. |
 | A28, A29, A49, A51, A101, B40, B41, B42 | Limit, by reading | They cost time or workers, and change no answer. |
 | A70, A73, A82, A98, B45, A112 | Limit, by reading | The gate refuses or withdraws on the safe side, and says what to do. |
+| A78 | Limit, by reading | An edited `/cancel` counts from its edit, which is the safe side. |
+| B32 | Does not show | An outside tester ran it four times on 0.5.0. That result is not ours. |
 | A75, A76, A84 | Limit, by reading | They are habits of the forge or of another service, and nothing unreviewed lands. |
 | A94, B26, A95 | Limit, by reading | The store stops, and loses nothing. The runbook says when. |
 | A50, A93, A99, A100, A104, A106, A110, B47, B17 | Limit, by reading | The manual states each. |
@@ -61,4 +63,4 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A68, A109, A111 | Unsettled | They need GitHub, a hosted provider, Slack or systemd, which we had no access to. |
 | A16, B39, A52, A74, B43, A96, B27, B38, B50 | Unsettled | These untraced leads were not run again. |
 | A12, B48 | Unsettled | Short ladders and witnesses are gone. A jump of the clock amid a ladder was not tried. |
-| A61, A72, A90, A107, B32, B12, B49, B51, B53 | Unsettled | They were not run for this table. |
+| A61, A72, A90, A107, B12, B49, B51, B53 | Unsettled | They were not run for this table. |

@@ -554,3 +554,4 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-seclusion-beside-idle-machine](new-seclusion-beside-idle-machine.md): A build waited for another gate's job beside an idle machine
 - [new-drain-lost-in-new-store](new-drain-lost-in-new-store.md): A restore into a new store lost a stopped gate's drain
 - [new-signed-out-session-reads](new-signed-out-session-reads.md): A signed-out session could still read
+- [new-slow-fix-cancelled](new-slow-fix-cancelled.md): On a red main, the build of a slow fix was cancelled again and again

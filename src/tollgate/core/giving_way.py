@@ -43,7 +43,10 @@ class RightOfWay:
     def enforce(self) -> float | None:
         """Returns when to call it again."""
         state, now, front = self._state, self._planner.now, self._state.front
-        needed = (*state.chain_builds(front), *controls.of(state, front)) if front else ()
+        # On a red main, a build behind it may be that of the fix.
+        if not front or state.health == "red":
+            return None
+        needed = (*state.chain_builds(front), *controls.of(state, front))
         if not (waiting := [each for each in needed if each.state == "waiting" and each.attempt]):
             return None
         oldest, run = min(waiting, key=lambda each: each.id), stalls.usual_run_seconds(state)
