@@ -533,3 +533,22 @@ The same reviewer read the removed and changed lines of `tests`, `verification` 
 Promise 3 had come to allow six timeouts on one machine with no condition. A retry waits for another machine unless those are too few for a build, and the promise now says so.
 Promise 2 now counts a check or question that outlasts `hold_seconds` as a request to withdraw. That is weaker in words, and is the design.
 "No promise depends on a clock" became "on clocks agreeing". That is weaker too, since one leader's clock now times the last control, but it only adds a condition to 0.5.0's rule. The other changes promise more.
+
+## The last changes before 0.6.0
+
+A reviewer who wrote none of these changes read each of them.
+
+| Change | Judgment |
+| --- | --- |
+| The audit's doctored ladders in `test_proofs.py` keep 11 and 15 failures. | Stricter. Each is one short of its limit, and the true record must still pass. |
+| `test_both_go_back.py` waits for the note in the leader's folder before the kill. | The old form was wrong, since it waited for the store, which the test then loses. The assertion is the same. A kill before that note is written is not covered. |
+| The fake leader in `test_slow_store.py` takes more arguments, and `test_retried_parents.py` follows a reworded refusal. | As strict. |
+| The second gate in `forge/github/test_rules.py` has its own address. | As strict. At one address it now replaces the first, which is [a recorded cost](bugs/new-removed-gate-counts-as-gated.md). |
+| `test_a_cancel_during_the_push_stops_it` also demands an unchanged epoch. | Stricter. A failover could stop the push, and so pass for a fix. |
+| The benchmark of webhooks asks for withdrawals alone. | It still demands all of them in the record's order. It no longer notices a pause, which it did only by crashing. |
+| `test_two_starts.py` and two cases in `test_ci_runs.py` are gone. | They went with a fix that was undone, and the open bug has an expected failure. But the two cases did not depend on that fix, so they are restored. |
+| A story in `test_chain.py` counts 25 builds for 24. | The count is still exact, and the verdicts are the same. It came with the rule that builds which begin together count once. 0.5.0 needed 14. |
+| The simulator's limit for giving up counts the longest timeout as a run. | Looser, as judged above: one timeout stretches it for the rest of the day. The referee's new bound on the first change's wait starts anew with each change, so only waits in a pause gain by it. |
+| The simulator plays a held-back direct push before it reads main. | No check changed. It no longer plays such a push between a reading of main and the next step, so these days say nothing of that window. |
+| Two expected failures in `test_one_cause.py` and `test_hangs.py` must now pass. | Stricter. |
+| The selective trial in `test_live.py` passed over breaches of `no_crawl`. | Looser. They show as expected failures again. |

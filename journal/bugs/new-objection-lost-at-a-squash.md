@@ -11,3 +11,7 @@
 **Test.** `test_nor_once_it_is_cancelled_after_its_squash` and the test after it, in `tests/forge/test_stack_rules.py`.
 
 **Cost.** Each look at such a top reads its bottom again. A `/merge` after the squash no longer lifts a `/cancel`, so the top must then be rebased.
+
+**That fix blocked good tops.** The next tester showed that a top was refused if its bottom's `/cancel` had been lifted before one more push, and withdrawn if the label was tidied off the merged bottom. The rule counted every stop ever made, unless a request stood for the last head.
+Now a sound request for a former head also lifts the stops before it, and a label that is removed after the merge counts for nothing. A review that the push dismissed still lifts nothing.
+The tests are `test_a_cancel_that_was_lifted_stays_so_after_a_push` and the one after it.

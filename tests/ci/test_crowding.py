@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from tests.ci.rig import honest
+from tests.ci.rig import FOLDER, honest
 from tollgate.ci.crowding import NOTICE, Crowding
 from tollgate.runtime.tasks import race
 
@@ -55,3 +55,21 @@ def test_a_ci_gets_several_builds_again_ever_more_rarely_until_it_has_run_two_at
     assert not crowding.excuses_loss("another", was_crowded=False)
     crowding.note_result(has_outlived_a_push=True)
     assert not (crowding.takes_only_one or crowding.excuses_loss("tree", was_crowded=True))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate knows only its own pushes")
+async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, ci):
+    neighbours_builds = iter(range(1000, 1030))
+
+    def judge(pushed, files):
+        if "slow" not in files or not (build := next(neighbours_builds, None)):
+            return "passed"
+        site.host.git("update-ref", branch := f"{FOLDER}chain/release/{build}-0", site.host.first)
+        site.host.git("update-ref", "-d", branch)
+        return "error"
+
+    ci.judge = judge
+    await site.elect()
+    for name in ("a", "slow", "c"):
+        await site.approve(site.host.change(name))
+    assert await ci.finish(1, 2, 3) == ["merged"] * 3

@@ -1,7 +1,10 @@
 """Other gates read a gate's drains from the store, even while that gate is stopped."""
 
-from tests.coordinator.backups import restore_into, take_backup
-from tollgate.store.connect import open_store
+import pytest
+
+from tests.coordinator.backups import catch_up_from, restore_into, take_backup
+from tollgate.store.backup import Contents, restore
+from tollgate.store.connect import open_backend, open_store
 
 
 async def test_a_new_store_has_the_backups_drains_before_their_gate_leads(site):
@@ -13,3 +16,22 @@ async def test_a_new_store_has_the_backups_drains_before_their_gate_leads(site):
     drains = await store.drains_of([site.config.gate])
     await store.close()
     assert drains == {site.config.gate: {"m1"}}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new store never gets the lasting row")
+async def test_they_outlast_a_later_restore_of_an_older_backup(site):
+    await site.elect()
+    await site.ask(lambda service: service.changes())
+    older = await take_backup(site, "older")
+    await site.ask(lambda service: service.drain("machine-1", drained=True))
+    await site.current.kill()
+    await catch_up_from(site, await take_backup(site))
+    await site.current.leader._drains.until_known_to_all()
+    await site.current.kill()
+    backend = await open_backend(site.config)
+    await restore(backend, Contents(older), True, lambda _: None, dry_run=False)
+    await backend.close()
+    store = await open_store(site.config)
+    drains = await store.drains_of([site.config.gate])
+    await store.close()
+    assert drains == {site.config.gate: {"machine-1"}}

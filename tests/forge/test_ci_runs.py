@@ -142,6 +142,8 @@ async def result_of(team, follow, statuses, name="test"):
         ("pending 1, success 1, pending 1", "error"),
         ("pending 1, pending 1, success 1", "passed"),
         ("pending, pending, success", "error"),
+        ("pending, pending, success, success", "error"),
+        ("pending, success, success", "passed"),
         ("pending job/a/", "awaited"),
         ("pending job/7/, success job/7/", "passed"),
         ("pending #/buildrequests/1", "awaited"),

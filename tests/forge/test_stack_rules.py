@@ -106,6 +106,32 @@ def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
     assert "never cleared" in top.ask()
 
 
+@pytest.mark.parametrize("how", ["an approval", "/merge", "/merge 1234567890", "eve's approval", "nothing"])
+@pytest.mark.parametrize("is_cancelled_again", [False, True])
+def test_a_cancel_that_was_lifted_stays_so_after_a_push(world, how, is_cancelled_again):
+    bottom = world.open(world.commit())
+    bottom.say("/cancel")
+    if "approval" in how:
+        bottom.approve(by="eve" if "eve" in how else "rob")
+    else:
+        bottom.say(how)
+    if is_cancelled_again:
+        bottom.say("/cancel")
+    top = world.open(bottom.push())
+    bottom.merge(squash=True)
+    is_lifted = how in ("an approval", "/merge") and not is_cancelled_again
+    assert top.ask() == "" if is_lifted else "never cleared" in top.ask()
+
+
+def test_a_label_that_is_tidied_away_after_the_squash_takes_nothing_back(world):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.note("label", by="rob", text="go")
+    bottom.merge(squash=True)
+    bottom.note("unlabel", by="rob", text="go")
+    assert top.ask() == ""
+
+
 def test_a_refused_head_does_not_land_through_a_twin(world):
     refused = world.open()
     refused.refuse()

@@ -2,8 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from tollgate.coordinator.signin.sign_outs import SignOuts
 from tollgate.runtime.tokens import Unauthorized
+from tollgate.store.interface import StoreUnavailable
 
 
 class Sessions:
@@ -23,3 +26,12 @@ async def test_a_read_that_comes_during_a_look_waits_for_it():
     await there.add("a.b.c", 0)
     reads = (here.require_absent("a.b.c", only_reads=True) for _ in range(4))
     assert [*map(type, await asyncio.gather(*reads, return_exceptions=True))] == [Unauthorized] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read then goes by a list of any age")
+async def test_a_read_is_refused_though_its_look_times_out():
+    here, there = SignOuts(store := Sessions()), SignOuts(store)
+    await there.add("a.b.c", 0)
+    store.signed_out = asyncio.Event().wait
+    (outcome,) = await asyncio.gather(here.require_absent("a.b.c", only_reads=True), return_exceptions=True)
+    assert isinstance(outcome, Unauthorized | StoreUnavailable)

@@ -98,7 +98,8 @@ class Eligibility:
     async def is_taken_back(self, merged: Pull) -> bool:
         """A squash by hand may have been made to keep its commits out of main's history."""
         judged = await self._requests.recall(Judged(await self._requests.with_objections(merged), Ruling()))
-        timeline = self._terms.timeline(without_its_merge(judged.pull))
+        # People tidy the label off what is merged.
+        timeline = self._terms.timeline(without_its_merge(judged.pull, "unlabel"))
         speakers = filter(None, timeline.speakers)
         return timeline.is_taken_back({each for each in speakers if await self._forge.may_write(each)})
 

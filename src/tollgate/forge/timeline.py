@@ -84,13 +84,15 @@ def hidden_after(earlier: Sequence[Event]) -> Event:
     return Event(id="", kind="hidden", at=earlier[-1].at if earlier else 0)
 
 
-def without_its_merge(pull: Pull) -> Pull:
-    """As if it were still open. A request that came after the merge was refused."""
+def without_its_merge(pull: Pull, *ignored: str) -> Pull:
+    """As if it were still open. After the merge, requests and events of the `ignored` kinds don't count."""
     closes = [index for index, each in enumerate(pull.events) if each.kind == "close"]
     # GitHub records a merge, and a close within the next second.
     merge = [index for index in closes if pull.events[index].at >= pull.events[closes[-1]].at - 1]
     first = min(merge, default=len(pull.events))
-    later = (each for each in pull.events[first:] if each.kind != "close" and not may_ask(each))
+    later = (
+        each for each in pull.events[first:] if each.kind not in ("close", *ignored) and not may_ask(each)
+    )
     return replace(pull, state="open", events=(*pull.events[:first], *later))
 
 
@@ -126,8 +128,23 @@ class Timeline:
         """Whether it was cancelled or lost its label, and no later request that counts has lifted that."""
         if any(not each.void or each.is_only_ended for each in self.signals(mergers)):
             return False
-        stops = (each for each in self._pull.events if is_cancel(each) or each.kind == "unlabel")
-        return bool(self._pull.cancelled_at) or any(self._reset(each, mergers) for each in stops)
+        pushed = False
+        for each in reversed(self._pull.events):
+            if (is_cancel(each) or each.kind == "unlabel") and self._reset(each, mergers):
+                return True
+            if pushed and each.at > self._pull.cancelled_at and self._asked_for_a_former_head(each, mergers):
+                return False
+            pushed = pushed or each.kind == "push"
+        return bool(self._pull.cancelled_at)
+
+    def _asked_for_a_former_head(self, event: Event, mergers: Set[str]) -> bool:
+        # A branch's rule may dismiss every review at a push.
+        event = replace(event, dismissed=False)
+        for head in {commit for each in self._pull.events for commit in (each.commit, each.before) if commit}:
+            then = replace(self._pull, head=head, events=(Event(id="", kind="push", at=0, commit=head),))
+            if self._asks(event) and not Timeline(then, self._settings)._flaw(event, mergers, pushed=False):
+                return True
+        return False
 
     def lasting_voids(self, mergers: Set[str]) -> dict[str, str]:
         """By event id. A command is answered as it stands, while a review's commit may be the head again."""
