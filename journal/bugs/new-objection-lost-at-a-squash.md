@@ -13,5 +13,5 @@
 **Cost.** Each look at such a top reads its bottom again. A `/merge` after the squash no longer lifts a `/cancel`, so the top must then be rebased.
 
 **That fix blocked good tops.** The next tester showed that a top was refused if its bottom's `/cancel` had been lifted before one more push, and withdrawn if the label was tidied off the merged bottom. The rule counted every stop ever made, unless a request stood for the last head.
-Now a sound request for a former head also lifts the stops before it, and a label that is removed after the merge counts for nothing. A review that the push dismissed still lifts nothing.
+Now a sound request for a former head also lifts the stops before it, and a label that is removed after the merge counts for nothing. A dismissed review lifts them too if a push followed, since a rule may dismiss all reviews at a push. Our first try lacked that, and still failed on a real Gitea.
 The tests are `test_a_cancel_that_was_lifted_stays_so_after_a_push` and the one after it.

@@ -112,7 +112,7 @@ def test_a_cancel_that_was_lifted_stays_so_after_a_push(world, how, is_cancelled
     bottom = world.open(world.commit())
     bottom.say("/cancel")
     if "approval" in how:
-        bottom.approve(by="eve" if "eve" in how else "rob")
+        bottom.approve(by="eve" if "eve" in how else "rob", dismissed=True)
     else:
         bottom.say(how)
     if is_cancelled_again:

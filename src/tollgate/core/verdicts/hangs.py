@@ -76,7 +76,7 @@ class Passes(Struct, gc=False):
         longest = max(self.lengths)
         del self.lengths[: -thresholds.recent_runs]
         # Tests that outlast the fixed limit are still on main, however seldom they are selected.
-        if thresholds.whole_results and longest > max(FIXED_LIMIT_SECONDS, *self.lengths):
+        if thresholds.long_pass_seconds and longest > max(thresholds.long_pass_seconds, *self.lengths):
             self.lengths[0] = longest
         self.count += 1
         if self.count % thresholds.silence_span_passes == 0:
