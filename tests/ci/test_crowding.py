@@ -1,11 +1,13 @@
 """A CI that cancels each run when a newer one starts fails no good change."""
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
 
 from tests.ci.rig import FOLDER, honest
+from tests.coordinator.rig import until
 from tollgate.ci.crowding import NOTICE, Crowding
 from tollgate.runtime.tasks import race
 
@@ -73,3 +75,17 @@ async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, c
     for name in ("a", "slow", "c"):
         await site.approve(site.host.change(name))
     assert await ci.finish(1, 2, 3) == ["merged"] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout is taken for a silent cancel")
+async def test_a_build_that_hangs_casts_no_doubt_on_the_ci(site, ci):
+    pushed, leader = await ci.begin(), site.current.leader
+    follower = leader.pool._follower
+    followed = follower.builds[pushed.build]
+    await until(lambda: followed.pushed_at < math.inf)
+    await ci.report(pushed, "running")
+    follower.crowding.excuses_loss(followed.tree, was_crowded=True)
+    followed.is_crowded = True
+    leader.engine.now._offset += site.config.ci.timeout_seconds + 1
+    await ci.ended(pushed)
+    assert not follower.crowding.takes_only_one

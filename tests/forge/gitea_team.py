@@ -66,6 +66,11 @@ class GiteaPullRequest(PullRequest):
         until(lambda: any(commit in each["body"] for each in self._timeline() if each["type"] == "pull_push"))
         return commit
 
+    def go_back_to(self, commit: str) -> None:
+        """Gitea records a forced push late, and then erases the other pushes, even a later one."""
+        super().go_back_to(commit)
+        until(lambda: any(f',"{commit}"]' in each["body"] for each in self._timeline()))
+
     def push_to_fork(self, commit: str) -> str:
         fork = self._team.reader.git_url(self.read()["head"]["repo"]["full_name"])
         self._team.project.git("push", "--force", fork, f"{commit}:refs/heads/{self.branch}")

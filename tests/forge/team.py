@@ -60,6 +60,9 @@ class PullRequest(ABC):
     def push(self, files: dict[str, str], on: str | None = None) -> str:
         """Replaces its commits, unless `on` is one of them. Returns once the forge has recorded the push."""
 
+    def go_back_to(self, commit: str) -> None:
+        self._team.project.git("push", "--force", "origin", f"{commit}:refs/heads/{self.branch}")
+
     @abstractmethod
     def state(self) -> str:
         """One of open, closed and merged."""

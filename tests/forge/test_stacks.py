@@ -102,7 +102,7 @@ def test_a_head_that_came_and_went_in_a_short_outage_is_found(team, then):
     with team.api_refusing():
         until(lambda: "refused" in team.notices())
         top = team.open(f"on-detour-{then}", on=bottom.push({"dropped": "1"}, on=bottom.commit))
-        team.project.git("push", "--force", "origin", f"{bottom.commit}:refs/heads/{bottom.branch}")
+        bottom.go_back_to(bottom.commit)
         if then == "amended":
             bottom.push({"amended": "1"})
     top.review()
