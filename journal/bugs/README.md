@@ -559,3 +559,4 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-drain-lost-in-new-store](new-drain-lost-in-new-store.md): A restore into a new store lost a stopped gate's drain
 - [new-signed-out-session-reads](new-signed-out-session-reads.md): A signed-out session could still read
 - [new-slow-fix-cancelled](new-slow-fix-cancelled.md): On a red main, the build of a slow fix was cancelled again and again
+- [new-workers-damage-their-installation](new-workers-damage-their-installation.md): Workers that started together damaged their own installation

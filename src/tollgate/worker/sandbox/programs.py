@@ -7,6 +7,7 @@ import stat
 import subprocess
 import sys
 import tempfile
+import uuid
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -41,7 +42,8 @@ def unshare_own_files() -> None:
     ):
         return
     for file in filter(_is_shared, Path(sys.prefix).rglob("*")):
-        copy = file.with_name(f".{os.getpid()}.copy")
+        # Workers in different containers may have the same process id.
+        copy = file.with_name(f".{uuid.uuid4().hex}.copy")
         # An account that can't write there has not installed it.
         with contextlib.suppress(OSError):
             try:
