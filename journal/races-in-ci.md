@@ -56,3 +56,8 @@ The gate was right, since it can't know that more will come. The failed run's re
 
 My first fix drained the workers until all 24 were queued, and passed three times. An independent, model-run tester then saw it fail once in three runs, by a second race. Nine builds were planned for the eight workers, six of them scouts,
 and the carrier was the one that never started. So the test now also has only two workers, for which no scout is planned. It passed 30 of 30 runs on four overloaded cores. Its assertions are the same, and a second such tester found it as strict.
+
+## A hook that held the wrong push
+
+`test_a_bottom_that_lands_inside_its_top_is_not_told_that_it_was_cancelled` failed once in a whole run. Its hook held the first push that named main, and the test then froze the forge. The record shows that the landing began only after that push, so it could never be cleared.
+The earlier push was most likely a trial of the host. The hook now holds only a push that brings a change. No assertion changed, and no second reader has checked this.

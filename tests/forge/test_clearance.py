@@ -214,8 +214,10 @@ def test_a_withdrawal_is_taken_while_the_forge_is_being_asked(github_team):
 
 @contextlib.contextmanager
 def push_on_its_way(team, arrived):
+    """Holds a landing, and not the trial that a new leader pushes to main."""
     (team.project.origin / "hooks" / "pre-receive").write_text(
-        f"#!/bin/sh\ngrep -q ' refs/heads/main$' || exit 0\n"
+        "#!/bin/sh\nset -- $(grep ' refs/heads/main$')\n"
+        "[ $# = 3 ] && git log $1..$2 | grep -q Tollgate-Change: || exit 0\n"
         f"touch '{arrived}'\nwhile [ -e '{arrived}' ]; do sleep 0.1; done\n"
     )
     # The command waits for the origin to take its order, which may be in the very push that is held.
