@@ -25,7 +25,7 @@ None of these was timed. They were weighed by what can go wrong.
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` (with `HeldWithdrawal.after_restore`) |
-| Several gates | `repository`, `is_repository_assumed` and `named_since` in the row `identity`, `Fence.named_since`, and each gate's two rows `drains`, of which backups have one |
+| Several gates | `repository`, `is_repository_assumed`, `first_origins` and `named_since` in the row `identity`, `Fence.named_since`, and each gate's two rows `drains`, of which backups have one |
 | People | The rows `signed-out` and `signed-out-serial`, which all gates share and no backup has, and `also_by` in a pin |
 | Webhooks | `News.inherited` and `Item.is_inherited` |
 | Slow tests | `Thresholds.long_pass_seconds` |
@@ -33,7 +33,7 @@ None of these was timed. They were weighed by what can go wrong.
 | Objections on a forge | `earliest` in a pull request's row |
 
 The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).
-Each coordinator's folder has `last-seen.json`, which may be lost.
+Each coordinator's folder has `last-seen.json` and `mirror/first-origin`, which may be lost.
 
 ## What is left
 

@@ -12,9 +12,16 @@
 
 **Cost.** A repository that moves without `refs/tollgate/`, or a named gate's that is renamed, needs a `take-over`.
 
-**Older data.** A store that this release has never led does not know its repository. A named gate adopts one only if that has its fence, or after a `take-over` (`tests/coordinator/test_reused_names.py`). Two cases stay open, each with an expected failure.
-A mirror has every ref and commit of the original, so neither the store nor the origin can tell it from an ordinary upgrade. And for the default gate, a fork looks like the documented restore after the loss of `refs/tollgate/`.
-`up` refuses both. Git's `FETCH_HEAD` in an old leader's folder may name the old address, but only on that one machine, and that was not tried.
+**Older data.** A store that this release has never led does not know its repository. A named gate adopts one only if that has its fence, or after a `take-over` (`tests/coordinator/test_reused_names.py`).
 
 **The remembered fence.** An independent, model-run tester still landed a change in a fork. Where the origin had no fence, the check went by the last one that the coordinator's mirror had seen, which was the old repository's. Our tests had given each leader an empty folder.
-Now only a fence that the origin has can vouch for it (`test_the_fence_that_a_coordinator_remembers_vouches_for_no_fork`). A dry run on older data still adopts the address that it is given. Nothing landed in that trial, since the gate then pauses as restored.
+Now only a fence that the origin has can vouch for it (`test_the_fence_that_a_coordinator_remembers_vouches_for_no_fork`).
+
+**What old folders know.** Older data could still land in a mirror, which has the fence too, or in any fork under the default gate. Since 0.3.0 each approval leaves the origin's address in the leader's `FETCH_HEAD`. A coordinator now saves that before it empties its mirror (`git/mirror/first_origin.py`). The leader of older data asks its peers for theirs, stores the answers, and applies the usual rule to them.
+With no such address, the default gate too needs its fence or a `take-over`, if changes are queued. A restore is exempt, since an admin must then confirm each change anyway.
+
+**A dry run** skipped the check, and adopted whatever address it was given. It now makes the same check, unless nothing shows that older data was ever live.
+
+**Their cost.** The first term on older data waits up to a second for a peer that is down or not yet upgraded. A dry run whose url changes needs a `take-over`, and so does one that ends at the upgrade with changes queued.
+
+**What has no fix.** Releases up to 0.5.0 delete `FETCH_HEAD` when they start. If no running coordinator has one, a mirror gives the leader the same store, folders, refs and commits as an ordinary upgrade does (`test_it_is_refused_in_a_mirror`). Any rule that refuses the one stops the other until an admin comes. Likewise a live gate's older store in which no change has ended looks like a dry run's, which never had a fence.

@@ -10,26 +10,13 @@ from tests.coordinator.test_cut_off import (  # noqa: F401
     ask_to_take_over,
     elect_without_origin,
     is_refused,
-    one_queued,
     restored,
 )
 from tests.coordinator.test_diffs import abandoned, diff_of, jobs  # noqa: F401
 from tollgate.coordinator.restore import peer_sightings
-from tollgate.coordinator.storage.identity import Identity
 from tollgate.local.ports import reserve_url
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-
-
-async def test_a_gate_that_never_stored_its_repository_is_refused_in_another(site):
-    # As before 0.6.0.
-    with mock.patch.object(Identity, "move_to"):
-        await one_queued(site)
-        await site.current.kill()
-    site.host.git("clone", "--bare", ".", fork := str(site.folder / "fork.git"))
-    site.configure("repo", url=fork)
-    await site.elect()
-    assert await is_refused(site)
 
 
 async def test_a_failed_change_still_owes_under_a_new_commit_title_and_ref(site, jobs, abandoned):  # noqa: F811

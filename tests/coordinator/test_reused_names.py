@@ -5,8 +5,9 @@ from unittest import mock
 
 import pytest
 
-from tests.coordinator.test_cut_off import is_refused, one_queued
+from tests.coordinator.test_cut_off import ask_to_take_over, is_refused, one_queued
 from tollgate.coordinator.landing import takeover
+from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.storage.identity import Identity
 
 
@@ -40,7 +41,7 @@ async def test_it_is_refused_in_a_fork_until_its_url_is_put_right(old):
     assert not await is_refused(old)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mirror has the gate's fence too")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no folder, it looks like any upgrade")
 async def test_it_is_refused_in_a_mirror(old):
     point_at_a_clone(old, "--mirror")
     await old.elect()
@@ -52,3 +53,65 @@ async def test_the_fence_that_a_coordinator_remembers_vouches_for_no_fork(old):
     shutil.copytree(old.folder / "coordinator-1", old.folder / "coordinator-2")
     await old.elect()
     assert await is_refused(old)
+
+
+async def test_a_gate_that_never_stored_its_repository_is_refused_in_another(site):
+    # As before 0.6.0.
+    with mock.patch.object(Identity, "move_to"):
+        await one_queued(site)
+        await site.current.kill()
+    site.host.git("clone", "--bare", ".", fork := str(site.folder / "fork.git"))
+    site.configure("repo", url=fork)
+    await site.elect()
+    assert await is_refused(site)
+
+
+async def elect_in_the_same_folder(site):
+    await site.current.kill()
+    last = int(site.current.term.name.rpartition("-")[2])
+    shutil.copytree(site.folder / f"coordinator-{last}", site.folder / f"coordinator-{last + 1}")
+    await site.elect()
+
+
+@pytest.mark.parametrize("kind", ["--mirror", "--bare"])
+@pytest.mark.parametrize("dry_run", [False, True])
+async def test_a_coordinator_remembers_where_it_took_approvals(old, kind, dry_run):
+    point_at_a_clone(old, kind)
+    for is_dry in (dry_run, False):
+        old.configure("repo", dry_run=is_dry)
+        await elect_in_the_same_folder(old)
+        assert await is_refused(old)
+    old.configure("repo", url=f"file://{old.host.path}/")
+    await elect_in_the_same_folder(old)
+    assert not await is_refused(old)
+
+
+async def test_so_does_a_peer(old, monkeypatch):
+    remembers = mock.AsyncMock(return_value=[None, Sighting(first_origin=str(old.folder / "origin"))])
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.sightings_at", remembers)
+    point_at_a_clone(old, "--mirror")
+    await old.elect()
+    assert await is_refused(old)
+    remembers.return_value = [None, None]
+    await old.current.kill()
+    await old.elect()
+    assert await is_refused(old)
+
+
+async def test_an_alias_of_the_account_is_no_other_repository(old, monkeypatch):
+    (settings := old.folder / ".gitconfig").write_text(f'[url "{old.folder}/"]\ninsteadOf = short:\n')
+    monkeypatch.setenv("GIT_CONFIG_GLOBAL", str(settings))
+    old.configure("repo", url="short:origin.git")
+    await elect_in_the_same_folder(old)
+    assert not await is_refused(old)
+
+
+async def test_a_dry_run_follows_its_name_only_when_an_admin_says_so(site):
+    change = await one_queued(site)
+    await site.current.kill()
+    point_at_a_clone(site, "--bare")
+    site.configure("repo", dry_run=True)
+    await site.elect()
+    assert await is_refused(site)
+    await ask_to_take_over(site)
+    assert (await site.change(change.id)).state == "queued"

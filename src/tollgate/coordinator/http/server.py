@@ -4,6 +4,7 @@ import functools
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from tollgate.api.headers import SEEN_HEADER
@@ -117,7 +118,8 @@ class Api:
 
     async def _sighting(self, request: web.Request) -> web.Response:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
-        return json_response(LastSeen(self._context.folder).read(request.query.get("gate", "")))
+        seen = LastSeen(self._context.folder).read(request.query.get("gate", ""))
+        return json_response(replace(seen, first_origin=self._context.mirror.first_origin))
 
     async def _push_trial(self, request: web.Request) -> web.Response:
         term = self._election.other

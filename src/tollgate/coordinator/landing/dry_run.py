@@ -3,6 +3,7 @@
 from collections.abc import Awaitable, Callable, Iterable, Sequence, Set
 
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.gates import repository_of
 from tollgate.coordinator.landing.branch_state import UNCOMPARED, BranchState
 from tollgate.coordinator.landing.held_orders import HeldOrder
 from tollgate.coordinator.landing.outbox import Outbox
@@ -114,6 +115,8 @@ class DryRunTakeover(Takeover):
             self._engine.submit(lambda gate, _: gate.pauses.begin(Pause("backup")))
             self._move_to(BranchState.LOOKING)
             return
+        if self._branch in UNCOMPARED and not self._state.landing:
+            await self._require_own_repository()
         if await self._is_restored():
             # It has never been live, so the origin knows nothing of it.
             await self._skip_ids(Trace(refs="gone"))
@@ -124,6 +127,15 @@ class DryRunTakeover(Takeover):
         await self._pins.begin(self._identity.owner.gate)
         await read_main(None)
         self._move_to(BranchState.HOLDING)
+
+    async def _require_own_repository(self) -> None:
+        """Or it would show the queue to another's jobs, and vouch for that one when the gate goes live."""
+        was_live = self._state.newest_endings
+        if not self._identity.is_repository_assumed or was_live or await self._first_origins():
+            self._other_repository = await self._doubt_of_repository(await self._origin.last_fence())
+        if self._other_repository and not self._asked_to_take_over:
+            self._refuse(None)
+        await self._identity.move_to(repository_of(self._repo.url))
 
     async def _is_copy_of_live_gate(self) -> bool:
         """It would take what the live gate has done since for outside pushes, and give the same ids."""

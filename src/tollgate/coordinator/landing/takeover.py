@@ -154,8 +154,7 @@ class Takeover:
             new_gate = self._identity.become_new_gate
             await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
-            is_assumed = self._lineage.has_own_ids and not self._repo.dry_run
-            await self._identity.move_to(repository_of(self._repo.url), is_assumed=is_assumed)
+            await self._identity.move_to(repository_of(self._repo.url), is_assumed=self._lineage.has_own_ids)
         self._looks_current = self._agrees_with_last_fetch() and self._sighting.index <= self._began_at
         await self._held.load()
 
@@ -332,9 +331,20 @@ class Takeover:
             await self._succeed(holder)
         self._replacing = holder
 
-    async def _check_repository(self, fence: Fence) -> None:
+    async def _first_origins(self) -> frozenset[str]:
+        told = {self._mirror.first_origin, *await self._notes.last_seen.peers_first_origins()}
+        return await self._identity.with_first_origins(told - {""})
+
+    async def _doubt_of_repository(self, fence: Fence) -> str | None:
         is_named = gate_at(self._term.url) != DEFAULT_GATE
-        self._other_repository = await self._lineage.other_repository(fence, is_named=is_named)
+        if not self._identity.is_repository_assumed:
+            return await self._lineage.other_repository(fence, is_named=is_named)
+        return await self._lineage.unproven_repository(
+            fence, await self._first_origins(), is_named=is_named, is_restored=await self._is_restored()
+        )
+
+    async def _check_repository(self, fence: Fence) -> None:
+        self._other_repository = await self._doubt_of_repository(fence)
         if self._other_repository:
             await self._succeed(fence.owner if fence.mark.epoch else None)
         await self._identity.move_to(repository_of(self._repo.url))

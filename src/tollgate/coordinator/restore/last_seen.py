@@ -29,6 +29,8 @@ class Sighting(Struct, frozen=True):
     next_change: int = 0
     last_endings: str = ""
     orders: Orders = Orders(0)
+    # As `Mirror.first_origin`. Only an answer to a peer has it.
+    first_origin: str = ""
 
 
 # Takes whether to wait only briefly, and the gate's id. None stands for a coordinator that gives no answer.
@@ -65,6 +67,10 @@ class LastSeen:
             if sighting.gate == gate:
                 self._write(sighting)
         return all(each and each.index <= self.read(gate).index for each in answers)
+
+    async def peers_first_origins(self) -> set[str]:
+        answers = await self._ask_peers(True, "") if self._ask_peers else []
+        return {each.first_origin for each in answers if each}
 
     async def has_a_peer_seen_more(self, gate: str, state: State, began_at: int) -> bool:
         """Call before the term, which followed the event `began_at`, has pushed. Standbys follow it too."""

@@ -1,7 +1,7 @@
 """Whether the origin's refs continue this store's record. Two records can't be merged: their ids clash."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 from tollgate.base.gates import repository_of
 from tollgate.coordinator.restore.last_seen import Sighting
@@ -65,22 +65,38 @@ class Lineage:
             f" Correct repo.branch, or restore a backup of the gate of {self._branch}"
         )
 
+    async def _has_own_fence(self, fence: Fence) -> bool:
+        """Where the origin has none, `fence` is the last that the mirror saw, maybe in another repository."""
+        return fence.owner.gate == self._identity.owner.gate and await self._origin.has_fence()
+
+    async def unproven_repository(
+        self, fence: Fence, first_origins: Set[str], *, is_named: bool, is_restored: bool
+    ) -> str | None:
+        """For data that does not name its repository. The coordinators may remember `first_origins`."""
+        now = await self._mirror.present_origin()
+        if now in first_origins:
+            return None
+        if first_origins:
+            return await self._moved(min(first_origins), now, fence, is_named=is_named)
+        # After a restore without the refs, an admin must confirm each change anyway.
+        may_land_unasked = self._state.queue and not is_restored
+        if await self._has_own_fence(fence) or not (is_named or may_land_unasked):
+            return None
+        return (
+            f"this gate has data of an earlier release, and {now} has no refs of it. If that data is another"
+            " repository's, choose a new name or store. Otherwise `tollgate take-over` brings its queue along"
+        )
+
     async def other_repository(self, fence: Fence, *, is_named: bool) -> str | None:
+        now = repository_of(self._mirror.repo.url)
+        return await self._moved(self._identity.repository, now, fence, is_named=is_named)
+
+    async def _moved(self, was: str, now: str, fence: Fence, *, is_named: bool) -> str | None:
         """The gate's fence vouches for a new address. But a name may be used again, even for a mirror."""
-        was, now = self._identity.repository, repository_of(self._mirror.repo.url)
-        # Where the origin has none, `fence` is the last that the mirror saw, maybe in the old repository.
-        has_own_fence = fence.owner.gate == self._identity.owner.gate and await self._origin.has_fence()
-        if is_named and self._identity.is_repository_assumed:
-            if has_own_fence:
-                return None
-            return (
-                f"this gate has data of an earlier release, and {now} has no refs of it. If its name was that"
-                " of another gate, choose a new one. Otherwise `tollgate take-over` brings its queue along"
-            )
         if was == now or not self.has_own_ids:
             return None
         has_same_path = was.partition("/")[2] == now.partition("/")[2]
-        if has_own_fence and (has_same_path or not is_named):
+        if await self._has_own_fence(fence) and (has_same_path or not is_named):
             return None
         return (
             f"this gate has the data of {was}, not of {now}. Correct its url, or give it a new name or store."
