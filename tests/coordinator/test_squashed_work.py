@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.coordinator.backups import catch_up_from, take_backup
+from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_revert import land_first, landed, names, revert, with_main
 from tests.git.rig import LINES
-from tollgate.base.errors import Conflict
+from tollgate.base.errors import Conflict, Gone
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.core.model import Build, Probe
 
@@ -447,10 +447,7 @@ async def test_a_copy_that_a_bot_commits_with_the_gates_address_is_no_squash(sit
     assert names(site) == "ABC"
 
 
-BY_TRAILERS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a catch-up goes by the trailers")
-
-
-@pytest.mark.parametrize("whose", ["another gate's", pytest.param("its own", marks=BY_TRAILERS)])
+@pytest.mark.parametrize("whose", ["another gate's", "its own"])
 async def test_nor_is_a_bots_copy_a_squash_at_a_restore(site, host, whose):
     await landed(site, host.change("A"))
     backup, elsewhere = await take_backup(site), host.change("C", host.change("B"))
@@ -463,3 +460,45 @@ async def test_nor_is_a_bots_copy_a_squash_at_a_restore(site, host, whose):
     leader = (await catch_up_from(site, backup)).leader
     main = await leader.origin.read_main()
     assert elsewhere not in await leader._mirror.ancestry.between([main.history], [])
+
+
+def drop_the_gates_refs(host):
+    for ref in host.git("for-each-ref", "--format=%(refname)", "refs/tollgate/").split():
+        host.git("update-ref", "-d", ref)
+
+
+@pytest.mark.parametrize("whose", ["another gate's", "unnamed", "its own"])
+async def test_a_restore_without_refs_does_not_take_a_partial_copy_for_the_work(site, host, whose):
+    await landed(site, host.change("A"))
+    backup, whole = await take_backup(site), host.change("C", fix := host.change("B"))
+    gate = site.current.leader._identity.owner.gate if whose == "its own" else "another"
+    named = "" if whose == "unnamed" else f"Tollgate-Gate: {gate}\n"
+    message = f"Add C\n\nTollgate-Change: 7 {whole} key\n{named}Tollgate-Build: 90\n"
+    body = host.git("cat-file", "commit", host.commit(host.main, {"src/C.txt": "C\n"}, message))
+    body = body.replace("ada@example.com", site.config.repo.committer_email)
+    await site.current.kill()
+    host.set_main(host.git("hash-object", "-tcommit", "-w", "--stdin", stdin=f"{body}\n"))
+    drop_the_gates_refs(host)
+    await catch_up_from(site, backup)
+    if whose == "its own":
+        assert "only an altered copy" in (await site.change(7)).note
+    else:
+        with pytest.raises(Gone):
+            await site.change(7)
+    await resume(site)
+    await landed(site, fix)
+    assert names(site) == "ABC"
+
+
+async def test_but_it_knows_a_stack_of_real_squashes_again(site, host):
+    await landed(site, host.change("A"))
+    backup = await take_backup(site)
+    await landed(site, first := host.commit(host.main, lines(_3="one") | {"src/B.txt": "B"}))
+    await landed(site, second := host.commit(first, lines(_3="two") | {"src/C.txt": "C"}))
+    await site.current.kill()
+    drop_the_gates_refs(host)
+    await catch_up_from(site, backup)
+    assert "altered" not in (await site.change(3)).note
+    await resume(site)
+    await landed(site, host.commit(second, {"src/B.txt": None, "src/C.txt": None}))
+    assert names(site) == "A"

@@ -27,6 +27,7 @@ from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.gate import Gate
 from tollgate.core.model import Landing
 from tollgate.git.commits import LandedChange
+from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner, read_fence
 from tollgate.git.origin.landings import Landings, landings_since
@@ -57,6 +58,7 @@ class Takeover:
         term: Term,
         engine: Engine,
         mirror: Mirror,
+        merger: Merger,
         origin: Origin,
         identity: Identity,
         pins: QueuePins,
@@ -70,7 +72,7 @@ class Takeover:
         self._mirror, self._notes = mirror, notes
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
         archive = Archive(store, engine.state)
-        self._lineage = Lineage(engine.state, archive, mirror, origin, identity)
+        self._lineage = Lineage(engine.state, archive, mirror, merger, origin, identity)
         self.lost_merges = LostMerges(engine, archive, mirror, origin)
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
         self._held = HeldOrders(store, term, engine)
@@ -221,7 +223,7 @@ class Takeover:
         # A leader that has lost the store must not move the fence under its successor.
         await self._engine.stored()
         is_stale = self._state.stale_refs and self._state.known_below is not None
-        mark, vouch = self._engine.mark, self._lineage.made_here
+        mark, vouch = self._engine.mark, self._lineage
         fence = await self._origin.move_fence(mark, self._replacing, doubts_pins=is_stale, vouch=vouch)
         self._replacing = None
         if not self._state.last_endings:
@@ -467,7 +469,7 @@ class Takeover:
 
     async def _mend(self) -> None:
         await self.lost_merges.mend(
-            self._lineage.made_here,
+            self._lineage,
             fence_was_set_back=self._fence_was_lost,
             fence_was_missing=self._fence_was_missing,
         )
@@ -489,7 +491,9 @@ class Takeover:
             pinned = (pin.approval.id for pin in pins)
             endings = await origin.read_endings(min([state.known_below, *state.queue, *lost, *pinned]))
             landings = await self._all_landings()
-            trace = Trace(fence, pins, landings.own, endings, unnamed=landings.unnamed)
+            told = {each.change.id for each in endings}
+            altered = await self._lineage.altered([c for c in landings.own if c.changes[-1].id not in told])
+            trace = Trace(fence, pins, landings.own, endings, unnamed=landings.unnamed, altered=altered)
             compared = await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
             # The host may have been restored too, and to an earlier time.
             await self._mend()

@@ -106,7 +106,17 @@ class Leader:
         )
         self._pins = pins = mode.pins(engine, origin, self._outbox, kept)
         self._takeover = mode.takeover(
-            store, term, engine, mirror, origin, identity, pins, self._restore_notes, last_epoch, may_be_first
+            store,
+            term,
+            engine,
+            mirror,
+            context.merger,
+            origin,
+            identity,
+            pins,
+            self._restore_notes,
+            last_epoch,
+            may_be_first,
         )
         self._drains = SharedDrains(context, term, engine, self._takeover, self.pool)
         self._lander = Lander(

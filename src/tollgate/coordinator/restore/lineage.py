@@ -9,10 +9,13 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.state import State
 from tollgate.git.commits import LandingCommit
+from tollgate.git.merge.merger import Merger
+from tollgate.git.merge.remaking import is_faithful
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.fence import Fence, Owner, fences_by_branch
 from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.pins import Pin
+from tollgate.git.origin.relinking import MOST_RELINKED
 from tollgate.store.interface import RestoreMark
 
 # The last change that both records know is looked for among so many ids.
@@ -41,8 +44,15 @@ class Lineage:
     """It changes nothing. A check that returns words says what is in the way, and what to do about it."""
 
     def __init__(
-        self, state: State, archive: Archive, mirror: Mirror, origin: Origin, identity: Identity
+        self,
+        state: State,
+        archive: Archive,
+        mirror: Mirror,
+        merger: Merger,
+        origin: Origin,
+        identity: Identity,
     ) -> None:
+        self._merger = merger
         self._state, self._archive, self._identity = state, archive, identity
         self._mirror, self._origin, self._branch = mirror, origin, mirror.repo.branch
 
@@ -196,6 +206,33 @@ class Lineage:
             return (landed.build, landed.tree) in under_way or may_be_lost
 
         return list(filter(is_own, landings))
+
+    async def has_its_work(self, squash: LandingCommit, history: str | None) -> bool:
+        """A bot may copy a squash under the gate's address. Only a restore must do without the record."""
+        if self._state.known_below is None:
+            return True
+        if any(
+            each.merged_as == squash.commit for each in await self._archive.changes([squash.changes[-1].id])
+        ):
+            return True
+        return await is_faithful(self._mirror, self._merger, squash, history)
+
+    async def altered(self, landings: Sequence[LandingCommit]) -> set[str]:
+        """The squashes among these whose changes give another tree when they are merged again."""
+        mirror, history = self._mirror, (await self._origin.read_main()).history
+        squashes = {
+            each: each.changes[-1].commit
+            for each in landings[-MOST_RELINKED:]
+            if len(mirror.objects.parents_of(each.commit)) == 1
+        }
+        gone = await mirror.fetch(squashes.values())
+        known = [commit for commit in squashes.values() if commit not in gone]
+        unlinked = await mirror.ancestry.between(known, [history]) if known else {}
+        return {
+            each.commit
+            for each, commit in squashes.items()
+            if commit in unlinked and not await self.has_its_work(each, history)
+        }
 
     async def store_lacks(self, landings: Sequence[LandingCommit]) -> bool:
         """Whether the last that this gate made is neither on record nor under way."""

@@ -1,7 +1,7 @@
 """Puts back on record what a restored store lacks, from the origin's endings, trailers and pins."""
 
 import asyncio
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import Literal, NamedTuple
 
 import structlog
@@ -52,6 +52,8 @@ class Trace(NamedTuple):
     refs: Literal["current", "stale", "gone"] = "current"
     # Landings that may be this gate's, or another's.
     unnamed: Sequence[LandingCommit] = ()
+    # As `Lineage.altered`.
+    altered: Set[str] = frozenset()
 
 
 class Recovery:
@@ -120,7 +122,7 @@ class Recovery:
             merges = [
                 ending
                 for landed in trace.landings[first : first + ENDINGS_AT_ONCE]
-                for ending in self._endings_of(landed)
+                for ending in self._endings_of(landed, is_altered=landed.commit in trace.altered)
                 if (id := ending.change.id) in lost_ids or id in state.changes
                 if id not in known and pinned.get(id, ending.change.commit) == ending.change.commit
                 if not is_cherry_picked(self._mirror, landed) or self._is_known(ending.change)
@@ -200,14 +202,22 @@ class Recovery:
         own = self._state.changes.get(told.id)
         return own is not None and (own.commit, own.key) == (told.commit, told.key)
 
-    def _endings_of(self, landed: LandingCommit) -> Iterable[Ending]:
+    def _endings_of(self, landed: LandingCommit, *, is_altered: bool) -> Iterable[Ending]:
         """For a landing whose own ending the origin lacks. The trailers name little more than the change."""
         now = self._now()
+        if landed.gate not in ("", self._identity.owner.gate):
+            return
         for each in landed.changes:
             change = self._state.changes.get(each.id)
             if not (change and change.commit == each.commit):
                 change = Change(id=each.id, commit=each.commit, key=each.key, approved_at=now, place=each.id)
             note = "it landed in records that the restored store lacks"
+            if is_altered:
+                if not (landed.gate or self._is_known(change)):
+                    continue
+                note += (
+                    ", and main now has only an altered copy of that landing: check that its work is there"
+                )
             outcome = {"state": "merged", "merged_as": landed.commit, "build": landed.build, "note": note}
             yield Ending(replace(change, ended_at=now, builds=[], candidates=[], **outcome))
 

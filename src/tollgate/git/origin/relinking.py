@@ -1,6 +1,6 @@
 """Mends the squash history from main, when the fence that kept it was deleted or set back."""
 
-from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 from tollgate.git.commits import LandingCommit
 from tollgate.git.mirror import squash_history as history
@@ -11,7 +11,13 @@ from tollgate.git.origin.landings import landings_since
 # A squash history that was deleted is made again from this many landings.
 MOST_RELINKED = 2000
 
-Vouch = Callable[[list[LandingCommit]], Awaitable[list[LandingCommit]]]
+
+class Vouch(Protocol):
+    async def made_here(self, landings: list[LandingCommit]) -> list[LandingCommit]:
+        """Those that this gate may have made."""
+
+    async def has_its_work(self, squash: LandingCommit, history: str | None) -> bool:
+        """`history` has the earlier squashes."""
 
 
 async def relink(
@@ -28,13 +34,13 @@ async def relink(
     since = next(iter(held), None)
     landings = (await landings_since(mirror, gate, since, main.commit)).own[-MOST_RELINKED:]
     squashes = [each for each in landings if len(objects.parents_of(each.commit)) == 1]
-    squashes = await vouch(squashes) if vouch else squashes
-    approved = {each.commit: each.changes[-1].commit for each in squashes if objects.is_own(each.commit)}
+    squashes = await vouch.made_here(squashes) if vouch else squashes
+    approved = {each: each.changes[-1].commit for each in squashes if objects.is_own(each.commit)}
     gone = await mirror.fetch(approved.values())
     if kept and approved:
         # Main may have been rewound past the end of that history.
-        kept = await mirror.squashes.history_of(objects.parents_of(next(iter(approved)))[0], kept)
-    for squashed, commit in approved.items():
-        if commit not in gone:
-            kept = history.extend(objects, kept or squashed, squashed, commit)
+        kept = await mirror.squashes.history_of(objects.parents_of(next(iter(approved)).commit)[0], kept)
+    for squash, commit in approved.items():
+        if commit not in gone and (not vouch or await vouch.has_its_work(squash, kept)):
+            kept = history.extend(objects, kept or squash.commit, squash.commit, commit)
     return kept
