@@ -22,10 +22,15 @@ Repeating every such result was weighed, and not built. The short write would st
 | --- | --- |
 | Trace the processes that are seen to catch SIGTERM | It misses a signal that comes before the next look. An outside trial needed a delay of 1.2 s. |
 | Attach at each `sigaction` | A signal can cut a watched call short, and no program expects that of `sigaction`. |
+| Have the filter show `rt_sigreturn` | A second signal could cut that call short, and crash the process. It names no sender. |
 | Where tracing is impossible, have a job pass twice | Make, Go and Node all catch SIGTERM, so nearly every such job would take twice as long. |
+
+**Root asks the kernel.** That only a tracer is told was wrong for root, who may attach BPF programs to the kernel's tracepoints (`sandbox/signal_watch.py`). They note each thread that gets such a signal from outside the job's process namespace, and whether it then ends inside. They stop no process, so they cover Python parents, `sigwait` and `signalfd`. A first draft took a signal with no `siginfo` for the kernel's own, and missed plain `kill`. Its cost did not show at a load of 37: `true` took 256 ms against 253, as medians of 20. ARM64 and older kernels were not run.
 
 **Test.** `tests/worker/test_signals.py`, and `test_a_job_that_alone_is_signalled_and_exits_with_0_has_not_passed`.
 
 **Cost.** Each new process, thread, program and signal makes a trip through the reaper. A job that only starts 2,000 processes took 8.0 s, against 5.3 s under 0.5.0, in one run each at a load of over 100. Real `gdb`, `strace -f` and LeakSanitizer still ran. A job can see that it is traced. One that signals into its own namespace loses its first builds. Once a thread is let go, a line that looks like a replay [is believed again](172-replays-and-their-likeness.md).
 
-**Left.** A runner that has children and no handler for SIGCHLD, as one in Python may, is not traced, which has a strict xfail. No tracer is told of a signal that is read by `sigwait` or `signalfd`, which has a strict xfail. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.
+**Left.** The tracer is all that an ordinary account has, or a worker without isolation or BPF, or a process in a namespace of the job's making. It misses a runner that has children and no handler for SIGCHLD, and a signal that is read by `sigwait` or `signalfd`. These have strict xfails. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.
+
+Left to try: stop such a parent at each system call, and block SIGCHLD for as long as the call lasts.

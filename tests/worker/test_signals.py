@@ -57,17 +57,27 @@ async def test_status_0_after_a_signal_from_outside_is_no_pass(tmp_path, isolati
     assert not await passes_when_signalled(tmp_path, WAITS, number, isolation)
 
 
-@pytest.mark.parametrize(
-    "code",
-    [
-        f"threading.Thread(target=time.sleep, args=[600]).start(); {BLOCKS}\n{WAITS}",
-        pytest.param(f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])", marks=UNSEEN),
-        pytest.param(f"subprocess.Popen(['sleep', '600']); {WAITS}", marks=UNSEEN),
-    ],
-    ids=["another thread", "sigwait", "parent that ignores SIGCHLD"],
-)
-async def test_however_the_job_takes_the_signal(tmp_path, code):
+async def test_a_signal_counts_though_another_thread_takes_it(tmp_path):
+    code = f"threading.Thread(target=time.sleep, args=[600]).start(); {BLOCKS}\n{WAITS}"
     assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation())
+
+
+UNTRACED = {
+    "sigwait": f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])",
+    "signalfd": f"""{BLOCKS}; line = ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)
+print('up', flush=True); os.read(line, 128)""",
+    "parent that ignores SIGCHLD": f"subprocess.Popen(['sleep', '600']); {WAITS}",
+    "parent that stops its child": f"""child = subprocess.Popen(['sleep', '600'])
+signal.signal(15, lambda *_: child.terminate()); print('up', flush=True)
+while child.poll() is None: time.sleep(0.02)""",
+}
+
+
+@needs_root
+@pytest.mark.parametrize("is_isolated", [True, pytest.param(False, marks=UNSEEN)])
+@pytest.mark.parametrize("code", UNTRACED.values(), ids=UNTRACED)
+async def test_however_the_job_takes_the_signal(tmp_path, code, is_isolated):
+    assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation(enabled=is_isolated))
 
 
 @BOTH_WAYS
@@ -120,6 +130,14 @@ OWN_BUSINESS = {
 os.waitpid(child.pid, os.WUNTRACED); assert open(f'/proc/{child.pid}/stat').read().split()[2] == 'T'"""
     ),
     "stops its server": 'sleep 600 & /bin/sh -c "kill $!"; wait; timeout 0.01 sleep 600; test $? = 124',
+    "gets a terminal's signals": python(
+        """child, terminal = os.forkpty()
+if not child: print('up', flush=True)
+while not child: time.sleep(0.02)
+os.read(terminal, 9); os.write(terminal, b'\\x03'); assert os.waitpid(child, 0)[1] == 0"""
+    ),
+    "ends with its parent": 'sh -c \'setpriv --pdeathsig TERM sh -c "touch up; exec sleep 600" &'
+    " until test -e up; do sleep 0.02; done' | cat",
     "signals itself": python("os.kill(os.getpid(), 15); time.sleep(600)"),
     "suspends a child": python(
         """child = subprocess.Popen(['sleep', '600']); child.send_signal(signal.SIGSTOP)

@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from tollgate.worker.sandbox.caching_tools import CachingTools
+from tollgate.worker.sandbox.signal_watch import REQUESTS_TO_END
 
 _READ_REGISTER, _WRITE_REGISTER = 3, 6
 _CONTINUE, _DETACH, _GET_MESSAGE, _GET_SIGNAL = 7, 17, 0x4201, 0x4202
@@ -24,7 +25,6 @@ TRACE_ME = 0
 ATTACHING = (TRACE_ME, 16, _SEIZE)
 _FORKS, _BIRTHS, _EXEC, _STOP = (1, 2), (1, 2, 3), 4, 128
 _OPTIONS = sum(1 << event for event in (*_BIRTHS, _EXEC))
-_REQUESTS_TO_END = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 # The codes of `kill`, `sigqueue` and `tgkill`.
 _SENT_BY_A_PROCESS = (0, -1, -6)
 _RELEASE_SECONDS = 5.0
@@ -78,7 +78,7 @@ class Tracer:
         for process in self._processes() if self._has_let_go and not self._has_debugger else ():
             with contextlib.suppress(OSError, IndexError):
                 # The sandbox's own processes are not the job's.
-                if _ids_of(process)[self._depth - 1] != 1 and catches(process, *_REQUESTS_TO_END):
+                if _ids_of(process)[self._depth - 1] != 1 and catches(process, *REQUESTS_TO_END):
                     self._seize(process)
 
     def _seize(self, process: int) -> None:
@@ -126,7 +126,7 @@ class Tracer:
         # The second is how SIGCONT wakes each thread.
         elif not event or (event, number) == (_STOP, signal.SIGTRAP):
             _resume_wait(thread)
-            if number in _REQUESTS_TO_END:
+            if number in REQUESTS_TO_END:
                 with contextlib.suppress(OSError):
                     self._note_sender(thread)
         return 0 if event else number
@@ -177,7 +177,7 @@ def _resume_wait(thread: int) -> None:
         return
     call = _register(thread, _CALL)
     # The timeout starts again. An event loop that expects signals does better, and keeps its deadline.
-    if call in _WAITS or (call in _EPOLL_WAITS and not catches(thread, *_REQUESTS_TO_END)):
+    if call in _WAITS or (call in _EPOLL_WAITS and not catches(thread, *REQUESTS_TO_END)):
         _ptrace(_WRITE_REGISTER, thread, _RESTART_UNLESS_HANDLED, _RESULT)
 
 

@@ -27,6 +27,7 @@ from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
+from tollgate.worker.sandbox.signal_watch import SignalWatch
 from tollgate.worker.sandbox.tracer import Tracer, catches
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
@@ -54,6 +55,8 @@ ENDINGS = {0: PASSED} | {
     for number in (signal.SIGTERM, signal.SIGKILL, signal.SIGHUP)
     for status in (-number, 128 + number)
 }
+# What becomes of an ending if an outsider has told the job to end.
+ONCE_TOLD = {PASSED: ENDED_EARLY, PASSED_IN_DOUBT: ENDED_EARLY, FAILED: SIGNALLED}
 MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
 FIRST_LOOK_SECONDS, LOOK_SECONDS = 0.1, 1.0
@@ -139,7 +142,7 @@ def watch(job: int, worker: Worker, addresses: AddressWatch, tracer: Tracer) -> 
             if child[0] == job and not os.WIFSTOPPED(child[1]):
                 ending = ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
                 if tracer.was_told_to_end:
-                    return ENDED_EARLY if ending == PASSED else SIGNALLED
+                    return ONCE_TOLD.get(ending, ending)
                 return PASSED_IN_DOUBT if ending == PASSED and tracer.may_have_been_told else ending
         if (now := time.monotonic()) >= look_at:
             look_at = now + min(now - began, LOOK_SECONDS)
@@ -246,6 +249,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         tools = CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
         tracer = Tracer(tools, partial(descendants, os.getpid()))
         addresses = stack.enter_context(contextlib.closing(AddressWatch(claims, tracer)))
+        signals = stack.enter_context(contextlib.closing(SignalWatch()))
         launch = partial(
             subprocess.Popen,
             [*given["launcher"], *SHELL, given["command"], given["check"]],
@@ -281,6 +285,8 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 tracer.begin(shell)
             if not tracer.is_tracing:
                 tools.may_be_any()
+            if given["steps"]:
+                signals.begin(shell)
             addresses.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
@@ -295,17 +301,23 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             kill_all(job.pid, tracer)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-        if addresses.taken:
-            name, why = addresses.taken
-            return TAKEN + f"{name} {why}".encode()
-        if addresses.lost_a_socket_file():
-            return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
-        if widest_name < EVERY_ADDRESS and addresses.missed_a_call():
-            return (
-                ending
-                + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
-            )
-        return ending
+        if signals.was_told_to_end():
+            ending = ONCE_TOLD.get(ending, ending)
+        return with_needs(ending, addresses, widest_name)
+
+
+def with_needs(ending: bytes, addresses: AddressWatch, widest_name: int) -> bytes:
+    if addresses.taken:
+        name, why = addresses.taken
+        return TAKEN + f"{name} {why}".encode()
+    if addresses.lost_a_socket_file():
+        return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
+    if widest_name < EVERY_ADDRESS and addresses.missed_a_call():
+        return (
+            ending
+            + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
+        )
+    return ending
 
 
 def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> None:
