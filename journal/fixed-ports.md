@@ -60,5 +60,5 @@ A neighbour could bind between that look and the call itself, so each address is
 
 ## Limits
 
-Ports that a container engine binds, calls through `io_uring`, and jobs without isolation are not watched. A watched call takes [about 0.3 ms more](job-costs.md), and a signal that arrives
+A job that uses a container engine or `io_uring` [runs alone](bugs/068-neighbours-server.md). Jobs without isolation are not watched. A watched call takes [about 0.3 ms more](job-costs.md), and a signal that arrives
 before the reaper has taken the call can interrupt it.

@@ -39,7 +39,7 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A103 | Partly fixed | See bug [222](bugs/222-two-admins-share-a-pause.md). |
 | A27 | Partly fixed | See bug [223](bugs/223-refusal-names-innocent-change.md). |
 | A77 | Partly fixed | See bug [226](bugs/226-pace-around-faults.md). |
-| A37, B10 | Partly fixed | `sendmsg` showed, and is watched now. `io_uring` and container engines are not. |
+| A37, B10 | Partly fixed | See bug [68](bugs/068-neighbours-server.md). |
 | A45, A46 | Fixed | Both showed with real jobs. |
 | A66 | Fixed | See [its entry](bugs/k-a66-one-404.md). |
 | A65, B15 | Partly fixed | See [its entry](bugs/k-a65-heads-never-seen.md). |

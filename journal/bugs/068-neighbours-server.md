@@ -14,7 +14,9 @@
 
 Since 0.6.0, `sendmsg` and `sendmmsg` are watched too. The filter can't see whether they name an address, so each took about 0.2 ms more, in one run of 2,000 on a busy machine.
 
-**Left.** Ports of a container engine, calls through `io_uring`, which no filter sees, jobs without isolation, and workers of another account are not watched.
+**Ports that no call names.** No filter sees a port that a container engine binds, or a call through `io_uring`. But it sees the way there: a `connect` to the engine, or `io_uring_setup`. Since 0.6.0 such a job needs the whole machine, as one that writes in the home does. That costs a machine all but one of its workers, until the job sets `unseen_ports = false`. Refusing rings was weighed, and would fail or skip the tests that need one. Libuv makes a ring in every program and gives it no address, so those programs are excepted. `tests/worker/test_unseen_ports.py` has a real ring, and a plain socket in place of the engine. No real engine was run.
+
+**Left.** Jobs without isolation are not watched, which has a strict xfail. Watching those of a root worker is left to try. Workers of different accounts or temporary folders share no file of claims. An engine behind a socket with an unusual name is missed, and so is the ring of a native module in Node.
 
 **What the first fix broke.** An independent, model-run tester of the fix found that a signal can end a watched `connect` before the reaper takes it. Python takes that for a connection in progress, and good changes failed.
 The kernel offers no way to prevent it, but it numbers the calls, so the reaper sees the gap. A job that fails after one runs again with its clients unwatched, and with every address to itself.

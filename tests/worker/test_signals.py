@@ -67,7 +67,7 @@ UNTRACED = {
     "signalfd": f"""{BLOCKS}; line = ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)
 print('up', flush=True); os.read(line, 128)""",
     "parent that ignores SIGCHLD": f"subprocess.Popen(['sleep', '600']); {WAITS}",
-    "parent that stops its child": f"""child = subprocess.Popen(['sleep', '600'])
+    "parent that stops its child": """child = subprocess.Popen(['sleep', '600'])
 signal.signal(15, lambda *_: child.terminate()); print('up', flush=True)
 while child.poll() is None: time.sleep(0.02)""",
 }

@@ -119,6 +119,9 @@ class Job(Section, frozen=True, kw_only=True):
     # It may take turns with other jobs by a lock in the home, so it runs alone if it writes or locks there.
     # Turn it off if it does not, and a machine runs as many as it has workers. See journal/job-home.md.
     locks_in_home: bool = True
+    # It may use a fixed port through a container engine or io_uring, so it runs alone if it uses either. Turn
+    # it off if it does not, and a machine runs as many as it has workers. See journal/fixed-ports.md.
+    unseen_ports: bool = True
 
     @property
     def can_focus(self) -> bool:

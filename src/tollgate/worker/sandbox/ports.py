@@ -3,8 +3,8 @@
 The kernel shows the reaper each address that a job binds, connects to or sends to. If another job has that
 address, the call never returns: the job is stopped, and runs again once it has the address to itself. So no
 result depends on what a program would have made of a refusal. A lock in a job's own copy of the home would
-exclude nobody, so a job that writes or locks there needs the whole machine. A job that switches to another
-account is stopped too, if that account could not reach its checkout.
+exclude nobody, so a job that writes or locks there needs the whole machine. So does one whose addresses
+can't be seen. A job that switches to another account is stopped too, if that could not reach its checkout.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
@@ -28,6 +28,7 @@ from typing import NamedTuple, TypeVar
 from tollgate.worker.sandbox.claims import MACHINE, PORTS, Claims, name_of
 from tollgate.worker.sandbox.home_watch import HomeWatch
 from tollgate.worker.sandbox.tracer import ATTACHING, Tracer
+from tollgate.worker.sandbox.unseen_ports import ENGINE_PORTS, is_engines_socket, may_give_its_ring_addresses
 
 # A neighbour may bind an address between the look at it and the client's call, so it is looked at again.
 RECHECK_SECONDS = 0.25
@@ -56,6 +57,8 @@ _BY_PROCESSOR = {
     "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 211, 269, 32, 117, (146, 145, 147)),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
+# The same on every processor.
+_IO_URING_SETUP = 425
 _LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 _LOAD, _JUMP_IF_EQUAL, _RETURN = 0x20, 0x15, 0x06
 _NUMBER, _PROCESSOR, _FIRST_ARGUMENT, _SIXTH_ARGUMENT = 0, 4, 16, 56
@@ -93,7 +96,7 @@ class Address(NamedTuple):
 class AddressWatch:
     """Answers for the calls of one job, which `start` starts."""
 
-    def __init__(self, claims: Claims, tracer: Tracer) -> None:
+    def __init__(self, claims: Claims, tracer: Tracer, *, unseen_ports: bool = True) -> None:
         self.listeners: list[int] = []
         # The name that this job needs to itself, and why. It must then be stopped, and has no result.
         self.taken: tuple[int, str] | None = None
@@ -101,7 +104,7 @@ class AddressWatch:
         self.held: list[int] = []
         # The job is being stopped, and may use any account to clear up.
         self.is_ending = False
-        self._claims, self._tracer = claims, tracer
+        self._claims, self._tracer, self._unseen_ports = claims, tracer, unseen_ports
         self._home: HomeWatch | None = None
         # When to look again at each that the job has called, soonest first.
         self._called: dict[Address, float] = {}
@@ -240,6 +243,9 @@ class AddressWatch:
         elif number == _CALLS.flock:
             if self._home:
                 self._need_machine_for(self._home.locked(thread / f"fd/{descriptor}"))
+        elif number == _IO_URING_SETUP:
+            if may_give_its_ring_addresses(thread):
+                self._lose_sight("io_uring")
         elif number in (_CALLS.sendmsg, _CALLS.sendmmsg):
             count = min(arguments[1] & _UNCHANGED, _MOST_MESSAGES) if number == _CALLS.sendmmsg else 1
             for target in _read_targets(thread, arguments[0], count):
@@ -248,7 +254,13 @@ class AddressWatch:
             if number == _CALLS.bind:
                 self._bind(address, thread / f"fd/{descriptor}")
             else:
+                if address.name in ENGINE_PORTS or is_engines_socket(thread, address.host):
+                    self._lose_sight("a container engine")
                 self._call(address)
+
+    def _lose_sight(self, means: str) -> None:
+        if self._unseen_ports:
+            self._need_machine(f"the job uses {means}, whose ports can't be watched (see unseen_ports)")
 
     def _call(self, address: Address) -> None:
         self._check_server(address)
@@ -319,7 +331,7 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool, sudo: bool) -
         (_LOAD, 0, 0, _NUMBER),
     ]
     calling = [_CALLS.connect, _CALLS.sendmsg, _CALLS.sendmmsg]
-    for number in [_CALLS.bind, _CALLS.flock] * servers + calling * clients:
+    for number in [_CALLS.bind, _CALLS.flock, _IO_URING_SETUP] * servers + calling * clients:
         program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
     attaches = [(_LOAD, 0, 0, _FIRST_ARGUMENT)]
     for request in ATTACHING:

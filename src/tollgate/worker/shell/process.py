@@ -90,6 +90,7 @@ class JobProcess:
             "launcher": launch.launcher,
             "steps": launch.steps,
             "own": [launch.own_home, launch.not_copied] if job.locks_in_home else [],
+            "unseen_ports": job.unseen_ports,
             "is_closed": launch.is_closed,
             "mark": mark,
             "cwd": str(launch.checkout),

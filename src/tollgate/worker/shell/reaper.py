@@ -248,7 +248,8 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         stack.callback(os.close, output)
         tools = CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
         tracer = Tracer(tools, partial(descendants, os.getpid()))
-        addresses = stack.enter_context(contextlib.closing(AddressWatch(claims, tracer)))
+        addresses = AddressWatch(claims, tracer, unseen_ports=given["unseen_ports"])
+        stack.callback(addresses.close)
         signals = stack.enter_context(contextlib.closing(SignalWatch()))
         launch = partial(
             subprocess.Popen,
