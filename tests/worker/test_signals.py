@@ -78,6 +78,8 @@ while child.poll() is None: time.sleep(0.02)""",
 @pytest.mark.parametrize("code", UNTRACED.values(), ids=UNTRACED)
 async def test_however_the_job_takes_the_signal(tmp_path, code, is_isolated):
     assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation(enabled=is_isolated))
+    for isolation in (Isolation(enabled=False), Isolation()):
+        assert await start(tmp_path, "true", isolation)[0] == Verdict(True)
 
 
 @BOTH_WAYS

@@ -14,9 +14,12 @@ from pathlib import Path
 
 REQUESTS_TO_END = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine)
-_NEW_TABLE, _READ_TABLE, _LOAD_PROGRAM, _ATTACH = 0, 1, 5, 17
+_NEW_TABLE, _READ_TABLE, _WRITE_TABLE, _LOAD_PROGRAM, _ATTACH = 0, 1, 2, 5, 17
 _ARRAY, _RECENT_KEYS, _RAW_TRACEPOINT = 2, 9, 17
 _MOST_THREADS = 8192
+_THE_TABLE, _ITS_ROW = 1, 2
+# Places in the job's row. The first two name its namespace.
+_DEVICE, _INODE, _WAS_TOLD = 0, 8, 16
 # The kernel's helpers. Each takes its arguments from register 1 on, and leaves its result in register 0.
 _PUT, _DELETE, _IDS_IN_NAMESPACE = 2, 3, 120
 _SET, _COPY, _ADD, _LOAD, _STORE, _STORE_NUMBER, _SET_WIDE = 0xB7, 0xBF, 0x07, 0x79, 0x7B, 0x7A, 0x18
@@ -35,52 +38,61 @@ _Code = list[tuple[int, int, int, int, int]]
 
 
 class SignalWatch:
+    """For one job after another. It lasts as long as the process, since attaching waits for every CPU."""
+
     def __init__(self) -> None:
-        self._descriptors: list[int] = []
-        self._answer: int | None = None
+        self._job: int | None = None
+        self._has_tried = False
 
     def begin(self, shell: int) -> None:
         """The shell must be in a process namespace of the job's own. The machine may forbid this."""
         with contextlib.suppress(OSError):
-            is_inside = _is_inside(Path(f"/proc/{shell}/ns/pid").stat())
-            told = self._open(_NEW_TABLE, struct.pack("4I", _RECENT_KEYS, 8, 8, _MOST_THREADS))
-            answer = self._open(_NEW_TABLE, struct.pack("4I", _ARRAY, 4, 8, 1))
-            if_so, if_not = (_IF_NOT_EQUAL, 0, 0, _TO_THE_END, 0), (_IF_EQUAL, 0, 0, _TO_THE_END, 0)
-            forget = [*_key_from(0), *_with_key(told), (_CALL, 0, 0, 0, _DELETE)]
-            say_yes = [(_STORE_NUMBER, _STACK, 0, _KEY, 0), *_put(answer)]
-            # A new thread may get the address of one that was signalled after its end.
-            self._attach(b"task_newtask", forget)
-            self._attach(b"sched_process_exit", [*forget, if_so, *is_inside, if_so, *say_yes])
-            self._attach(
-                b"signal_generate", [*_if_request(), *_key_from(_TARGET), *is_inside, if_not, *_put(told)]
-            )
-            self._answer = answer
+            if not self._has_tried:
+                self._has_tried = True
+                self._job = _attach_programs()
+            namespace = Path(f"/proc/{shell}/ns/pid").stat()
+            device = os.major(namespace.st_dev) << 20 | os.minor(namespace.st_dev)
+            self._exchange(_WRITE_TABLE, device, namespace.st_ino)
 
-    def was_told_to_end(self) -> bool:
-        """Ask once no process of the job is left."""
-        key, value = ctypes.c_uint32(), ctypes.c_uint64()
-        if self._answer is not None:
-            _bpf(_READ_TABLE, struct.pack("IQQ", self._answer, *map(ctypes.addressof, (key, value))))
-        return bool(value)
+    def end(self) -> bool:
+        """Returns whether the job was told to end. No process of it may be left."""
+        was_told = self._exchange(_READ_TABLE)
+        self._exchange(_WRITE_TABLE)
+        return was_told
 
-    def close(self) -> None:
-        while self._descriptors:
-            os.close(self._descriptors.pop())
+    def _exchange(self, command: int, *namespace: int) -> bool:
+        key, row = ctypes.c_uint32(), (ctypes.c_uint64 * 3)(*namespace)
+        if self._job is not None:
+            _bpf(command, struct.pack("IQQ", self._job, *map(ctypes.addressof, (key, row))))
+        return bool(row[_WAS_TOLD // 8])
 
-    def _attach(self, tracepoint: bytes, code: _Code) -> None:
-        whole = [*code, (_SET, 0, 0, 0, 0), (_EXIT, 0, 0, 0, 0)]
-        packed = b""
-        for at, (operation, target, source, offset, number) in enumerate(whole):
-            length = len(code) - at - 1 if offset == _TO_THE_END else offset
-            packed += struct.pack("BBhI", operation, source << 4 | target, length, number % 2**32)
-        buffers = [ctypes.create_string_buffer(each) for each in (packed, b"", tracepoint)]
-        text, licence, name = map(ctypes.addressof, buffers)
-        program = self._open(_LOAD_PROGRAM, struct.pack("IIQQ", _RAW_TRACEPOINT, len(whole), text, licence))
-        self._open(_ATTACH, struct.pack("QI", name, program))
 
-    def _open(self, command: int, request: bytes) -> int:
-        self._descriptors.append(descriptor := _bpf(command, request))
-        return descriptor
+def _attach_programs() -> int:
+    """Returns the table whose one row is the job's."""
+    told = _bpf(_NEW_TABLE, struct.pack("4I", _RECENT_KEYS, 8, 8, _MOST_THREADS))
+    job = _bpf(_NEW_TABLE, struct.pack("4I", _ARRAY, 4, 24, 1))
+    end_unless_0, end_if_0 = (_IF_NOT_EQUAL, 0, 0, _TO_THE_END, 0), (_IF_EQUAL, 0, 0, _TO_THE_END, 0)
+    forget = [*_key_from(0), *_with_key(told), (_CALL, 0, 0, 0, _DELETE)]
+    say_yes = [*_refer(1, _ITS_ROW, job), (_STORE_NUMBER, 1, 0, _WAS_TOLD, 1)]
+    # A new thread may get the address of one that was signalled after its end.
+    _attach(b"task_newtask", forget)
+    _attach(b"sched_process_exit", [*forget, end_unless_0, *_is_inside(job), end_unless_0, *say_yes])
+    _attach(
+        b"signal_generate", [*_if_request(), *_key_from(_TARGET), *_is_inside(job), end_if_0, *_put(told)]
+    )
+    return job
+
+
+def _attach(tracepoint: bytes, code: _Code) -> None:
+    whole = [*code, (_SET, 0, 0, 0, 0), (_EXIT, 0, 0, 0, 0)]
+    packed = b""
+    for at, (operation, target, source, offset, number) in enumerate(whole):
+        length = len(code) - at - 1 if offset == _TO_THE_END else offset
+        packed += struct.pack("BBhI", operation, source << 4 | target, length, number % 2**32)
+    buffers = [ctypes.create_string_buffer(each) for each in (packed, b"", tracepoint)]
+    text, licence, name = map(ctypes.addressof, buffers)
+    program = _bpf(_LOAD_PROGRAM, struct.pack("IIQQ", _RAW_TRACEPOINT, len(whole), text, licence))
+    _bpf(_ATTACH, struct.pack("QI", name, program))
 
 
 def _if_request() -> _Code:
@@ -97,11 +109,10 @@ def _if_request() -> _Code:
     ]
 
 
-def _is_inside(namespace: os.stat_result) -> _Code:
+def _is_inside(job: int) -> _Code:
     """Gives 0 if the running thread is."""
-    device = os.major(namespace.st_dev) << 20 | os.minor(namespace.st_dev)
-    ids = [*_point(3, _VALUE), (_SET, 4, 0, 0, 8)]
-    return [*_set_wide(1, device), *_set_wide(2, namespace.st_ino), *ids, (_CALL, 0, 0, 0, _IDS_IN_NAMESPACE)]
+    namespace = [*_refer(1, _ITS_ROW, job), (_LOAD, 2, 1, _INODE, 0), (_LOAD, 1, 1, _DEVICE, 0)]
+    return [*namespace, *_point(3, _VALUE), (_SET, 4, 0, 0, 8), (_CALL, 0, 0, 0, _IDS_IN_NAMESPACE)]
 
 
 def _key_from(argument: int) -> _Code:
@@ -109,7 +120,7 @@ def _key_from(argument: int) -> _Code:
 
 
 def _with_key(table: int) -> _Code:
-    return [*_set_wide(1, table, is_table=True), *_point(2, _KEY)]
+    return [*_refer(1, _THE_TABLE, table), *_point(2, _KEY)]
 
 
 def _put(table: int) -> _Code:
@@ -121,8 +132,8 @@ def _point(register: int, place: int) -> _Code:
     return [(_COPY, register, _STACK, 0, 0), (_ADD, register, 0, 0, place)]
 
 
-def _set_wide(register: int, number: int, *, is_table: bool = False) -> _Code:
-    return [(_SET_WIDE, register, is_table, 0, number), (0, 0, 0, 0, number >> 32)]
+def _refer(register: int, part: int, table: int) -> _Code:
+    return [(_SET_WIDE, register, part, 0, table), (0, 0, 0, 0, 0)]
 
 
 def _bpf(command: int, request: bytes) -> int:

@@ -71,6 +71,7 @@ GRACE_POLL_SECONDS = 0.001
 # Says on its standard input that the launcher and the check have worked, and waits there until it is watched.
 # Their failure blames no change.
 SHELL = ("/bin/sh", "-c", 'eval "$1" </dev/null && echo >&0 && read -r _ && exec /bin/sh -c "$0" </dev/null')
+_outsiders = SignalWatch()
 
 
 class Interrupted(Exception):
@@ -250,7 +251,6 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
         tracer = Tracer(tools, partial(descendants, os.getpid()))
         addresses = AddressWatch(claims, tracer, unseen_ports=given["unseen_ports"])
         stack.callback(addresses.close)
-        signals = stack.enter_context(contextlib.closing(SignalWatch()))
         launch = partial(
             subprocess.Popen,
             [*given["launcher"], *SHELL, given["command"], given["check"]],
@@ -287,7 +287,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             if not tracer.is_tracing:
                 tools.may_be_any()
             if given["steps"]:
-                signals.begin(shell)
+                _outsiders.begin(shell)
             addresses.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
@@ -302,8 +302,8 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             kill_all(job.pid, tracer)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-        if signals.was_told_to_end():
-            ending = ONCE_TOLD.get(ending, ending)
+            if _outsiders.end():
+                ending = ONCE_TOLD.get(ending, ending)
         return with_needs(ending, addresses, widest_name)
 
 
