@@ -552,3 +552,10 @@ A reviewer who wrote none of these changes read each of them.
 | The simulator plays a held-back direct push before it reads main. | No check changed. It no longer plays such a push between a reading of main and the next step, so these days say nothing of that window. |
 | Two expected failures in `test_one_cause.py` and `test_hangs.py` must now pass. | Stricter. |
 | The selective trial in `test_live.py` passed over breaches of `no_crawl`. | Looser. They show as expected failures again. |
+
+## Restores and take-overs, awaiting a second reader
+
+- `test_slow_pushes.py` runs for a withdrawal too, and so queues more changes first.
+- `test_a_copied_lease_makes_no_standby` has one more assertion.
+- The mutations "a second key is pinned" and "a new leader moves the fence" follow new arguments.
+- Five expected failures must now pass: on a reused name, a bot's squash, a put-back, a held withdrawal and the time of an approval.

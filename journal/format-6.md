@@ -25,6 +25,7 @@ None of these was timed. They were weighed by what can go wrong.
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` (with `HeldWithdrawal.after_restore`) |
+| Old stores and hosts that go back | The rows `unfinished-takeover` and `barred-ids`, `Approved.pinned_at` and `Fence.putting_back` |
 | Several gates | `repository`, `is_repository_assumed`, `first_origins` and `named_since` in the row `identity`, `Fence.named_since`, and each gate's two rows `drains`, of which backups have one |
 | People | The rows `signed-out` and `signed-out-serial`, which all gates share and no backup has, and `also_by` in a pin |
 | Webhooks | `News.inherited` and `Item.is_inherited` |

@@ -533,6 +533,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-held-withdrawal-of-unknown-id](new-held-withdrawal-of-unknown-id.md): A held withdrawal of an unknown id was dropped, or hit a later change
 - [new-copy-passes-for-live-gate](new-copy-passes-for-live-gate.md): A copy passed for the live gate, by a copied lease or one leftover address
 - [new-put-back-abandoned](new-put-back-abandoned.md): A new leader abandons a put-back of direct pushes
+- [new-old-store-outgrows-origin](new-old-store-outgrows-origin.md): An old store passed for current after a restart in an outage
+- [new-take-over-owes-no-main](new-take-over-owes-no-main.md): After a take-over, no build could start
 - [new-put-back-never-smaller](new-put-back-never-smaller.md): The push that puts lost merges back timed out for ever
 - [new-roll-back-unsets-variables](new-roll-back-unsets-variables.md): After a roll-back, a job tested nothing
 - [new-second-late-failure-dropped](new-second-late-failure-dropped.md): A second late failure left no trace

@@ -14,4 +14,6 @@ In the same window, a read of the acknowledged change could get 404. A leader th
 
 **Tests.** `test_a_leader_that_has_yet_to_adopt_a_pin_does_not_deny_its_change`, `test_a_withdrawal_of_a_change_that_only_a_pin_tells_of` and `test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change`.
 
-**Still open.** The later change is still withdrawn if the order was given to a store that had just been restored, which the last test shows as an expected failure. That store's epochs may be lower than those of earlier pins, so dropping its orders could land a withdrawn change. By the code, the same holds if the backup is put back by hand, since its last epoch is then unknown. Comparing the times of the order and the pin has not been tried.
+**A restored store.** The later change was still withdrawn if the order was given to a store that had just been restored, whose epochs say nothing of the pins'. The gate now never gives an id that a held withdrawal has named (`coordinator/landing/barred_ids.py`). That costs a gap in the ids, and one more read at the start of a term.
+
+**Still open.** That store may be backed up and given up, while another copy gives the id (`test_also_if_another_copy_of_the_store_gave_that_id`). The other copy can't know of the order. The backup and the origin are then the same as if the approval had come first and the withdrawal was meant, but for the times on two machines. To go by those would land a withdrawn change whenever a clock is wrong, so the withdrawal stands. Asking an admin where the times disagree has not been tried.

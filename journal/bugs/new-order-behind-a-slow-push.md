@@ -11,3 +11,5 @@
 **Test.** `tests/coordinator/test_slow_pushes.py`.
 
 **Cost.** If the host hangs in a landing, these commands take up to `repo.timeout_seconds` longer to say so.
+
+**`withdraw` was left out** of this fix, and gave up in the same way. Its 503 now says the same, and the test covers both.

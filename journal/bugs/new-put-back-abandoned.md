@@ -6,6 +6,10 @@
 
 **Cause.** Only the old leader knew that the host had gone back. Its successor finds no merged change lacking, so it sees what a forced push would leave.
 
-**Still open.** No fix has been tried, for lack of time. One is to store the goal before the first step. The [steps](new-put-back-never-smaller.md) stay, because without them such a host got nothing back, not even the merged changes.
+**Fix.** The fence says where the host's main is and where it belongs (`Fence.putting_back`). Each step rewrites that in its own push, and the last clears it. A new leader goes on only if both commits still match.
 
-**Test.** `test_a_new_leader_finishes_putting_back_direct_pushes` is expected to fail.
+**Rejected.** A row of the store could outlast the last step, and a new leader would then undo a later forced push.
+
+**Cost.** Two ids in the fence meanwhile.
+
+**Tests.** `test_a_new_leader_finishes_putting_back_direct_pushes` and `test_it_does_so_from_the_start_and_never_after_the_end`.

@@ -11,3 +11,5 @@
 **Test.** `test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller`.
 
 **Cost.** None, unless a push fails.
+
+**The same mistake with pins.** All lost pins went in one push, with any commits that the host had lost too, and a new leader could not take the branch until that got through. It is now halved likewise (`test_a_push_of_lost_pins_that_gets_no_answer_is_made_smaller`).

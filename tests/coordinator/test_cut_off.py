@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.coordinator.backups import elect_again, refusal, restore_into, take_backup
+from tests.coordinator.backups import elect_again, refusal, restore_into, resume, take_backup
 from tests.coordinator.rig import PATIENCE_SECONDS, until
 from tollgate.base.errors import Unavailable
 from tollgate.base.gates import Tenant
@@ -172,3 +172,15 @@ async def test_a_running_gate_that_is_replaced_while_cut_off_gives_no_answers(si
     await site.ask(lambda service: service.withdraw(change.id))
     with pytest.raises(Unavailable):
         await other.current.service.change(change.id)
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_a_change_that_was_merged_by_hand_before_a_take_over_holds_up_no_other(site, method):
+    site.configure("repo", merge_method=method)
+    first, second = await one_queued(site), await site.approve(site.host.change("B"))
+    await site.current.kill()
+    site.host.set_main(first.commit)
+    await replace_by_a_new_gate(site)
+    await resume(site)
+    site.farm.held = False
+    assert (await site.verdict(second.id)).state == "merged"

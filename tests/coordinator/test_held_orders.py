@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
 from tests.coordinator.rig import Trap, until
 from tests.coordinator.test_cut_off import elect_without_origin, one_queued
+from tests.git.replica import fail_over, snapshot
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.service import guard
@@ -206,10 +207,7 @@ async def test_a_leader_that_has_yet_to_adopt_a_pin_does_not_deny_its_change(sit
     assert await is_held(site.current.service.withdraw(later.id))
 
 
-UNDATED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which came first")
-
-
-@pytest.mark.parametrize("after_restore", [False, pytest.param(True, marks=UNDATED)])
+@pytest.mark.parametrize("after_restore", [False, True])
 async def test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change(site, after_restore):
     first = await one_queued(site)
     if after_restore:
@@ -223,3 +221,72 @@ async def test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change(site, 
     later = await site.approve(site.host.change("later"))
     await catch_up_from(site, backup)
     assert (await site.change(later.id)).state == "queued"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which came first")
+async def test_also_if_another_copy_of_the_store_gave_that_id(site):
+    first, earlier = await one_queued(site), await take_backup(site, "earlier")
+    await restore_into(site, earlier)
+    await elect_without_origin(site)
+    await is_held(site.current.service.withdraw(first.id + 1))
+    given_up = await take_backup(site)
+    await site.current.kill()
+    (site.folder / "away").rename(site.host.path)
+    await catch_up_from(site, earlier)
+    later = await site.approve(site.host.change("later"))
+    await catch_up_from(site, given_up)
+    assert (await site.change(later.id)).state == "queued"
+
+
+async def restart_in_an_outage(site, times):
+    await elect_without_origin(site)
+    for _ in range(times):
+        await site.current.kill()
+        await site.elect()
+        await site.paused()
+    await site.current.kill()
+    (site.folder / "away").rename(site.host.path)
+    await lead_until_caught_up(site)
+
+
+async def test_restarts_in_an_outage_lose_no_approval_that_only_a_pin_tells_of(site):
+    later = await go_back_to_just_before_an_approval(site)
+    await restart_in_an_outage(site, 1)
+    assert (await site.change(later.id)).commit == later.commit
+
+
+async def test_nor_do_they_make_an_old_store_look_current(site):
+    change, backup = await one_queued(site), await take_backup(site)
+    await site.ask(lambda service: service.withdraw(change.id))
+    await restore_into(site, backup, marked=False)
+    await restart_in_an_outage(site, 12)
+    assert (await site.change(change.id)).state == "withdrawn"
+
+
+async def test_even_if_only_a_folder_shows_that_it_is_old(site):
+    site.disk = site.folder / "disk"
+    site.disk.mkdir()
+    change, backup = await one_queued(site), await take_backup(site)
+    copy, takeover = snapshot(site.host), site.current.leader._takeover
+    await site.ask(lambda service: service.withdraw(change.id))
+    await until(lambda: takeover._sighting.last_endings)
+    await restore_into(site, backup, marked=False)
+    fail_over(site.host, copy)
+    await restart_in_an_outage(site, 12)
+    assert site.current.leader.engine.state.untraced == {change.id}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the origin lists no pause that has ended")
+async def test_a_pause_that_a_restored_store_held_stays_ended_at_the_next_restore(site):
+    await one_queued(site)
+    await restore_into(site, await take_backup(site, "earlier"))
+    await elect_without_origin(site)
+    await is_held(site.current.service.pause("a freeze"))
+    backup = await take_backup(site)
+    await site.current.kill()
+    (site.folder / "away").rename(site.host.path)
+    await lead_until_caught_up(site)
+    while await reasons(site):
+        await resume(site)
+    await catch_up_from(site, backup)
+    assert not await reasons(site)

@@ -376,7 +376,6 @@ async def test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller(
     await until(lambda: last in site.host.git("for-each-ref", ref))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old leader knew of the loss")
 async def test_a_new_leader_finishes_putting_back_direct_pushes(site, monkeypatch):
     copy, landed = await two_landings_after_a_copy(site)
     site.host.set_main(tip := site.host.change("direct", site.host.main))
@@ -398,3 +397,49 @@ async def test_a_new_leader_finishes_putting_back_direct_pushes(site, monkeypatc
     await elect_with_the_last_mirror(site)
     await site.ask(lambda service: service.changes())
     assert site.host.main == tip
+
+
+async def lose_a_direct_push(site):
+    await site.elect()
+    await land(site, "A")
+    await site.check()
+    copy = snapshot(site.host)
+    site.host.set_main(tip := site.host.change("direct", site.host.main))
+    await until(lambda: tip in site.host.git("log", "-1", FENCE) and site.current.leader._outbox.is_empty)
+    return copy, tip
+
+
+@pytest.mark.parametrize("point", ["before push main", "after push main"])
+async def test_it_does_so_from_the_start_and_never_after_the_end(site, point):
+    copy, tip = await lose_a_direct_push(site)
+    trap = site.current.trap(point, alone=True)
+    fail_over(site.host, copy)
+    earlier = site.host.main
+    await until(lambda: trap.sprung)
+    await site.current.kill()
+    # After the push, this is someone's forced one.
+    site.host.set_main(earlier)
+    await elect_with_the_last_mirror(site)
+    await site.ask(lambda service: service.changes())
+    assert site.host.main == (tip if point == "before push main" else earlier)
+
+
+async def test_a_push_of_lost_pins_that_gets_no_answer_is_made_smaller(site, monkeypatch):
+    site.farm.held = True
+    await site.elect()
+    await site.ask(lambda service: service.changes())
+    copy, push = snapshot(site.host), Mirror.push
+    for name in "ABCD":
+        await site.approve(site.host.change(name))
+    await site.current.kill()
+    fail_over(site.host, copy)
+
+    async def time_out_on_several(mirror, *arguments):
+        if sum(mirror.pins_folder in each for each in arguments) > 1:
+            raise OriginDown("no answer")
+        await push(mirror, *arguments)
+
+    monkeypatch.setattr(Mirror, "push", time_out_on_several)
+    site.was_standby = True
+    await elect_with_the_last_mirror(site)
+    await until(lambda: site.pins == 4)

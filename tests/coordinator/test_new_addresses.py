@@ -56,3 +56,13 @@ async def test_a_copied_lease_makes_no_standby(site, monkeypatch, is_listed, lea
     with pytest.raises(EOFError):
         await node._watch_leader()
     assert node._has_seen_leader == counts
+    assert node._has_seen_renewals == (leases > 3)
+
+
+async def test_a_copy_that_only_saw_a_listed_leader_is_refused(site, monkeypatch):
+    await one_queued(site)
+    await site.current.kill()
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.home_of", lambda _: Home("new", "names", ""))
+    monkeypatch.setattr(rig, "Leader", partial(rig.Leader, may_be_first=False, may_be_copy=True))
+    await site.elect()
+    assert await is_refused(site)

@@ -36,7 +36,6 @@ async def test_changes_that_come_back_keep_their_times_and_projects(site, pin):
     assert [each.queued for each in periods if each.queued is not None][-1] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pin has the time at which its push began")
 async def test_a_change_that_comes_back_has_the_very_time_of_its_approval(site):
     await lead_until_caught_up(site)
     backup, site.farm.held = await take_backup(site), True

@@ -14,13 +14,20 @@ from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import json_response, serve
 
 
+@pytest.fixture(params=["drain", "withdraw"])
+def order(request):
+    if request.param == "withdraw":
+        return lambda service: service.withdraw(2)
+    return lambda service: service.drain("machine-1", drained=True)
+
+
 @pytest.fixture
-async def client(site, monkeypatch):
-    """Its patience is shorter than one attempt at a drain."""
+async def client(site, monkeypatch, order):
+    """Its patience is shorter than one attempt at the order."""
 
     async def drain(_):
         try:
-            return json_response(await site.current.service.drain("machine-1", drained=True))
+            return json_response(await order(site.current.service))
         except Unavailable as doubt:
             return json_response({"error": str(doubt), **doubt.facts}, doubt.status)
 
@@ -33,7 +40,7 @@ async def client(site, monkeypatch):
         yield client
 
 
-async def test_an_order_outlasts_a_slow_landing(site, client):
+async def test_an_order_outlasts_a_slow_landing(site, client, order):
     held, replies = site.folder / "held", []
     site.host.hook(
         "pre-receive",
@@ -41,16 +48,21 @@ async def test_an_order_outlasts_a_slow_landing(site, client):
     )
     await site.approve(site.host.change("A"))
     await until(held.exists)
+    site.farm.held = True
+    await site.approve(site.host.change("B"))
     asking = asyncio.create_task(client.request("PUT", "/drain", on_attempt=replies.append))
     site.unanswered.append(asking)
     await until(lambda: asking.done() or len(replies) > 2)
     gave_up = asking.done()
     held.unlink()
     assert not gave_up
-    await site.ask(lambda service: service.drain("machine-1", drained=True))
+    await site.ask(order)
 
 
 async def test_but_not_a_host_that_refuses_it(site, client):
+    site.farm.held = True
+    for name in "AB":
+        await site.approve(site.host.change(name))
     site.host.hook("pre-receive", "exit 1")
     with pytest.raises(Unavailable):
         await client.request("PUT", "/drain")

@@ -28,7 +28,7 @@ LISTED = {
         ("a child does not overtake its parent", " or self._mirror.has(each.request.commit)", ""),
         ("a large change is checked to its end", "result.paths is None and applicant.paths is None", "False"),
         ("a pin names the parents", "self._with_needs([", "list(["),
-        ("a second key is pinned", "add(approvals, other_keys)", "add(approvals, [])"),
+        ("a second key is pinned", "add(approvals, other_keys,", "add(approvals, [],"),
     ],
     "coordinator/approvals/reverts.py": [
         ("a late request makes no second revert", "if reverts and replaces", "if False and replaces"),
@@ -170,8 +170,8 @@ LISTED = {
     "coordinator/landing/takeover.py": [
         (
             "a new leader moves the fence",
-            "self._origin.move_fence(mark, self._replacing, doubts_pins=is_stale, vouch=vouch)",
-            "self._origin.read_fence()",
+            "self._origin.move_fence(",
+            "(lambda *_, **__: self._origin.read_fence())(",
         ),
         ("the fence says that a push happened", "fence.landing == landing.id", "False"),
         ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),

@@ -219,7 +219,7 @@ def apply(state: State, record: r.Record) -> None:
 
 
 def _approve(state: State, record: r.Approved) -> None:
-    at = record.first_at or record.at
+    at = record.first_at or record.pinned_at or record.at
     change = Change(**msgspec.structs.asdict(record.approval), approved_at=at, place=record.approval.id)
     state.changes[change.id] = change
     if not state.queue:

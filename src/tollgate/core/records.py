@@ -136,6 +136,8 @@ class Approved(Fact, frozen=True, omit_defaults=True):
     # What the failed builds of its earlier versions showed. See `versions`.
     owes: tuple[Span, ...] = ()
     traits: Traits = NO_TRAITS
+    # The time in its pin, which is all that a restore would know.
+    pinned_at: float | None = None
 
 
 class KeyAdded(Fact, frozen=True):

@@ -51,10 +51,11 @@ class Requests:
         first_at: float | None = None,
         owes: tuple[Span, ...] = (),
         traits: Traits = NO_TRAITS,
+        pinned_at: float | None = None,
     ) -> Change:
         """`repeat` must have found nothing."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
-        self._write(r.Approved(now, approval, first_at, owes, traits))
+        self._write(r.Approved(now, approval, first_at, owes, traits, pinned_at))
         return self._state.changes[approval.id]
 
     @fatal_errors

@@ -11,6 +11,7 @@ import msgspec
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals.signatures import SignatureRule
+from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
@@ -118,8 +119,9 @@ class Admission:
         pins: QueuePins,
         lander: Lander,
         signatures: SignatureRule,
+        barred_ids: BarredIds,
     ) -> None:
-        self._engine, self._state = engine, engine.state
+        self._engine, self._state, self._barred_ids = engine, engine.state, barred_ids
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander, self._signatures = pins, lander, signatures
         self._to_fetch, self._to_admit = _Line(), _Line()
@@ -359,7 +361,8 @@ class Admission:
             applicant.withdrawn = withdrawn[applicant.came]
 
     def _approval(self, applicant: _Applicant, found: Inspected) -> Approval:
-        request, id = applicant.request, max(self._next_id, self._state.next_change)
+        request = applicant.request
+        id = self._barred_ids.first_free(max(self._next_id, self._state.next_change))
         self._next_id = id + 1
         # One that has been approved anew is needed as that change.
         gone = (commit for commit in found.covers if commit in applicant.withdrawn)
@@ -418,7 +421,7 @@ class Admission:
         approvals = self._with_needs([approval for _, approval in accepted])
         traits = {approval.id: applicant.traits for applicant, approval in accepted}
         owed = await self._archive.owed_by(approvals, traits)
-        await self._pins.add(approvals, other_keys)
+        await self._pins.add(approvals, other_keys, at := self._engine.now())
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
             if change.state == "queued":
@@ -430,7 +433,7 @@ class Admission:
             unmet = tuple(id for id in approval.needs if id not in merged)
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)
-            change = self._engine.request(Requests.approve, current, None, owes, applicant.traits)
+            change = self._engine.request(Requests.approve, current, None, owes, applicant.traits, at)
             applicant.accept(change, created=True)
 
 

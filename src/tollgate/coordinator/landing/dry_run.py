@@ -77,7 +77,7 @@ class DryRunPins(QueuePins):
         await self._kept.load()
         self.outbox.begin({pin.approval.id for pin in self._origin.pins if pin.gate == gate})
 
-    async def _keep(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
+    async def _keep(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey], now: float) -> None:
         await self._kept.add(approvals)
 
     async def sweep(self) -> None:

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import Conflict
+from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
 from tollgate.core.owners import owners_on_record
@@ -57,6 +58,7 @@ class HeldOrders:
         self._saved = self._row
         self._saving = asyncio.Lock()
         self._is_loaded = False
+        self.barred_ids = BarredIds(store, term)
 
     @property
     def _row(self) -> bytes:
@@ -68,6 +70,7 @@ class HeldOrders:
         return self._is_loaded and len(self._row) <= BATCH_BYTES // 2
 
     async def load(self) -> None:
+        await self.barred_ids.load()
         if row := (await self._store.get([HELD_ORDERS_KEY]))[0]:
             self._saved = row
             self._orders = dict(msgspec.json.decode(row, type=list[tuple[HeldOrder, int]]))
@@ -118,6 +121,8 @@ class HeldOrders:
     async def save(self) -> None:
         async with self._saving:
             if (row := self._row) != self._saved:
+                ids = [order.change for order in self._orders if isinstance(order, HeldWithdrawal)]
+                await self.barred_ids.add(ids, self._engine.state.next_change)
                 # An order leaves the row only once it is on record.
                 await self._engine.stored()
                 # A write that fails may have been made.

@@ -83,13 +83,17 @@ class LostMerges:
         if not state.main or await self._holds(main.commit, state.main):
             return
         lost = await self._newly_lost(main)
+        fence_was_set_back |= (await self._origin.last_fence()).putting_back == (main.commit, state.main)
         if not (fence_was_set_back or fence_was_missing or await self._lacks_endings(lost)):
             return
         # A `git push --mirror` that purges a secret deletes the fence too, and must not be undone.
         if not fence_was_missing and await self._has_only_gone_back(main):
             with contextlib.suppress(PushRefused):
                 await self._in_steps(
-                    main, lambda old, new: self._origin.put_back(self._engine.mark, new, vouch, main_from=old)
+                    main,
+                    lambda old, new: self._origin.put_back(
+                        self._engine.mark, new, vouch, main_from=old, goal=state.main
+                    ),
                 )
                 self._tell_of_putting_back(main, lost)
                 return

@@ -39,18 +39,19 @@ class QueuePins:
         # The pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
         self._retry_at = self._unpin_at = 0.0
+        self._pins_a_push: int | None = None
         self._sweep_at, self._sweep_gap = time.monotonic() + FIRST_SWEEP_SECONDS, FIRST_SWEEP_SECONDS
 
-    async def add(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
+    async def add(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey], now: float) -> None:
         """Record the approvals and the keys as soon as it returns, with no wait in between."""
         self._require_endings_before(approvals)
-        await self._keep(approvals, other_keys)
+        await self._keep(approvals, other_keys, now)
 
-    async def _keep(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey]) -> None:
+    async def _keep(self, approvals: Sequence[Approval], other_keys: Sequence[OtherKey], now: float) -> None:
         mark = self._engine.mark
         self._arriving = {pin_name(approval.id, mark.epoch) for approval in approvals}
         try:
-            await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
+            await self._origin.pin(mark.epoch, mark.index, approvals, other_keys, now)
             if approvals or other_keys:
                 await self._origin.require_still_leading(mark)
         finally:
@@ -102,10 +103,14 @@ class QueuePins:
         if not (missing := [(change, key) for change, key in missing if change.id in wanted]):
             return
         log.warning("pinning queued changes that have no current pin", count=len(missing))
-        approvals = [change for change, key in missing if key == change.key]
-        other_keys = [(change, key, change.also_by) for change, key in missing if key != change.key]
-        mark = self._engine.mark
-        await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
+        while step := missing[: self._pins_a_push]:
+            approvals = [change for change, key in step if key == change.key]
+            other_keys = [(change, key, change.also_by) for change, key in step if key != change.key]
+            # Unless it succeeds, the next is smaller. The host may have lost these commits too.
+            mark, self._pins_a_push = self._engine.mark, max(1, len(step) // 2)
+            await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
+            missing, self._pins_a_push = missing[len(step) :], len(step)
+        self._pins_a_push = None
 
     def _is_queued(self, pin: Pin) -> bool:
         change = self._state.changes.get(pin.approval.id)

@@ -21,6 +21,7 @@ from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.restore.lineage import Lineage, holder_of, next_change_of
 from tollgate.coordinator.restore.recovery import Recovery, Trace
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
+from tollgate.coordinator.restore.unfinished import Start, UnfinishedTakeover
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.identity import Identity
@@ -65,8 +66,12 @@ class Takeover:
         notes: RestoreNotes,
         last_epoch: int,
         may_be_first: bool,
+        may_be_copy: bool,
     ) -> None:
-        """`may_be_first`: this process has seen no leader at work, so the store may have been swapped."""
+        """`may_be_first`: this process has seen no leader at work, so the store may have been swapped.
+
+        `may_be_copy`: it has seen none renew a lease in this store.
+        """
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
         self._mirror, self._notes = mirror, notes
@@ -76,8 +81,10 @@ class Takeover:
         self.lost_merges = LostMerges(engine, archive, mirror, origin)
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
         self._held = HeldOrders(store, term, engine)
+        self.barred_ids = self._held.barred_ids
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
-        self._branch, self._may_be_first = BranchState.COMPARING, may_be_first
+        self._unfinished = UnfinishedTakeover(store, term, Start(last_epoch, self._began_at))
+        self._branch, self._may_be_first, self._may_be_copy = BranchState.COMPARING, may_be_first, may_be_copy
         self._changed = Notifier()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence, self._was_refused = True, False
@@ -149,6 +156,7 @@ class Takeover:
 
     async def load(self) -> None:
         """Call before the term stores any record."""
+        await self._unfinished.begin()
         self._was_refused = bool((await self._store.get([REFUSED_KEY]))[0])
         if self._was_refused or await self._is_restored():
             self._move_to(BranchState.BEHIND)
@@ -157,7 +165,7 @@ class Takeover:
             await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url), is_assumed=self._lineage.has_own_ids)
-        self._looks_current = self._agrees_with_last_fetch() and self._sighting.index <= self._began_at
+        self._looks_current = self._agrees_with_last_fetch() and not self._has_seen_more
         await self._held.load()
 
     def _agrees_with_last_fetch(self) -> bool:
@@ -203,6 +211,9 @@ class Takeover:
             await self._take_fence()
             self._must_move_fence = False
         compared = await self._adopt()
+        if not self._has_adopted:
+            await self._engine.stored()
+            await self._unfinished.finish()
         self._has_adopted = True
         self._fence_was_missing = self._fence_was_lost = False
         await self._release_orders()
@@ -224,7 +235,10 @@ class Takeover:
         await self._engine.stored()
         is_stale = self._state.stale_refs and self._state.known_below is not None
         mark, vouch = self._engine.mark, self._lineage
-        fence = await self._origin.move_fence(mark, self._replacing, doubts_pins=is_stale, vouch=vouch)
+        lost = self._state.main if self._fence_was_lost and not self._fence_was_missing else ""
+        fence = await self._origin.move_fence(
+            mark, self._replacing, doubts_pins=is_stale, vouch=vouch, lost_main=lost
+        )
         self._replacing = None
         if not self._state.last_endings:
             await self._store.put(self._term, {WAS_LIVE_KEY: b"1"})
@@ -253,6 +267,7 @@ class Takeover:
         await self._identity.name_as(fence)
         if self._is_ahead(fence, pins) or await self._is_main_ahead() or await self._may_be_old(pins):
             await self._note_restored()
+        await self._unfinished.note_compared()
         if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:
             raise EpochTooLow(epoch)
         await self._identity.belong_to(self._repo.branch)
@@ -263,7 +278,7 @@ class Takeover:
         self._move_to(BranchState.CATCHING_UP if await self._is_restored() else BranchState.TAKING)
 
     def _unrecorded(self, pins: Sequence[Pin]) -> list[Pin]:
-        unrecorded = self._last_epoch, self._state.next_change
+        unrecorded = self._unfinished.pins_from, self._state.next_change
         return [p for p in pins if (p.epoch, p.approval.id) >= unrecorded]
 
     async def _first_trace(self, fence: Fence, pins: Sequence[Pin], mark: RestoreMark) -> Trace:
@@ -293,18 +308,23 @@ class Takeover:
     def _sighting(self) -> Sighting:
         return self._notes.last_seen.read(self._identity.owner.gate)
 
+    @property
+    def _has_seen_more(self) -> bool:
+        seen = self._sighting
+        return seen.index > self._began_at or seen.is_beyond(self._state, self._unfinished.start.index)
+
     async def _may_be_old(self, pins: Sequence[Pin]) -> bool:
         """An old copy may have been put in place by hand, while the origin has lost what would show that."""
         state = self._state
         if await self._is_restored():
             return False
-        if self._sighting.index > self._began_at:
+        if self._has_seen_more:
             return True
         gate, last_seen = self._identity.owner.gate, self._notes.last_seen
         if (
             self._may_be_first
             and state.main
-            and await last_seen.has_a_peer_seen_more(gate, state, self._began_at)
+            and await last_seen.has_a_peer_seen_more(gate, state, self._unfinished.start.index)
         ):
             return True
         # A coordinator that ran while the fence was there has compared the store with that.
@@ -316,7 +336,8 @@ class Takeover:
     def _is_ahead(self, fence: Fence, pins: Sequence[Pin]) -> bool:
         # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
         index = max([fence.mark.index, *(pin.index for pin in pins if pin.epoch >= fence.mark.epoch)])
-        return _epoch_of(fence, pins) >= self._term.epoch or index > self._began_at
+        start = self._unfinished.start
+        return _epoch_of(fence, pins) > start.epoch or index > start.index
 
     async def _check_owner(self, fence: Fence, pins: Sequence[Pin]) -> None:
         holder = holder_of(fence, pins, own := self._identity.owner)
@@ -357,7 +378,7 @@ class Takeover:
             return False
         is_older = bool(mark) or self._is_ahead(fence, pins)
         # A standby of the leader that moved the fence is no copy, whatever has become of the addresses.
-        if fence.mark.epoch == self._last_epoch and not (is_older or self._may_be_first or self._was_refused):
+        if fence.mark.epoch == self._last_epoch and not (is_older or self._may_be_copy or self._was_refused):
             return False
         return is_elsewhere(self._origin.home, fence.home, is_older=is_older)
 

@@ -55,7 +55,8 @@ class Election:
         # Notified when either of those changes.
         self.changed = Notifier()
         self.terms_ended = 0
-        self._has_seen_leader = False
+        # A copy's configuration may still list the live leader, so only the second rules out a copy.
+        self._has_seen_leader = self._has_seen_renewals = False
         self._term: Term | None = None
         self._renewed_at = 0.0
         self._follower = Follower(context.store, is_shared=context.config.tenant is not None)
@@ -138,15 +139,16 @@ class Election:
                 health = await ask_health(self._context.session, term.url)
                 if health and health.role == "leader":
                     sightings = Counter({term: sightings[term] + 1})
-                    self._has_seen_leader |= self._is_of_this_store(term, sightings[term] * LOOK_SECONDS)
+                    self._note_leader(term, sightings[term] * LOOK_SECONDS)
                 misses = Counter({term: 0 if health else misses[term] + 1})
                 if health or misses[term] >= MISSES_TO_REPORT:
                     self._looked = term, health
 
-    def _is_of_this_store(self, term: Term, seconds_seen: float) -> bool:
+    def _note_leader(self, term: Term, seconds_seen: float) -> None:
         """A copy of a store's files has the live gate's lease, until that runs out."""
         is_a_peer = term.url in self._context.config.cluster.coordinators.values()
-        return is_a_peer or seconds_seen > PROVING_LEASES * self._lease_seconds
+        self._has_seen_renewals |= seconds_seen > PROVING_LEASES * self._lease_seconds
+        self._has_seen_leader |= is_a_peer or self._has_seen_renewals
 
     async def _keep_mirror_warm(self) -> Term:
         while True:
@@ -198,7 +200,13 @@ class Election:
             state = await self._follower.take()
         finally:
             self.why_leaderless = ELECTING
-        leader = Leader(self._context, term, state, may_be_first=not self._has_seen_leader)
+        leader = Leader(
+            self._context,
+            term,
+            state,
+            may_be_first=not self._has_seen_leader,
+            may_be_copy=not self._has_seen_renewals,
+        )
         self._announce(leader, None)
         await race(
             leader.run(),

@@ -72,7 +72,13 @@ CONTENT_CHECK_SECONDS = 1.0
 
 class Leader:
     def __init__(
-        self, context: CoordinatorContext, term: Term, state: State, *, may_be_first: bool = True
+        self,
+        context: CoordinatorContext,
+        term: Term,
+        state: State,
+        *,
+        may_be_first: bool = True,
+        may_be_copy: bool = False,
     ) -> None:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
@@ -117,6 +123,7 @@ class Leader:
             self._restore_notes,
             last_epoch,
             may_be_first,
+            may_be_first or may_be_copy,
         )
         self._drains = SharedDrains(context, term, engine, self._takeover, self.pool)
         self._lander = Lander(
@@ -132,7 +139,16 @@ class Leader:
             self._may_land if config.forge or config.ci else None,
         )
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
-        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
+        self._admission = Admission(
+            engine,
+            archive,
+            mirror,
+            self._assembler,
+            pins,
+            self._lander,
+            signatures,
+            self._takeover.barred_ids,
+        )
         self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self._indexer = Indexer(config, context.folder, store, state)

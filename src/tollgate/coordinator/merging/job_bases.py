@@ -298,6 +298,9 @@ class JobBases:
         if span.is_last_landings:
             before = selection.before_recent_landings(mirror.objects, span.new, only_landings=True)
             return await self._landed_between(before, span.new, main)
+        if not span.old:
+            # Its change left at a take-over, before the new gate had read main.
+            return None
         if span.reached:
             (then,), (now,) = [await self._beyond(span.new, each, main) for each in (span.old, base)]
             return [

@@ -11,6 +11,7 @@ import structlog
 from msgspec import Struct
 
 from tollgate.coordinator.restore.orders import orders_of
+from tollgate.coordinator.restore.unfinished import UNFINISHED_KEY, is_uncompared
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Orders
@@ -31,6 +32,15 @@ class Sighting(Struct, frozen=True):
     orders: Orders = Orders(0)
     # As `Mirror.first_origin`. Only an answer to a peer has it.
     first_origin: str = ""
+
+    def is_beyond(self, state: State, began_at: int) -> bool:
+        """For a state that has pushed nothing since the event `began_at`. Standbys follow it too."""
+        return self.index > began_at and (
+            self.index > state.event_index(state.index)
+            or self.next_change > state.next_change
+            or self.orders.index > state.orders_index
+            or self.last_endings != state.last_endings
+        )
 
 
 # Takes whether to wait only briefly, and the gate's id. None stands for a coordinator that gives no answer.
@@ -73,16 +83,8 @@ class LastSeen:
         return {each.first_origin for each in answers if each}
 
     async def has_a_peer_seen_more(self, gate: str, state: State, began_at: int) -> bool:
-        """Call before the term, which followed the event `began_at`, has pushed. Standbys follow it too."""
         answers = await self._ask_peers(True, gate) if self._ask_peers else []
-        return any(
-            each.index > state.event_index(state.index)
-            or each.next_change > state.next_change
-            or each.orders.index > state.orders_index
-            or each.last_endings != state.last_endings
-            for each in answers
-            if each and each.gate == gate and each.index > began_at
-        )
+        return any(each and each.gate == gate and each.is_beyond(state, began_at) for each in answers)
 
     async def follow(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:
         """For a standby."""
@@ -90,9 +92,9 @@ class LastSeen:
             await asyncio.sleep(FOLLOW_SECONDS)
             if (state := copy()) and self._has_news(state):
                 with contextlib.suppress(StoreUnavailable):
-                    row, restored = await store.get([IDENTITY_KEY, RESTORED_KEY])
-                    # The leader of a restored store has yet to ask for the sighting from before.
-                    if row and not restored and state is copy():
+                    row, restored, unfinished = await store.get([IDENTITY_KEY, RESTORED_KEY, UNFINISHED_KEY])
+                    # The leader of an old store has yet to ask for the sighting from before.
+                    if row and not (restored or is_uncompared(unfinished)) and state is copy():
                         self.note(read_identity(row)[0], state, state.event_index(state.index))
 
     def _has_news(self, state: State) -> bool:

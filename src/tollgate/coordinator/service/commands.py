@@ -65,7 +65,7 @@ class Commands:
             await self._between_landings(
                 lambda: self._engine.request(Requests.withdraw, change, note, by.name)
             )
-            await self._pins.outbox.require_withdrawal(id)
+            await self._telling_of_a_push(self._pins.outbox.require_withdrawal(id))
             return self._views.change(change)
 
     async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:
@@ -157,8 +157,11 @@ class Commands:
         self._engine.submit(lambda gate, _: gate.pauses.forge_answered(changes, outage))
 
     async def _require_orders(self) -> None:
+        await self._telling_of_a_push(self._pins.outbox.require_orders())
+
+    async def _telling_of_a_push(self, confirmation: Awaitable[None]) -> None:
         try:
-            await self._pins.outbox.require_orders()
+            await confirmation
         except Unavailable as doubt:
             if self._lander.is_pushing:
                 doubt.facts = {BEHIND_A_PUSH: True}

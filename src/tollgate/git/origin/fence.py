@@ -103,6 +103,8 @@ class Fence(Struct, frozen=True):
     home: Home | None = None
     # From then on, the ids of webhooks have their present prefix.
     named_since: float = 0.0
+    # The host has lost pushes: where its main is, and where it belongs. It tells the next leader.
+    putting_back: tuple[str, str] | None = None
     version: Literal[1] = 1
 
     @property

@@ -1,7 +1,6 @@
 """What a leader asks of the origin: to move the fence, land, pin and unpin, each whole or not at all."""
 
 import asyncio
-import time
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -105,10 +104,12 @@ class Origin:
         *,
         doubts_pins: bool = False,
         vouch: Vouch | None = None,
+        lost_main: str = "",
     ) -> Fence:
         """Returns the fence as it was. From then on, no push sent earlier can happen.
 
         Of the squashes on main that the fence does not know of, `vouch` picks those that this gate made.
+        `lost_main` is where main was, if the host has gone back since.
         """
         async with self._mirror.pace.turn(), self._lock:
             main, seen = await self._refs.recall()
@@ -121,6 +122,7 @@ class Origin:
                     if is_current
                     else await relink(self._mirror, self._owner().gate, mark, main, seen, vouch)
                 )
+                way = _way(main.commit, lost_main) if lost_main else seen.fence.putting_back
                 doubts = doubts_pins or seen.fence.doubts_pins
                 fence = replace(
                     seen.fence,
@@ -129,6 +131,7 @@ class Origin:
                     doubts_pins=doubts,
                     home=self.home,
                     named_since=self._named_since(),
+                    putting_back=way if seen.commit else None,
                 )
                 try:
                     await self._refs.push_fenced(seen, fence, kept, {})
@@ -141,10 +144,12 @@ class Origin:
                     return seen.fence
             raise PushRefused("the origin's fence keeps moving: does another gate use this branch?")
 
-    async def put_back(self, mark: Mark, tip: str, vouch: Vouch, *, main_from: str | None = None) -> None:
+    async def put_back(
+        self, mark: Mark, tip: str, vouch: Vouch, *, main_from: str | None = None, goal: str = ""
+    ) -> None:
         """Puts back the squash history of `tip`, where main was before the host lost pushes.
 
-        With `main_from`, main moves from there to `tip` in the same push.
+        With `main_from`, main moves from there to `tip` in the same push, on its way to `goal`.
         """
         async with self._mirror.pace.turn(), self._lock:
             seen = (await self._refs.recall())[1]
@@ -158,7 +163,8 @@ class Origin:
                 vouch,
             )
             move = (main_from, tip) if main_from else None
-            await self._refs.push_fenced(seen, replace(seen.fence, mark=mark), kept, {}, move)
+            fence = replace(seen.fence, mark=mark, putting_back=_way(tip, goal or tip))
+            await self._refs.push_fenced(seen, fence, kept, {}, move)
             self._refs.main = None
 
     async def land(
@@ -218,13 +224,20 @@ class Origin:
         await self._refs.pushes.ride(refspecs)
 
     async def pin(
-        self, epoch: int, index: int, approvals: Sequence[Approval], other_keys: Sequence[OtherKey] = ()
+        self,
+        epoch: int,
+        index: int,
+        approvals: Sequence[Approval],
+        other_keys: Sequence[OtherKey] = (),
+        now: float | None = None,
     ) -> list[str]:
         """Keeps each commit on the origin whatever becomes of its branch. Returns the pins' names."""
         wanted = [*((approval, None, ()) for approval in approvals), *other_keys]
         await self._mirror.require(approval.commit for approval, *_ in wanted)
         gate = self._owner().gate
-        pins = [Pin(epoch, index, _facts_of(each), gate, key, _time_of(each), by) for each, key, by in wanted]
+        pins = [
+            Pin(epoch, index, _facts_of(each), gate, key, _time_of(each, now), by) for each, key, by in wanted
+        ]
         if edits := self.pins.adding(pins):
             try:
                 await self.push_refs(self.pins.refspecs(edits))
@@ -285,13 +298,20 @@ class Origin:
     def _carrying(self, fence: Fence, endings: Sequence[Ending], orders: Orders | None) -> Fence:
         newest = write_endings(self._objects, fence.endings, endings) if endings else fence.endings
         return replace(
-            fence, endings=newest, orders=orders or fence.orders, doubts_pins=fence.doubts_pins and not orders
+            fence,
+            endings=newest,
+            orders=orders or fence.orders,
+            doubts_pins=fence.doubts_pins and not orders,
+            putting_back=None,
         )
 
 
-def _time_of(approval: Approval) -> float:
-    """A new one is recorded as soon as it is pinned."""
-    return approval.approved_at if isinstance(approval, Change) else round(time.time(), 3)
+def _way(main: str, goal: str) -> tuple[str, str] | None:
+    return None if main == goal else (main, goal)
+
+
+def _time_of(approval: Approval, now: float | None) -> float | None:
+    return approval.approved_at if isinstance(approval, Change) else now
 
 
 def _facts_of(approval: Approval) -> Approval:
