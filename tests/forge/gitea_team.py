@@ -161,6 +161,14 @@ class GiteaTeam(Team):
         finally:
             token.write_text(self._token)
 
+    @contextlib.contextmanager
+    def renamed(self, who: Account) -> Iterator[None]:
+        self.owner.call("POST", f"/admin/users/{who.name}/rename", {"new_username": f"{who.name}-renamed"})
+        try:
+            yield
+        finally:
+            self.owner.call("POST", f"/admin/users/{who.name}-renamed/rename", {"new_username": who.name})
+
     def lose_webhooks(self) -> None:
         for hook in self.call(self.owner, "GET", "/hooks"):
             self.call(self.owner, "PATCH", f"/hooks/{hook['id']}", {"active": False})

@@ -133,6 +133,9 @@ class World:
         memory, no_rewinds = Memory(self.rows, "forge"), SimpleNamespace(obstacle=_nothing)
         self.claims = claims = Claims(self, self, memory, SYNC_SECONDS, list)
         self.spells = claims.spells
+        settings = ForgeSettings(url="http://127.0.0.1", repo="a/b", label="go")
+        self.terms = Terms("forge", settings, "main", self.clock)
+        self.requests = RequestLog(self, self.terms, memory)
         self.stacks = StackReader(self, self, self, claims, self, "main")
         self._entry = Entry(self, self, None, self, claims, self.stacks, no_rewinds, _nothing)
         self.is_up = True
@@ -239,11 +242,7 @@ class World:
         return Ruling(pending="a check runs" * (number in self.pending)) if is_asked_for else None
 
     async def is_taken_back(self, merged):
-        terms = Terms(
-            "forge", ForgeSettings(url="http://127.0.0.1", repo="a/b", label="go"), "main", self.clock
-        )
-        self.requests = RequestLog(self, terms, Memory(self.rows, "forge"))
-        return await Eligibility(self, terms, self.requests, self, self.claims).is_taken_back(merged)
+        return await Eligibility(self, self.terms, self.requests, self, self.claims).is_taken_back(merged)
 
     # As git.
 

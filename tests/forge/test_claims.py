@@ -335,3 +335,28 @@ def test_a_new_gate_stops_the_refused_head_of_a_pull_request_that_was_closed_lon
     world.start()
     assert obstacle in world.open(bottom.head).ask()
     assert world.open(newer).ask() == ""
+
+
+def test_so_does_a_gate_whose_first_list_an_earlier_release_made(world, monkeypatch):
+    monkeypatch.setattr(claims, "FIRST_LEARNT", 1)
+    (bottom := world.open()).refuse()
+    bottom.close()
+    world.open()
+    world.rows.clear()
+    world.rows["forge/forge/progress/heads"] = msgspec.json.encode({"since": world.now})
+    world.start()
+    assert ASKED in world.open(bottom.head).ask()
+    newer = world.commit()
+    world.open()
+    world.start()
+    assert world.open(newer).ask() == ""
+
+
+@pytest.mark.parametrize("has_webhooks", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_without_webhooks_a_date_that_nothing_explains_outdates_the_request(world, has_webhooks, is_deleted):
+    (pull := world.open()).ask()
+    world.run(world.claims.note_webhook(pull.number * has_webhooks))
+    pull.pull = replace(pull.pull, last_entry_at=pull.asked_at if is_deleted else world.now)
+    pull.say_and_delete() if is_deleted else pull.say("Thanks")
+    assert (changed_at(world, pull) > pull.asked_at) == (is_deleted and not has_webhooks)

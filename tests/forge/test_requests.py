@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.forge.request_world import World
 from tollgate.base.errors import Conflict
-from tollgate.forge.interface import Hint, Ruling
+from tollgate.forge.interface import Hint, Push, Ruling
 
 LINT = "the required check lint has not passed"
 
@@ -550,3 +550,35 @@ def test_a_cancel_counts_though_it_is_gone_before_the_next_sync_and_its_webhook_
     world.dates[pull.number] = world.now
     world.tick()
     assert not world.may_land(pull.changes[0])
+
+
+def test_a_cancel_from_before_a_top_was_reset_to_its_bottom_does_not_count_for_that(world):
+    bottom = queued(world)
+    (top := world.open(world.commit(bottom.head))).say("/cancel")
+    top.log.append(Push(world.now, top.head, bottom.head))
+    top.act("push", changes={"head": bottom.head}, commit=bottom.head, before=top.head)
+    top.push()
+    assert bottom.states == ["queued"]
+
+
+@pytest.mark.parametrize(
+    "how",
+    ["review", "/merge", "dismissed by the push", "stale review", "stale /merge", "dismissed", "no right"],
+)
+def test_only_a_request_that_stood_lifts_a_cancel_beyond_the_next_push(world, how):
+    pull = world.open()
+    old, _, _ = pull.head, pull.push(), pull.say("/cancel")
+    if "/merge" in how or how == "no right":
+        pull.say(f"/merge {old * ('stale' in how)}", "eve" if how == "no right" else "rob")
+    else:
+        review = pull.review(commit=old * ("stale" in how))
+    if how == "dismissed":
+        pull.dismiss(review)
+    world.mergers.add("eve")
+    with world.busy():
+        pull.push()
+        if how == "dismissed by the push":
+            pull.dismiss(review)
+    pull.act("close", changes={"state": "merged"})
+    is_taken_back = world.runner.run(world._bridge._entry._eligibility.is_taken_back(pull.pull))
+    assert is_taken_back == (how not in ("review", "/merge", "dismissed by the push"))

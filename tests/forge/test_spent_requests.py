@@ -3,6 +3,8 @@
 These need a real forge, store or git. `test_requests.py` has the rest.
 """
 
+import contextlib
+
 import pytest
 
 from tests.cluster.harness import tollgate, until
@@ -77,6 +79,38 @@ def test_a_cancel_that_is_gone_before_the_gate_can_look_still_counts(team, how):
     stays_out(pull, ["withdrawn"])
     pull.say("/merge")
     pull.queued()
+
+
+@pytest.mark.parametrize("who", ["rob", "eve"])
+def test_so_does_one_whose_writer_is_then_renamed(new_team, who):
+    """Rob may write. Eve may not, and is the author."""
+    team, writer = new_team, new_team.reviewer if who == "rob" else new_team.reader
+    team.start(connected=True)
+    team.gate.hold()
+    (pull := team.open_from_fork("renamed")).review(team.owner)
+    change = pull.queued()
+    with contextlib.ExitStack() as stack:
+        with team.api_refusing():
+            until(lambda: "refused" in team.notices())
+            pull.delete(pull.say("/cancel", writer))
+            stack.enter_context(team.renamed(writer))
+        assert team.api.verdict(change["id"])["note"] == f"{who}-renamed cancelled it"
+
+
+def test_a_cancel_that_comes_and_goes_between_two_syncs_stops_a_gate_with_no_webhooks(gitea_team):
+    team = gitea_team
+    team.start(connected=True, sync_seconds=2, settings="hold_seconds = 1")
+    team.gate.hold()
+    team.lose_webhooks()
+    pulls, changes = [team.open(name) for name in ("thanked", "cancelled")], []
+    for pull in pulls:
+        pull.review()
+        changes.append(pull.queued()["id"])
+    seconds_pass(2)
+    pulls[0].say("Thanks")
+    pulls[1].delete(pulls[1].say("/cancel"))
+    team.gate.release()
+    assert team.api.endings(*changes) == ["merged", "withdrawn"]
 
 
 def test_a_cancel_that_comes_and_goes_while_the_gate_is_down_counts(github_team):

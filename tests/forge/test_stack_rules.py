@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.forge.stack_world import Proposal
+from tollgate.forge.interface import Judged, Ruling
 
 FATES = {
     "pushed": Proposal.push,
@@ -112,12 +113,15 @@ def test_a_cancel_that_was_lifted_stays_so_after_a_push(world, how, is_cancelled
     bottom = world.open(world.commit())
     bottom.say("/cancel")
     if "approval" in how:
-        bottom.approve(by="eve" if "eve" in how else "rob", dismissed=True)
+        bottom.approve(by="eve" if "eve" in how else "rob")
     else:
         bottom.say(how)
     if is_cancelled_again:
         bottom.say("/cancel")
+    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
     top = world.open(bottom.push())
+    events = tuple(replace(each, dismissed=each.kind == "approval") for each in bottom.pull.events)
+    bottom.pull = replace(bottom.pull, events=events)
     bottom.merge(squash=True)
     is_lifted = how in ("an approval", "/merge") and not is_cancelled_again
     assert top.ask() == "" if is_lifted else "never cleared" in top.ask()

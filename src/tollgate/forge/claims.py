@@ -19,6 +19,7 @@ from tollgate.forge.batches import gather_callers, read_each
 from tollgate.forge.blind_spells import BlindSpells, Spell, erased_at, unseen_change
 from tollgate.forge.interface import Commits, Forge, History, Listing, Pull, Push
 from tollgate.forge.memory import Memory
+from tollgate.forge.timeline import may_ask
 
 AT_ONCE = 18
 # A gate that is new to a repository learns the open pull requests, and so many that changed last.
@@ -67,6 +68,11 @@ class _Progress(Struct, frozen=True):
     unread: dict[int, str] = {}
     unread_since: float = 0
     unread_until: float = 0
+
+
+class _Past(Struct, frozen=True):
+    # Whether a spell stands for the pull requests that were never read. Up to 0.5.0 none did.
+    is_covered: bool = False
 
 
 class Claims:
@@ -148,8 +154,9 @@ class Claims:
         spell = (seen_until, clock.latest(self._blind_since), self._forge.standing.account)
         dates = await self.spells.unheard(unseen)
         explained = {each: unseen_change(pulls[each], dates[each], *spell) for each in dates.keys() & pulls}
-        await self.spells.note_changes(dates | explained)
-        self._on_news([*unseen])
+        erased = await self._erasures(listing.dates, pulls)
+        await self.spells.note_changes(erased | dates | explained)
+        self._on_news([*unseen, *erased])
         until = max([last.unread_until, *(listing.dates.get(each, 0) for each in unread)]) if unread else 0
         progress = _Progress(listing.since, clock.earliest(began), unread, self._log_since(unread), until)
         # The next leader asks about all that has changed since the stored time.
@@ -158,6 +165,18 @@ class Claims:
             await self._memory.keep("progress", {"heads": progress})
             self._saved = progress
         self._progress, self._detours = progress, listing.detours
+
+    async def _erasures(self, dates: Mapping[int, float], pulls: Mapping[int, Pull]) -> dict[int, float]:
+        """The new dates that nothing explains, of those that have had no webhook since they were asked for.
+
+        Where webhooks come, the likely cause is a mention in a repository that the gate can't read.
+        """
+        asked_at = {
+            number: max((each.at for each in pull.events if may_ask(each)), default=pull.opened_at)
+            for number, pull in pulls.items()
+            if dates.get(number, 0) > max(pull.last_entry_at + 1, self._progress.since or math.inf)
+        }
+        return {number: dates[number] for number in await self.spells.unheard(asked_at)}
 
     def _is_blind(self) -> bool:
         due_at = self._progress.listed_at + self._sync_seconds + LATE_SECONDS
@@ -248,9 +267,13 @@ class Claims:
         self._progress = self._saved = await self._memory.one("progress", "heads", _Progress)
         since = self._progress.since
         changed = await self._forge.updated(since or 0, None if since else FIRST_LEARNT)
-        if not since and len(changed.dates) >= FIRST_LEARNT:
-            # An older commit may have been the head of one that is left unread.
-            await self.spells.add(Spell(0, min(changed.dates.values())))
+        if not (since and (await self._memory.one("progress", "past", _Past)).is_covered):
+            # Dates only grow, so this list is cut no earlier than an old release's first one was.
+            latest = await self._forge.updated(0, FIRST_LEARNT) if since else changed
+            if len(latest.dates) >= FIRST_LEARNT:
+                # An older commit may have been the head of one that is left unread.
+                await self.spells.add(Spell(0, min(latest.dates.values())))
+            await self._memory.keep("progress", {"past": _Past(is_covered=True)})
         all_open = await self._forge.updated(None)
         self.first_news = all_open.news
         return changed._replace(heads=changed.heads | all_open.heads, dates=changed.dates | all_open.dates)

@@ -15,6 +15,9 @@ from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms
 from tollgate.forge.timeline import is_cancel, without_its_merge
 
+# The forge may date a push so much later than it moved the head.
+LATE_DATE_SECONDS = 2
+
 
 class Finding(Struct, frozen=True):
     # Why it must be withdrawn, and why it must wait.
@@ -159,7 +162,8 @@ class Eligibility:
 def _may_have_had(pull: Pull, past_head: str, moment: float, log: Sequence[Push]) -> bool:
     """Unless the forge shows that it had another head then. A log of pushes can be late, cut or hidden."""
     listed = [Push(each.at, each.before, each.commit) for each in pull.events if each.kind == "push"]
-    if left_since := {each.before for each in (*log, *listed) if each.before and each.at >= moment}:
-        return past_head in left_since
+    if later := [each for each in (*log, *listed) if each.before and each.at >= moment]:
+        next_at = min((each.at for each in later if each.at > moment + LATE_DATE_SECONDS), default=math.inf)
+        return any(each.before == past_head for each in later if each.at <= next_at)
     earlier = [each for each in (*log, *listed) if each.at < moment]
     return not earlier or max(reversed(earlier), key=lambda each: each.at).after == past_head

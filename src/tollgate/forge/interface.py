@@ -1,5 +1,6 @@
 """What the bridge needs from a forge, and from the gate."""
 
+import math
 from collections.abc import Awaitable, Callable, Mapping, Sequence, Set
 from typing import Any, Literal, NamedTuple, Protocol
 
@@ -61,6 +62,8 @@ class Event(Struct, frozen=True, kw_only=True):
     # If set, the time is not known, and `at` is only the latest that it can be.
     earliest: float = 0
     by: str = ""
+    # The account's number, which outlasts its name. Only for what the timeline may cease to show.
+    by_id: int = 0
     # A comment's body, a label's name, or the new target.
     text: str = ""
     # The commit that was reviewed, or that a push made the head.
@@ -114,6 +117,8 @@ class Pull(Struct, frozen=True, kw_only=True):
     events: tuple[Event, ...] = ()
     # By id, when each of people's comments was last written. Only where edits leave its own date as it was.
     comments: Mapping[int, float] = {}
+    # The time of its timeline's last entry of any kind. Only where a deleted comment leaves just a date.
+    last_entry_at: float = math.inf
     # OWNER/NAME of the repository that has its branch, if that is another.
     fork: str = ""
     # All that the forge said of it, for that forge's own use.
@@ -121,6 +126,8 @@ class Pull(Struct, frozen=True, kw_only=True):
     # From earlier readings too.
     last_reset: Reset | None = None
     cancelled_at: float = 0
+    # The ids of the requests that stood for its former heads when each was last read, and lifted a stop.
+    lifting: frozenset[str] = frozenset()
 
     @property
     def recorded_head(self) -> str | None:
@@ -289,6 +296,9 @@ class Forge(Protocol):
     async def pushes_to_main(self, since: float) -> list[Push]: ...
 
     async def may_write(self, login: str) -> bool: ...
+
+    async def login_of(self, account: int) -> str:
+        """Its present name. Empty if the forge does not show it."""
 
     async def status(self, pull: Pull) -> CommitStatus | None:
         """What the gate has put on its head."""

@@ -33,6 +33,7 @@ class LastEdit(NamedTuple):
     at: float
     # Empty where the forge does not say.
     by: str = ""
+    by_id: int = 0
 
 
 def is_command(event: Event) -> bool:
@@ -64,8 +65,8 @@ def commands_in_review(text: Event) -> list[Event]:
 
 def as_edited(cancel: Event, edit: LastEdit) -> list[Event]:
     """The edit may have made it a `/cancel`, so it counts from then, as its editor's and as its writer's."""
-    people = dict.fromkeys([edit.by or cancel.by, cancel.by])
-    return [replace(cancel, id=f"{cancel.id}-edit", at=edit.at, by=each) for each in people]
+    people = {edit.by or cancel.by: edit.by_id, cancel.by: cancel.by_id}
+    return [replace(cancel, id=f"{cancel.id}-edit", at=edit.at, by=by, by_id=id) for by, id in people.items()]
 
 
 def with_cancels_as_edited(events: Sequence[Event], edits: Mapping[str, LastEdit]) -> list[Event]:
@@ -128,23 +129,20 @@ class Timeline:
         """Whether it was cancelled or lost its label, and no later request that counts has lifted that."""
         if any(not each.void or each.is_only_ended for each in self.signals(mergers)):
             return False
-        pushed = False
         for each in reversed(self._pull.events):
             if (is_cancel(each) or each.kind == "unlabel") and self._reset(each, mergers):
                 return True
-            if pushed and each.at > self._pull.cancelled_at and self._asked_for_a_former_head(each, mergers):
+            if each.id in self._pull.lifting and each.at > self._pull.cancelled_at:
                 return False
-            pushed = pushed or each.kind == "push"
         return bool(self._pull.cancelled_at)
 
-    def _asked_for_a_former_head(self, event: Event, mergers: Set[str]) -> bool:
-        # A branch's rule may dismiss every review at a push.
-        event = replace(event, dismissed=False)
-        for head in {commit for each in self._pull.events for commit in (each.commit, each.before) if commit}:
-            then = replace(self._pull, head=head, events=(Event(id="", kind="push", at=0, commit=head),))
-            if self._asks(event) and not Timeline(then, self._settings)._flaw(event, mergers, pushed=False):
-                return True
-        return False
+    def lifting_request(self, mergers: Set[str]) -> str:
+        """The id of the last request that stands, if there is anything for it to lift."""
+        pull = self._pull
+        if not (pull.cancelled_at or any(is_cancel(each) or each.kind == "unlabel" for each in pull.events)):
+            return ""
+        standing = (each for each in reversed(self.signals(mergers)) if not each.void or each.is_only_ended)
+        return next((each.event.id for each in standing), "")
 
     def lasting_voids(self, mergers: Set[str]) -> dict[str, str]:
         """By event id. A command is answered as it stands, while a review's commit may be the head again."""

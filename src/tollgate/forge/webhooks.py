@@ -12,6 +12,7 @@ from tollgate.runtime.tokens import Tokens, Unauthorized
 
 class Writer(Struct):
     login: str = ""
+    id: int = 0
 
 
 class Comment(Struct):
@@ -42,14 +43,15 @@ def cancels_in(
     # Gitea tells of a comment on a line of the diff in the same way, and that is no command.
     if not (comment and comment.user) or "/files#" in comment.html_url:
         return {}
-    at, by = comment.created_at.timestamp(), comment.user.login
+    at, writer, editor = comment.created_at.timestamp(), comment.user, sender or Writer()
     versions = [
-        Event(id=str(comment.id), kind="comment", at=at, by=by, text=text) for text in texts_of(comment, edit)
+        Event(id=str(comment.id), kind="comment", at=at, by=writer.login, by_id=writer.id, text=text)
+        for text in texts_of(comment, edit)
     ]
     if not (cancel := next(filter(is_cancel, versions), None)):
         return {}
     if edit and comment.updated_at and cancel.text == comment.body:
-        last_edit = LastEdit(comment.updated_at.timestamp(), sender.login if sender else "")
+        last_edit = LastEdit(comment.updated_at.timestamp(), editor.login, editor.id)
         return {number: as_edited(cancel, last_edit)}
     return {number: [cancel]}
 

@@ -7,6 +7,7 @@ import itertools
 import re
 import threading
 import time
+import zlib
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
@@ -18,6 +19,7 @@ import pygit2
 from tests.cluster.harness import run
 from tollgate.forge.github.settings import EVENTS, PERMISSIONS
 
+RENAMED = "-renamed"
 REPO, APP_ID, APP = "acme/shop", 7, "gate[bot]"
 ACTIONS = 15368
 # By id. GitHub shows a private App to no other App.
@@ -70,13 +72,18 @@ def actor(login: str) -> dict:
     return {"__typename": "Bot" if login.endswith("[bot]") else "User", "login": login.removesuffix("[bot]")}
 
 
+def account(login: str) -> dict:
+    """As REST has it. Its id comes from the name that it first had."""
+    return {"login": login, "id": zlib.crc32(login.removesuffix(RENAMED).encode())}
+
+
 def as_rest(comment: dict) -> dict:
     writer = comment["author"]["login"] + "[bot]" * (comment["author"]["__typename"] == "Bot")
     facts = {
         "body": comment["body"],
         "created_at": comment["createdAt"],
         "updated_at": comment.get("lastEditedAt") or comment["createdAt"],
-        "user": {"login": writer},
+        "user": account(writer),
     }
     return {"id": int(comment["fullDatabaseId"]), **facts}
 
@@ -196,7 +203,7 @@ class Repository:
                 "state": review["state"].lower(),
                 "body": body,
                 "submitted_at": review["submittedAt"],
-                "user": {"login": review["author"]["login"]},
+                "user": account(review["author"]["login"]),
             }
             self._changed(pull, by, "edited", "pull_request_review", review=shown, changes=changes)
 
@@ -428,4 +435,4 @@ class Repository:
 
     def _tell(self, event: str, by: str, payload: dict) -> None:
         if event in self.events:
-            self._announce(event, payload | {"repository": {"full_name": REPO}, "sender": {"login": by}})
+            self._announce(event, payload | {"repository": {"full_name": REPO}, "sender": account(by)})

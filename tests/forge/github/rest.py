@@ -4,7 +4,7 @@ from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from tests.cluster.harness import run as run_program
-from tests.forge.github.model import APP, APP_ID, PUBLIC_APPS, PullRequest, Repository, as_rest
+from tests.forge.github.model import APP, APP_ID, PUBLIC_APPS, PullRequest, Repository, account, as_rest
 
 REPO_PATH = "/repos/{owner}/{repo}"
 
@@ -105,6 +105,11 @@ def ruleset(repo: Repository, _: None, ruleset_id: str) -> dict:
 @endpoint("GET ~/collaborators/{username}/permission")
 def permission(repo: Repository, _: None, username: str) -> dict:
     return {"permission": _found(repo.rights.get(username))}
+
+
+@endpoint("GET /user/{account_id}")
+def user(repo: Repository, _: None, account_id: str) -> dict:
+    return _found({each["id"]: each for each in map(account, repo.rights)}.get(int(account_id)))
 
 
 @endpoint("GET /orgs/{org}/teams/{team_slug}/memberships/{username}", "members:read")

@@ -179,6 +179,20 @@ class GitHubTeam(Team):
         finally:
             self.server.api_is_down = False
 
+    @contextlib.contextmanager
+    def renamed(self, who: str) -> Iterator[None]:
+        def rename(old: str, new: str) -> None:
+            with self.repo.lock:
+                self.repo.rights[new] = self.repo.rights.pop(old)
+                for pull in self.repo.pulls:
+                    pull.author = new if pull.author == old else pull.author
+
+        rename(who, who + model.RENAMED)
+        try:
+            yield
+        finally:
+            rename(who + model.RENAMED, who)
+
     def lose_webhooks(self) -> None:
         self.server.loses_webhooks = True
 

@@ -168,7 +168,11 @@ class GiteaForge:
             for each in entries
             if each and each.type in ("comment", "review") and each.by != self.standing.account
         }
-        return replace(_outline(pull), events=events, comments=comments, reading=_Reading(pull, reviews))
+        last_at = max((each.created_at for each in entries if each), default=pull.created_at).timestamp()
+        reading = _Reading(pull, reviews)
+        return replace(
+            _outline(pull), events=events, comments=comments, last_entry_at=last_at, reading=reading
+        )
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
         return await self._ruling(pull, people, await rights.read_protection(self._api, self._branch))
@@ -265,6 +269,11 @@ class GiteaForge:
 
     async def may_write(self, login: str) -> bool:
         return await rights.may_merge(self._api, login, wire.Protection())
+
+    async def login_of(self, account: int) -> str:
+        path = f"/users/search?uid={account}"
+        found = await self._api.unless_refused(lambda: self._api.get(path, wire.FoundUsers), 403, 404)
+        return next((each.login for each in found.data or () if each.id == account), "") if found else ""
 
     async def status(self, pull: Pull) -> CommitStatus | None:
         shown = {check.context: check for check in await self._checks(pull.head)}

@@ -11,6 +11,10 @@ class User(Struct, frozen=True):
     login: str = ""
 
 
+class FoundUsers(Struct):
+    data: list[webhooks.Writer] | None = None
+
+
 class Permissions(Struct):
     admin: bool
 

@@ -243,6 +243,10 @@ class GitHubForge:
     async def may_write(self, login: str) -> bool:
         return bool(await permission_of(self._api, login))
 
+    async def login_of(self, account: int) -> str:
+        found = await self._api.find(f"/user/{account}", wire.Account, or_forbidden=True)
+        return found.login if found else ""
+
     async def status(self, pull: Pull) -> CommitStatus | None:
         # What the gate wrote before it had a neighbour is not written again.
         if not (run := self._own_run(pull.reading, self._context) or self._own_run(pull.reading, CONTEXT)):
