@@ -86,12 +86,7 @@ async def test_a_moved_submodule_answers_only_for_what_it_adds(site, ci, server,
     assert await ci.finish(1) == [ending]
 
 
-ALL_ADDED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="all in a new repository counts as added"
-)
-
-
-@pytest.mark.parametrize("old", ["outer.git/", pytest.param("former.git", marks=ALL_ADDED)])
+@pytest.mark.parametrize("old", ["outer.git/", "former.git"])
 async def test_so_does_one_whose_url_has_changed(site, ci, server, tmp_path, old):
     Host(tmp_path / "deep.git")
     commit = with_submodule(Host(tmp_path / "outer.git"), f"{server.url}/deep.git", "1" * 40)
@@ -99,3 +94,60 @@ async def test_so_does_one_whose_url_has_changed(site, ci, server, tmp_path, old
     await site.elect()
     await site.approve(with_submodule(site.host, f"{server.url}/outer.git", commit, site.host.main))
     assert await ci.finish(1) == ["merged"]
+
+
+@pytest.mark.parametrize("is_rewritten", [False, True])
+@pytest.mark.parametrize("content", ["lfs", "relative submodule"])
+@pytest.mark.parametrize(("was_there", "ending"), [(False, "merged"), (True, "unbuildable")])
+async def test_a_move_answers_for_the_content_that_it_leaves_behind(
+    site, ci, server, tmp_path, content, is_rewritten, was_there, ending
+):
+    for name in ("former", "outer"):
+        host, deep = Host(tmp_path / f"{name}.git"), Host(tmp_path / f"{name}.git" / "deep.git")
+        parent = host.commit(host.first, {"name": name}) if is_rewritten else host.first
+        if name == "former":
+            nested = deep.commit(deep.first, {"a": "a"}) if was_there else "1" * 40
+            if was_there:
+                deep.set_main(nested)
+                server.upload("former.git", b"art")
+        if content == "lfs":
+            files = {".gitattributes": LFS_ATTRIBUTES, "a.bin": pointer(b"art")}
+            host.set_main(commit := host.commit(parent, files))
+        else:
+            commit = with_submodule(host, "./deep.git", nested, parent)
+        change = with_submodule(site.host, f"{server.url}/{name}.git", commit, site.host.main)
+        if name == "former":
+            site.host.set_main(change)
+    await site.elect()
+    await site.approve(change)
+    assert await ci.finish(1) == [ending]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what the lost commit named")
+async def test_nor_is_one_blamed_for_what_its_lost_commit_lacked(site, ci, server, tmp_path):
+    Host(tmp_path / "deep.git")
+    commit = with_submodule(Host(tmp_path / "outer.git"), f"{server.url}/deep.git", "1" * 40)
+    site.host.set_main(with_submodule(site.host, f"{server.url}/outer.git", "2" * 40, site.host.main))
+    await site.elect()
+    await site.approve(with_submodule(site.host, f"{server.url}/outer.git", commit, site.host.main))
+    assert await ci.finish(1) == ["merged"]
+
+
+async def test_an_lfs_object_with_another_hash_lands_only_once_it_is_mended(site, ci, server):
+    file, state = server.upload("lfs.git", b"sound"), (await site.elect()).leader.engine.state
+    server.objects = dict.fromkeys(server.objects, b"rusty")
+    await site.approve(site.host.commit(site.host.main, {"a.bin": file}))
+    async with ci.serving():
+        await until(lambda: not state.queue or any("another hash" in b.note for b in state.builds.values()))
+    assert state.queue
+    server.upload("lfs.git", b"sound")
+    assert await ci.finish(1) == ["merged"]
+
+
+async def test_a_pointer_with_another_size_fails_and_a_sound_object_is_read_once(site, ci, server):
+    await site.elect()
+    sound, wrong = server.upload("lfs.git", b"a"), server.upload("lfs.git", b"b").replace("size 1", "size 2")
+    for name, file in (("a.bin", sound), ("b.bin", wrong)):
+        await site.approve(site.host.commit(site.host.main, {name: file}))
+    assert await ci.finish(1, 2) == ["merged", "unbuildable"]
+    assert sum(oid in sound for oid in server.downloads) == 1

@@ -66,7 +66,7 @@ class LfsStore:
 
     async def put(self, pointer: Pointer, chunks: AsyncIterator[bytes]) -> None:
         """Raises Damaged, unless `chunks` are what the pointer names."""
-        path, found = self.path(pointer), hashlib.sha256()
+        path = self.path(pointer)
         make_folder(path.parent)
         # It is copied once more, to be sent or checked out. A pointer may claim any size.
         if (disk := shutil.disk_usage(path.parent)).total < pointer.size:
@@ -76,16 +76,38 @@ class LfsStore:
         scratch = path.with_name(f"incoming-{secrets.token_hex(8)}")
         try:
             with scratch.open("wb") as file:
-                async for chunk in chunks:
-                    found.update(chunk)
+                async for chunk in _verified(pointer, chunks):
                     file.write(chunk)
-                    # A server that a change names could send without end.
-                    if file.tell() > pointer.size + 2**20:
-                        break
-            if found.hexdigest() != pointer.oid:
-                raise Damaged(f"what came for LFS object {pointer.oid} has another hash")
-            if (size := scratch.stat().st_size) != pointer.size:
-                raise WrongSize(f"LFS object {pointer.oid} has {size} bytes, not {pointer.size}")
             scratch.replace(path)
         finally:
             scratch.unlink(missing_ok=True)
+
+
+class LfsReceipts(LfsStore):
+    """Keeps only an empty file for each object that was sound, where nothing is checked out."""
+
+    def path(self, pointer: Pointer) -> Path:
+        return super().path(pointer).with_suffix(f".{pointer.size}")
+
+    def has(self, pointer: Pointer) -> bool:
+        return self.path(pointer).exists()
+
+    async def put(self, pointer: Pointer, chunks: AsyncIterator[bytes]) -> None:
+        async for _ in _verified(pointer, chunks):
+            pass
+        make_folder(self.path(pointer).parent)
+        self.path(pointer).touch()
+
+
+async def _verified(pointer: Pointer, chunks: AsyncIterator[bytes]) -> AsyncIterator[bytes]:
+    found, size = hashlib.sha256(), 0
+    async for chunk in chunks:
+        found.update(chunk)
+        yield chunk
+        # A server that a change names could send without end.
+        if (size := size + len(chunk)) > pointer.size + 2**20:
+            break
+    if found.hexdigest() != pointer.oid:
+        raise Damaged(f"what came for LFS object {pointer.oid} has another hash")
+    if size != pointer.size:
+        raise WrongSize(f"LFS object {pointer.oid} has {size} bytes, not {pointer.size}")

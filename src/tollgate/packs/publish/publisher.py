@@ -95,8 +95,8 @@ class Publisher:
         self._turn = asyncio.Lock()
 
     def do_without_workers(self) -> None:
-        needs = TreeNeeds(self._mirror, self._checkout, self._clone_with, self.supplier.can_fetch)
-        self.added.list_needs = needs.beyond
+        needs = TreeNeeds(self._mirror, self._checkout, self._clone_with, self.supplier)
+        self.added.list_needs, self.supplier.verifies_lfs = needs.beyond, True
 
     async def _clone_with(self, via: Via, commit: str) -> Clone:
         """A clone that has the commit asks no server, which would pass for the end of its trouble."""

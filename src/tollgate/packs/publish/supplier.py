@@ -15,7 +15,8 @@ from tollgate.base.errors import NotFound, Unavailable
 from tollgate.git.command import GitFailed, git
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import Credentials
-from tollgate.packs.disk import LfsStore, folder_for, tidy
+from tollgate.packs.declarations import batches
+from tollgate.packs.disk import LfsReceipts, LfsStore, folder_for, tidy
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import Address, Addresses
 from tollgate.packs.publish.blame import Blame, Need
@@ -29,6 +30,7 @@ from tollgate.packs.requests import (
     ConfirmLfs,
     History,
     LfsObjects,
+    Pointer,
     Snapshot,
     Tags,
     Via,
@@ -44,6 +46,9 @@ log = structlog.get_logger()
 # Those who ask the same meanwhile share the failure, which spares a server that is in trouble.
 REST_SECONDS = 1.0
 KEPT_TAG_LISTS = 256
+
+# An LFS object, or a submodule's commit.
+Content = Pointer | str
 
 
 class Supplier:
@@ -65,6 +70,8 @@ class Supplier:
         self._tag_lists: dict[str, bytes] = {}
         self._main = MainSources(mirror, self._clone_of_mains)
         self.blame = Blame(tokens, self._main_needs)
+        # Set where no worker's checkout would show that an LFS object is damaged.
+        self.verifies_lfs = False
 
     async def answer(self, request: SourceRequest, fresh: bool) -> PackStream:
         """`fresh`: the last answer to this arrived damaged."""
@@ -147,6 +154,8 @@ class Supplier:
             server = await self._lfs_server(question.via, question.url)
             async with self.blame.asking(_lfs_need(server), confirms=True):
                 await server.confirm(question.pointers)
+            if self.verifies_lfs:
+                await self._download(question, LfsReceipts, fresh=False)
 
     async def _main_needs(self) -> list[Need]:
         """Raises Unavailable if one of main's submodules is out of reach, since it may name any host."""
@@ -167,14 +176,43 @@ class Supplier:
             await clone.require(address, commit)
         return clone
 
-    async def can_fetch(self, via: Via, commit: str) -> bool:
+    async def clone_if_served(self, via: Via, commit: str) -> Clone | None:
         """Brings in a commit that no build needs, so a failure counts against no server or change."""
         try:
             clone, address = await self._clone(via)
             await clone.require(address, commit)
         except (Unavailable, Unbuildable):
-            return False
-        return True
+            return None
+        return clone
+
+    async def unaffected(self, old: Via, new: Via, url: str | None, named: set[Content]) -> set[Content]:
+        """Of what a repository names at `url`: what stays put when it moves, or was missing before too."""
+
+        def place(via: Via) -> str:
+            is_commit = any(isinstance(each, str) for each in named)
+            return str(
+                addresses.repository((*via, url)) if url and is_commit else _resolve(addresses, via, url)
+            )
+
+        addresses = await self._addresses()
+        with contextlib.suppress(Unbuildable):
+            if place(old) == place(new):
+                return named
+        return await self._missing(old, url, await self._missing(new, url, named))
+
+    async def _missing(self, via: Via, url: str | None, named: set[Content]) -> set[Content]:
+        """By its server's own word. One that is down or refuses may have it all."""
+        missing = set[Content]()
+        with contextlib.suppress(Unavailable, Unbuildable):
+            for pointers in batches(each for each in named if isinstance(each, Pointer)):
+                missing |= {*pointers} - {*await (await self._lfs_server(via, url)).held(pointers)}
+            for commit in (each for each in named if isinstance(each, str)):
+                clone, address = await self._clone((*via, url or ""))
+                try:
+                    await clone.confirm(address, commit)
+                except Unbuildable:
+                    missing.add(commit)
+        return missing
 
     async def _pack(self, question: Snapshot | History, fresh: bool) -> AsyncIterator[bytes]:
         packer = (await self.clone_with(question.via, question.commit)).packer
@@ -201,18 +239,24 @@ class Supplier:
         yield name.encode() + (b"" if name == question.had else listing)
 
     async def _lfs_objects(self, question: LfsObjects, fresh: bool) -> AsyncIterator[bytes]:
+        store = await self._download(question, LfsStore, fresh=fresh)
+        for pointer in question.pointers:
+            async for chunk in chunks_of(store.path(pointer)):
+                yield chunk
+
+    async def _download(
+        self, question: LfsObjects | ConfirmLfs, kind: type[LfsStore], *, fresh: bool
+    ) -> LfsStore:
         server = await self._lfs_server(question.via, question.url)
         git_dir = folder_for(self._folder, str(server.address), bool(question.url), "lfs")
-        store = LfsStore(git_dir)
+        store = kind(git_dir)
         async with self._locks[git_dir]:
             make_folder(store.folder)
             git_dir.touch()
             if missing := [pointer for pointer in question.pointers if fresh or not store.has(pointer)]:
                 async with self.blame.asking(_lfs_need(server)):
                     await server.download(missing, store)
-        for pointer in question.pointers:
-            async for chunk in chunks_of(store.path(pointer)):
-                yield chunk
+        return store
 
 
 def _resolve(addresses: Addresses, via: Via, url: str | None) -> Address:

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import io
 import tempfile
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Mapping
 from functools import partial
 from pathlib import Path, PurePosixPath
 from typing import NamedTuple
@@ -29,6 +29,7 @@ from tollgate.packs.declarations import (
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.clone import Clone
 from tollgate.packs.publish.main_sources import declared_by
+from tollgate.packs.publish.supplier import Content, Supplier
 from tollgate.packs.requests import Confirm, ConfirmCommit, ConfirmLfs, Pointer, Via
 
 TREES_AT_ONCE, PATHS_AT_ONCE, BLOBS_AT_ONCE = 4, 200, 5000
@@ -36,6 +37,8 @@ _NOTHING = object_id(b"tree", b"").hex()
 _SUBMODULE = "160000"
 # An edit of one of these can change what any other file needs.
 _SETTINGS = (".gitattributes", ".lfsconfig", ".gitmodules")
+# With the URL of its server, if the tree gives one.
+_Named = tuple[str | None, Content]
 
 
 class _File(NamedTuple):
@@ -43,37 +46,70 @@ class _File(NamedTuple):
     id: str
 
 
+class _Version(NamedTuple):
+    """A commit or tree of the repository at `via`, and where the leader has it."""
+
+    git_dir: Path
+    via: Via
+    id: str
+
+
 class TreeNeeds:
-    """`fetch` brings in a submodule's commit, and returns its clone. `can_fetch` only tries."""
+    """`fetch` brings in a submodule's commit, and returns its clone."""
 
     def __init__(
         self,
         mirror: Mirror,
         checkout: Checkout,
         fetch: Callable[[Via, str], Awaitable[Clone]],
-        can_fetch: Callable[[Via, str], Awaitable[bool]],
+        supplier: Supplier,
     ) -> None:
-        self._mirror, self._checkout, self._fetch, self._can_fetch = mirror, checkout, fetch, can_fetch
+        self._mirror, self._checkout, self._fetch, self._supplier = mirror, checkout, fetch, supplier
         self._turns = asyncio.Semaphore(TREES_AT_ONCE)
 
     async def beyond(self, base: str, tree: str) -> set[Confirm]:
         """Raises Unbuildable if its settings are broken, or its submodules can't be fetched."""
         async with self._turns:
-            needs = await self._added(self._mirror.git_dir, (), [base], tree)
-            submodules = await _moves(self._mirror.git_dir, [base], needs)
-        for each, earlier in submodules:
+            new = _Version(self._mirror.git_dir, (), tree)
+            needs = await self._added(new, earlier := [new._replace(id=base)])
+            submodules = await _moves(new, earlier, needs)
+        for each, replaced in submodules:
             if len(each.via) > MOST_NESTING or len(submodules) > MOST_SUBMODULES:
                 raise Unbuildable(f"over {MOST_SUBMODULES} submodules, or nested over {MOST_NESTING} deep")
-            clone = await self._fetch(each.via, each.commit)
-            # The change may be the one that replaces a commit which its server has lost.
-            bases = [commit for commit in earlier if await self._can_fetch(each.via, commit)] or [_NOTHING]
-            inner = await self._added(clone.git_dir, each.via, bases, each.commit)
-            submodules += await _moves(clone.git_dir, bases, inner)
+            new = _Version((await self._fetch(each.via, each.commit)).git_dir, each.via, each.commit)
+            earlier = [found for old in replaced if (found := await self._find(old, each.via))]
+            inner = await self._added(new, earlier)
+            submodules += await _moves(new, earlier, inner)
             needs |= inner
         return needs
 
-    async def _named_anew(self, run: Run, base: str, tree: str) -> set[tuple[str | None, Pointer | str]]:
-        files, had = await _written(run, base, tree), set[tuple[str | None, Pointer | str]]()
+    async def _find(self, old: ConfirmCommit, moved_to: Via) -> _Version | None:
+        """The change may be the one that replaces a commit which its server has lost."""
+        for via in dict.fromkeys([moved_to, old.via]):
+            if clone := await self._supplier.clone_if_served(via, old.commit):
+                return _Version(clone.git_dir, old.via, old.commit)
+        return None
+
+    @contextlib.contextmanager
+    def _opened(self, version: _Version) -> Iterator[Run]:
+        with tempfile.TemporaryDirectory(dir=self._mirror.scratch) as folder:
+            env = environment() | {"GIT_INDEX_FILE": f"{folder}/index"}
+            yield partial(git, version.git_dir, "-C", folder, "--work-tree=.", env=env)
+
+    async def _unaffected(self, old: _Version, new: _Version, added: set[_Named]) -> set[_Named]:
+        """Those that a repository which has moved named before, and that the move has no bearing on."""
+        kept, found = set[_Named](), set[_Named]()
+        with self._opened(old) as run, contextlib.suppress(Unbuildable):
+            kept = added & await self._named_by(run, old.id, await _written(run, _NOTHING, old.id))
+        for url in {url for url, _ in kept}:
+            named = {each for at, each in kept if at == url}
+            found.update(
+                (url, each) for each in await self._supplier.unaffected(old.via, new.via, url, named)
+            )
+        return found
+
+    async def _named_anew(self, run: Run, base: str, tree: str) -> set[_Named]:
+        files, had = await _written(run, base, tree), set[_Named]()
         if any(PurePosixPath(path).name in _SETTINGS for path in files):
             files = await _written(run, _NOTHING, tree)
             # The change may be the one that mends such a file.
@@ -81,12 +117,14 @@ class TreeNeeds:
                 had = await self._named_by(run, base, await _written(run, _NOTHING, base))
         return await self._named_by(run, tree, files) - had
 
-    async def _added(self, git_dir: Path, via: Via, bases: list[str], tree: str) -> set[Confirm]:
-        with tempfile.TemporaryDirectory(dir=self._mirror.scratch) as folder:
-            env = environment() | {"GIT_INDEX_FILE": f"{folder}/index"}
-            run = partial(git, git_dir, "-C", folder, "--work-tree=.", env=env)
-            added = set.intersection(*[await self._named_anew(run, base, tree) for base in bases])
-        needs = set[Confirm]()
+    async def _added(self, new: _Version, earlier: list[_Version]) -> set[Confirm]:
+        via, needs = new.via, set[Confirm]()
+        with self._opened(new) as run:
+            bases = [old.id for old in earlier if old.via == via] or [_NOTHING]
+            added = set.intersection(*[await self._named_anew(run, base, new.id) for base in bases])
+        for old in earlier:
+            if added and old.via != via:
+                added -= await self._unaffected(old, new, added)
         for url in {url for url, _ in added}:
             named = [each for at, each in added if at == url]
             needs.update(
@@ -96,11 +134,9 @@ class TreeNeeds:
             needs.update(ConfirmLfs(via=via, url=url, pointers=batch) for batch in pointers)
         return needs
 
-    async def _named_by(
-        self, run: Run, tree: str, files: Mapping[str, _File]
-    ) -> set[tuple[str | None, Pointer | str]]:
+    async def _named_by(self, run: Run, tree: str, files: Mapping[str, _File]) -> set[_Named]:
         """Each LFS object and submodule commit, with its server's URL."""
-        named = set[tuple[str | None, Pointer | str]]()
+        named = set[_Named]()
         links = {path: file.id for path, file in files.items() if file.mode == _SUBMODULE}
         if links and self._checkout.submodules:
             urls = submodule_urls(await _config(run, tree, ".gitmodules"))
@@ -117,18 +153,33 @@ class TreeNeeds:
 
 
 async def _moves(
-    git_dir: Path, bases: list[str], needs: set[Confirm]
-) -> list[tuple[ConfirmCommit, set[str]]]:
-    """Each submodule commit among the needs, with those that the bases name in the same repository."""
-    moved, had = [each for each in needs if isinstance(each, ConfirmCommit)], list[tuple[str, str]]()
-    for base in bases if moved else ():
-        # The change may be the one that mends `.gitmodules`.
-        with contextlib.suppress(Unbuildable, GitFailed):
-            had += (await declared_by(git_dir, base)).submodules
-    return [
-        (each, {commit for url, commit in had if repository_of(url) == repository_of(each.via[-1])})
-        for each in moved
-    ]
+    new: _Version, earlier: list[_Version], needs: set[Confirm]
+) -> list[tuple[ConfirmCommit, set[ConfirmCommit]]]:
+    """Each submodule commit among the needs, with those that it may replace.
+
+    They are those that were named at the same URL, or else at one that is no longer named.
+    """
+    moved, had = [each for each in needs if isinstance(each, ConfirmCommit)], list[ConfirmCommit]()
+    if not moved:
+        return []
+    for old in earlier:
+        had += await _submodules(old)
+    named = {repository_of(each.via[-1]) for each in await _submodules(new)}
+    gone = {old for old in had if repository_of(old.via[-1]) not in named}
+
+    def replaced_at(url: str) -> set[ConfirmCommit]:
+        same = (old for old in had if repository_of(old.via[-1]) == repository_of(url))
+        return {ConfirmCommit(via=(*old.via[:-1], url), commit=old.commit) for old in same}
+
+    return [(each, replaced_at(each.via[-1]) or gone) for each in moved]
+
+
+async def _submodules(version: _Version) -> list[ConfirmCommit]:
+    # The change may be the one that mends `.gitmodules`.
+    with contextlib.suppress(Unbuildable, GitFailed):
+        declared = await declared_by(version.git_dir, version.id)
+        return [ConfirmCommit(via=(*version.via, url), commit=commit) for url, commit in declared.submodules]
+    return []
 
 
 async def _written(run: Run, base: str, tree: str) -> dict[str, _File]:
