@@ -10,8 +10,9 @@ from urllib.parse import quote
 import pytest
 
 from tollgate.base.config import Job
+from tollgate.worker import masking
 from tollgate.worker.job_log import JobLog
-from tollgate.worker.masking import MOST_SECRETS, Mask
+from tollgate.worker.masking import Mask
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
 SECRETS = ["made-up-token", "two words", "two words more", "test-secret", "/ends+as+it+begins/"]
@@ -47,6 +48,8 @@ def masked(chunks, secrets=SECRETS, **options):
         (b"\x1b[1mAuthorization\x1b[0m: Bearer x", b"\x1b[1mAuthorization\x1b[0m: ***"),
         (rb"b'GET /\r\nAuthorization: Bearer x\r\n'", rb"b'GET /\r\nAuthorization: ***"),
         (rb"'CC=cc\nA_TOKEN=from-a-file'", rb"'CC=cc\nA_TOKEN=***"),
+        (b"http :80 Authorization:Bearer x", b"http :80 Authorization:***"),
+        (b"test authorization::denies ... FAILED", b"test authorization::denies ... FAILED"),
         (b"{'Authorization': 'Bearer x', 'a': 1}", b"{'Authorization': '***', 'a': 1}"),
         (b'{"url":"http://host:80","by":"ann@corp"} ssh://git@host https://npm:4873/@scope \xff made-', None),
     ],
@@ -243,16 +246,48 @@ def test_and_one_that_other_output_marks(tmp_path, command, secret):
     assert_hidden_wherever_the_chunks_end(tmp_path, f"{command}; echo the end", secret)
 
 
-def test_the_workers_own_secrets_leave_room_for_traced_ones(tmp_path):
+@pytest.fixture
+def most_forms(monkeypatch):
+    monkeypatch.setattr(masking, "MOST_FORMS", 500)
+    return masking.MOST_FORMS
+
+
+def test_the_workers_own_secrets_leave_room_for_traced_ones(tmp_path, most_forms):
     (tmp_path / "token").write_text("from-a-file")
-    many = "\n".join(f"number-{number}" for number in range(MOST_SECRETS))
+    many = "\n".join(f"number-{number}" for number in range(most_forms))
     (mask := Mask(start=tmp_path)).cover(Job(command="true"), {"A_TOKEN": many})
     shown = mask.feed(b"+ B_TOKEN=hidden\n+ cat token\nuse hidden from-a-file\n") + mask.end()
     assert shown.endswith(b"use *** ***\n")
 
 
-def test_and_one_after_more_than_can_be_remembered():
-    traces = b"".join(b"+ A_TOKEN=number-%d\n" % number for number in range(MOST_SECRETS))
+@pytest.mark.parametrize(
+    "trace",
+    [
+        "+ cat a.key\n+ cat token",
+        "".join(f"+ key=message_{number}\n" for number in range(5000)) + "+ cat token",
+        "+ cat README token",
+        "+ cat 'READ ME' 'my token'",
+        "+ cat my token",
+        "+ export NPM_TOKEN_FILE=npm\n+ cat npm",
+        "+ NPM_TOKEN_FILE='{}/npm' A=b publish",
+    ],
+    ids=["keys", "a loop", "two files", "quoted", "a space", "exported", "for one command"],
+)
+def test_a_traced_file_is_learnt_whatever_else_the_trace_shows(tmp_path, trace):
+    (tmp_path / "a.key").write_bytes(base64.encodebytes(os.urandom(6000)))
+    (tmp_path / next(name for name in ("my token", "npm", "token") if name in trace)).write_text("hidden")
+    printed = f"{trace.format(tmp_path)}\n+ true --login hidden\n"
+    assert masked([printed.encode()], start=tmp_path).endswith(b"--login ***\n")
+
+
+def test_many_secrets_that_begin_alike_are_found_wherever_the_chunks_end():
+    secrets, printed = [f"message_{number}!" for number in range(200)], b"message_ message_17! message_170!"
+    for end in range(len(printed)):
+        assert masked([printed[:end], printed[end:]], secrets) == b"message_ *** ***"
+
+
+def test_and_one_after_more_than_can_be_remembered(most_forms):
+    traces = b"".join(b"+ A_TOKEN=number-%d\n" % number for number in range(most_forms))
     assert b"hidden" not in masked([traces, b"+ A_TOKEN=hidden\n"])
 
 

@@ -1,6 +1,7 @@
 """Finds known secrets in output. A job can make them many thousands, so few are searched for at a time."""
 
-from collections.abc import Iterable
+import bisect
+from collections.abc import Iterable, Iterator
 
 from tollgate.worker.printed_secrets import MASK
 
@@ -9,10 +10,36 @@ FEW = 50
 PIECE_BYTES = 4
 
 
+class _Alike:
+    """Secrets with the same first piece."""
+
+    __slots__ = ("_lengths", "_sorted")
+
+    def __init__(self) -> None:
+        self._sorted: list[bytes] = []
+        self._lengths: tuple[int, ...] = ()
+
+    def add(self, secret: bytes) -> None:
+        bisect.insort(self._sorted, secret)
+        self._lengths = tuple({*self._lengths, len(secret)})
+
+    def candidates(self, data: bytes) -> Iterable[bytes]:
+        """Any other is neither in `data`, nor begun at its end."""
+        return self._sorted if len(self._sorted) <= FEW else set(self._begun_in(data))
+
+    def _begun_in(self, data: bytes) -> Iterator[bytes]:
+        piece, start = self._sorted[0][:PIECE_BYTES], -1
+        while (start := data.find(piece, start + 1)) >= 0:
+            for length in self._lengths:
+                place = bisect.bisect_left(self._sorted, part := data[start : start + length])
+                if place < len(self._sorted) and self._sorted[place].startswith(part):
+                    yield self._sorted[place]
+
+
 class KnownSecrets:
     def __init__(self) -> None:
         self._all: set[bytes] = set()
-        self._by_first_piece: dict[int, list[bytes]] = {}
+        self._by_first_piece: dict[int, _Alike] = {}
         self._short: list[bytes] = []
         # Those that are shorter than a piece.
         self._beginnings: set[bytes] = set()
@@ -27,14 +54,15 @@ class KnownSecrets:
             if len(secret) < PIECE_BYTES:
                 self._short.append(secret)
             for piece in _pieces(secret[:PIECE_BYTES]):
-                self._by_first_piece.setdefault(piece, []).append(secret)
+                self._by_first_piece.setdefault(piece, _Alike()).add(secret)
 
     def candidates(self, data: bytes) -> list[bytes]:
-        """Longest first. Any other has less than its first piece in `data`."""
+        """Longest first. Any other is not in `data`, and has less than its first piece at the end."""
         found: Iterable[bytes] = self._all
         if len(self._all) > FEW:
             pieces = self._by_first_piece.keys() & _pieces(data)
-            found = [*self._short, *(each for piece in pieces for each in self._by_first_piece[piece])]
+            alike = (self._by_first_piece[piece] for piece in pieces)
+            found = [*self._short, *(secret for each in alike for secret in each.candidates(data))]
         return sorted(found, key=len, reverse=True)
 
     def hide(self, data: bytes) -> bytes:

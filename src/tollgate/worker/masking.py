@@ -15,8 +15,8 @@ from tollgate.worker.sandbox.secret_files import TracedFiles, secrets_in_files
 from tollgate.worker.wrapped_secrets import WrappedSecrets
 
 LONGEST_URL_BYTES = 8192
-# Of those learnt from a job's output, since it may trace ever new ones.
-MOST_SECRETS = 500
+# Of the forms learnt from a job's output, since it may trace ever new ones. So many take about 50 MB.
+MOST_FORMS = 300_000
 # Narrower than `redact`, which would take all of a line of JSON from a port to an e-mail address.
 _LOGIN = re.compile(
     rb"""://(?:
@@ -44,14 +44,14 @@ class Mask:
         self._wrapped = WrappedSecrets(self._secrets.hide)
         self._held = b""
         self._learn(secret for secret in secrets if len(secret) >= SHORTEST_SECRET)
-        self._most = len(self._secrets) + MOST_SECRETS
+        self._most = len(self._secrets) + MOST_FORMS
 
     def cover(self, job: Job, variables: Mapping[str, str]) -> None:
         """Masks the job's own secrets too."""
         self._printed.listed = job.secrets
         self._learn([*secrets_among(variables, job.secrets), *secrets_set_by(job.command, job.secrets)])
         self._learn(secrets_in_files(job, variables))
-        self._most = len(self._secrets) + MOST_SECRETS
+        self._most = len(self._secrets) + MOST_FORMS
 
     def feed(self, chunk: bytes) -> bytes:
         """Returns as much as is safe to show."""

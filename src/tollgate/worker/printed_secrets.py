@@ -16,7 +16,7 @@ _COLOURS = rb"(?>(?:\x1b\[[\d;]*+[mK]){0,8})"
 _START_OF_WORD = rb"(?:\[[\d;]++m|\x1b(?:\[[mK]|\(B)|\\[nrt]|\b)"
 _LABEL = re.compile(
     rb"%s(?:(?P<name>\w++)%s=" % (_START_OF_WORD, _COLOURS)
-    + rb"""|(?i:authorization)(?:%s: |["']: ?)""" % _COLOURS
+    + rb"""|(?i:authorization)(?:%s:(?: |(?=\w))|["']: ?)""" % _COLOURS
     + rb"|(?P<key>BEGIN [A-Z ]{0,20}PRIVATE KEY(?: BLOCK)?-----))"
 )
 _START_OF_LABEL = re.compile(rb"""(?:BEGIN [A-Z -]*|[\w\x1b\[(;\\"']+:?)\Z""")

@@ -21,10 +21,11 @@ _SUFFIXES_OF_SECRETS = ("", ".txt", ".pem", ".json", ".env", ".yaml", ".yml", ".
 _FOLDER_OF_SECRETS = re.compile(r"(?:SECRETS?|CREDENTIALS)(?:_(?:DIR|DIRECTORY|PATH))?$", re.IGNORECASE)
 _SETTING = re.compile(r"""\b(\w++)["']?[ \t]*[:=][ \t]*(?:"([^"\n]*)"|'([^'\n]*)'|([^\s{\[].*))""")
 _TRACED = re.compile(
-    rb"^\++ (?:(?:cat|(?P<cd>cd)) (?:-- )?'?(?P<path>[^'\r\n\0]+)"
-    rb"|(?P<secret>(?:\w+ '?)?\w+='?\*\*\*))?",
+    rb"^\++ (?:(?:cat|(?P<cd>cd)) (?:-- )?(?P<paths>[^\r\n\0]+)"
+    rb"|(?P<secret>(?:\w+ '?)?\w+='?\*\*\*))?(?P<rest>[^\r\n\0]*)",
     re.M,
 )
+_WORD = re.compile(r"'([^']*)'|([^ ']+)")
 
 
 def secrets_in_files(job: Job, variables: Mapping[str, str]) -> Iterator[str]:
@@ -40,7 +41,7 @@ class TracedFiles:
     def __init__(self, folder: Path) -> None:
         # The trace does not show where a subshell ends, so the job may be in any of these.
         self._start, self._entered = folder, collections.deque([folder], RECENT_FOLDERS)
-        self._last = ""
+        self._last: list[str] = []
         self._texts: set[int] = set()
 
     def secrets_after(self, output: bytes) -> Iterator[Iterator[str]]:
@@ -52,13 +53,18 @@ class TracedFiles:
 
     def _wanted(self, output: bytes) -> Iterator[Path]:
         for line in _TRACED.finditer(output):
-            path = os.fsdecode(line["path"] or b"")
+            paths = os.fsdecode(line["paths"] or b"")
+            path = paths.strip("'")
             if line["cd"]:
                 self._entered.append(Path(os.path.normpath(self._entered[-1] / path)[:LONGEST_FOLDER]))
-            earlier, self._last = self._last, "" if line["cd"] else path
-            name = earlier if line["secret"] else self._last
-            if name and (line["secret"] or _has_a_secrets_name(Path(name))):
-                yield from (folder / name for folder in {self._start, *self._entered})
+            # Dash quotes nothing, so these may be one path or several.
+            read = [path, *map("".join, _WORD.findall(paths))] if paths and not line["cd"] else []
+            earlier, self._last = self._last, read
+            names = earlier if line["secret"] else [each for each in read if _has_a_secrets_name(Path(each))]
+            if b"=" in line["rest"]:
+                assigned = assignments_in(os.fsdecode(line["rest"]))
+                names = [*names, *(value for name, value in assigned if speaks_of_a_secret(name))]
+            yield from (folder / name for name in names for folder in {self._start, *self._entered})
 
 
 def _secrets_in(text: str) -> Iterator[str]:
