@@ -13,6 +13,8 @@ from tollgate.base.config import Ci
 from tollgate.base.errors import NotFound
 
 FOLDER = "refs/heads/tollgate-ci/"
+# In the branches of a gate that a test only plays.
+NEIGHBOUR = "/neighbour/"
 
 
 class Pushed(NamedTuple):
@@ -49,7 +51,7 @@ class FakeCi:
 
     def branches(self) -> list[Pushed]:
         listed = self.host.git("for-each-ref", "--format=%(refname:lstrip=2) %(objectname)", FOLDER)
-        found = [Pushed(*line.split()) for line in listed.splitlines()]
+        found = [Pushed(*line.split()) for line in listed.splitlines() if NEIGHBOUR not in line]
         self._controls.update(
             each.build
             for each in found

@@ -1,12 +1,13 @@
 """A CI that cancels each run when a newer one starts fails no good change."""
 
 import asyncio
+import itertools
 import math
 from collections import Counter
 
 import pytest
 
-from tests.ci.rig import FOLDER, honest
+from tests.ci.rig import FOLDER, NEIGHBOUR, honest
 from tests.coordinator.rig import until
 from tollgate.ci.crowding import NOTICE, Crowding
 from tollgate.runtime.tasks import race
@@ -59,33 +60,67 @@ def test_a_ci_gets_several_builds_again_ever_more_rarely_until_it_has_run_two_at
     assert not (crowding.takes_only_one or crowding.excuses_loss("tree", was_crowded=True))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate knows only its own pushes")
-async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, ci):
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the other's push")
+
+
+@pytest.mark.parametrize("where", ["the same repository", pytest.param("another", marks=UNSEEN)])
+async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, ci, where):
     neighbours_builds = iter(range(1000, 1030))
 
     def judge(pushed, files):
         if "slow" not in files or not (build := next(neighbours_builds, None)):
             return "passed"
-        site.host.git("update-ref", branch := f"{FOLDER}chain/release/{build}-0", site.host.first)
-        site.host.git("update-ref", "-d", branch)
+        if where == "the same repository":
+            site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{build}-{'0' * 12}", site.host.first)
         return "error"
 
-    ci.judge = judge
-    await site.elect()
-    for name in ("a", "slow", "c"):
-        await site.approve(site.host.change(name))
-    assert await ci.finish(1, 2, 3) == ["merged"] * 3
+    ci.judge, state = judge, (await site.elect()).leader.engine.state
+    await site.approve(site.host.change("slow"))
+    async with ci.serving():
+        await until(lambda: state.pauses or not state.queue)
+    assert state.queue and "another gate" in await site.paused()
+    ci.judge = honest
+    await site.ask(lambda service: service.resume(every=True))
+    assert await ci.finish(1) == ["merged"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a timeout is taken for a silent cancel")
-async def test_a_build_that_hangs_casts_no_doubt_on_the_ci(site, ci):
+async def test_a_ci_that_has_run_two_gates_builds_at_once_still_fails_what_it_cannot_run(site, ci):
+    def neighbour_pushes(build):
+        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{build}-{'0' * 12}", site.host.first)
+
     pushed, leader = await ci.begin(), site.current.leader
-    follower = leader.pool._follower
-    followed = follower.builds[pushed.build]
-    await until(lambda: followed.pushed_at < math.inf)
-    await ci.report(pushed, "running")
-    follower.crowding.excuses_loss(followed.tree, was_crowded=True)
-    followed.is_crowded = True
-    leader.engine.now._offset += site.config.ci.timeout_seconds + 1
-    await ci.ended(pushed)
-    assert not follower.crowding.takes_only_one
+    followed, builds = leader.pool._follower.builds[pushed.build], itertools.count()
+    await until(lambda: neighbour_pushes(next(builds)) or followed.overtaken_at < math.inf)
+    leader.engine.now._offset += 600
+    await ci.report(pushed, "passed")
+    ci.judge = lambda pushed, files: neighbour_pushes(next(builds)) or honest(pushed, files)
+    await site.approve(site.host.change("unrunnable"))
+    assert await ci.finish(1, 2) == ["merged", "unbuildable"]
+
+
+@pytest.mark.parametrize("silence", ["a hang", "a cancel"])
+async def test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody(site, ci, silence):
+    site.configure("ci", max_builds=4)
+    leader, tries = (await site.elect()).leader, set()
+    state, follower = leader.engine.state, leader.pool._follower
+    for name in ("first", *"abc"):
+        await site.approve(site.host.change(name))
+    while state.queue:
+        await until(lambda: not leader.pool._queued or leader.pool._room <= 0)
+        await until(lambda: all(each.pushed_at < math.inf for each in follower.builds.values()))
+        live = {each.run.commit: each.build for each in follower.builds.values() if each.build.live}
+        running = sorted((each for each in ci.branches() if each.commit in live), key=lambda each: each.build)
+        for pushed in running:
+            hangs = "first" in ci.host.git("ls-tree", "-r", "--name-only", pushed.commit)
+            is_silent = hangs if silence == "a hang" else pushed != running[-1]
+            await ci.report(pushed, "running" if is_silent else "passed")
+            if (live[pushed.commit].kind, live[pushed.commit].change) == ("chain", 1):
+                tries.add(pushed)
+            if is_silent and (followed := follower.builds.get(pushed.build)):
+                followed.pushed_at -= site.config.ci.timeout_seconds
+                follower._began_at = 0
+        await until(lambda running=running: {*running}.isdisjoint(ci.branches()))
+        await asyncio.sleep(0)
+    first = "unbuildable" if silence == "a hang" else "merged"
+    assert await ci.finish(1, 2, 3, 4) == [first, *["merged"] * 3]
+    assert len(tries) <= 6

@@ -7,9 +7,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.rig import until
+from tests.coordinator.test_identity import take_over, until_refused
 from tollgate.ci import late_reports
 from tollgate.coordinator.leadership import pool_reports
+from tollgate.core.ci_runs import CI_MACHINE
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
 from tollgate.forge.gitea.ci_source import GiteaSource
@@ -71,6 +74,31 @@ async def test_a_late_failure_pauses_after_archiving_and_a_failover(site, ci):
     assert pushed.build not in state.builds
     await ci.report(pushed, "failed", run="2")
     assert state.pauses
+
+
+@pytest.mark.parametrize("store", ["from before the build", "from amid the build", "new"])
+async def test_a_late_failure_pauses_after_a_restore_or_a_take_over(site, ci, store):
+    await site.elect()
+    await site.paused()
+    backup = "before" in store and await take_backup(site)
+    await site.approve(site.host.change("a"))
+    pushed = await ci.next()
+    backup = backup or await take_backup(site)
+    await ci.report(pushed, "passed")
+    await site.verdict(1)
+    if store == "new":
+        await site.current.kill()
+        await site.use_store(site.folder / "new.sqlite")
+        await site.elect()
+        await until_refused(site)
+        await take_over(site)
+    else:
+        await catch_up_from(site, backup)
+    await ci.report(pushed, "passed")
+    state = site.current.leader.engine.state
+    assert all(each.by != CI_MACHINE for each in state.pauses)
+    await ci.report(pushed, "failed", run="2")
+    assert any("another run of it failed" in each.detail for each in state.pauses)
 
 
 @pytest.mark.parametrize("most", [1, 2])

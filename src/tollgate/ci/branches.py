@@ -43,6 +43,8 @@ class Branches:
         self._own = re.compile(rf"{CI_BRANCHES}\w+/{re.escape(mirror.repo.branch)}/(\d+|check(\d+))-\w{{12}}")
         # Oldest first.
         self.unwanted: dict[str, None] = {}
+        # Those of other gates' builds, at the last listing.
+        self.neighbours: frozenset[str] = frozenset()
         # With the host's refusal.
         self.undeletable: dict[str, str] = {}
 
@@ -70,6 +72,7 @@ class Branches:
         for name in found:
             if any(each.startswith(f"{name}/") for each in samples):
                 raise Unavailable(f"git allows no branch under the branch {name}: rename or delete that")
+        self.neighbours = frozenset(name for name in found if not self._own.fullmatch(name))
         forgotten_before = time.time() - self._ci.timeout_seconds
         return {
             name: commit

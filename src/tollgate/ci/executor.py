@@ -22,13 +22,14 @@ from tollgate.ci.branches import Branch, Branches
 from tollgate.ci.cancels import Cancels, run_command
 from tollgate.ci.follower import CiListener, Followed, Follower
 from tollgate.ci.inbox import Inbox
-from tollgate.ci.late_reports import LateReports
+from tollgate.ci.late_reports import RECENT_BUILDS, LateReports
 from tollgate.ci.preparer import Prepared, Preparer
 from tollgate.core.ci_runs import CI_MACHINE, DEFECTIVE, REFUSED, Check, CiRun
 from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.core.verdicts import ci_losses
 from tollgate.forge.ci_checks import ForgeChecks
+from tollgate.git.commits import LandingCommit, read_landings
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.pool.executor import ReadyBuild
@@ -64,7 +65,7 @@ class CiExecutor:
         self._state, self._listener, self._mirror, self._holds_branch = state, listener, mirror, holds_branch
         self.live = ci.max_builds if origin.takes_pushes else 0
         self._branches = Branches(ci, mirror, origin)
-        self._follower = Follower(ci, listener, self._repeats)
+        self._follower = Follower(ci, listener, self._repeats, self._list_branches)
         self.late, self.inbox = late, Inbox(ci, self._follower, late, listener)
         self._preparer, self._tasks = preparer, Background()
         self._preparing: dict[int, asyncio.Task[None]] = {}
@@ -76,6 +77,7 @@ class CiExecutor:
         self._to_repeat: dict[int, Prepared] = {}
         self._woken = asyncio.Event()
         self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
+        self._listing, self._listed_at = asyncio.Lock(), 0.0
         self._trouble: str | None = None
 
     def read_from(self, forge: ForgeChecks) -> None:
@@ -164,8 +166,16 @@ class CiExecutor:
             self._follower.run(),
             self._cancels.run(),
             self._tasks.run(),
-            self.late.run(),
+            self.late.run(self._landings_before_a_restore),
         )
+
+    async def _landings_before_a_restore(self) -> list[LandingCommit]:
+        while self.live and not self._holds_branch():
+            await asyncio.sleep(IDLE_SECONDS)
+        if not (self._state.skipped_builds and (main := self._mirror.ref(self._mirror.branch))):
+            return []
+        walk = ("--first-parent", f"--max-count={RECENT_BUILDS}", "--since=30.days")
+        return await read_landings(self._mirror.git, [main], *walk)
 
     async def _keep_pushing(self) -> None:
         while True:
@@ -189,8 +199,17 @@ class CiExecutor:
                 self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
                 await asyncio.sleep(RETRY_SECONDS)
 
+    async def _list_branches(self) -> dict[str, str]:
+        async with self._listing:
+            known, began = self._branches.neighbours, self._listener.now()
+            on_origin = await self._branches.on_origin()
+            if self._branches.neighbours - known:
+                self._follower.note_neighbours_push(after=self._listed_at)
+            self._listed_at = began
+        return on_origin
+
     async def _sweep(self) -> None:
-        on_origin = await self._branches.on_origin()
+        on_origin = await self._list_branches()
         # This shows that it still led after the listing, so none of those is a later leader's.
         await self._listener.stored()
         wanted = {each.run.branch: each for each in self._follower.builds.values()}

@@ -9,9 +9,10 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
 import structlog
+from msgspec.structs import replace
 
 from tollgate.base.config import Ci
-from tollgate.base.errors import Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.ci import one_run
 from tollgate.ci.follower import CiListener, link
 from tollgate.core.ci_runs import Check, CiRun
@@ -19,6 +20,7 @@ from tollgate.core.model import Build
 from tollgate.core.state import State
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult, of_one_job, outcome
+from tollgate.git.commits import LandingCommit
 
 log = structlog.get_logger()
 
@@ -27,6 +29,8 @@ RETRY_SECONDS, LOADING_SECONDS = 2.0, 5.0
 
 # Those that exist, from the state or the archive.
 FindBuilds = Callable[[Sequence[int]], Awaitable[list[Build]]]
+# Main's latest, newest first. It waits until a restore or a take-over has brought their builds back.
+FindLandings = Callable[[], Awaitable[list[LandingCommit]]]
 
 
 class _Pass(NamedTuple):
@@ -94,8 +98,10 @@ class LateReports:
                 return False
         return not any(each.ci and each.ci.commit in self._doubted for each in builds)
 
-    async def run(self) -> None:
+    async def run(self, find_landings: FindLandings | None = None) -> None:
         await self._load()
+        while find_landings and not await self._load_recovered(find_landings):
+            await asyncio.sleep(RETRY_SECONDS)
         self._loaded.set()
         if not self.forge:
             await asyncio.Event().wait()
@@ -118,6 +124,23 @@ class LateReports:
             else:
                 self._recent = _by_commit(builds) | self._recent
                 del ids[-LOADED_AT_ONCE:]
+
+    async def _load_recovered(self, find_landings: FindLandings) -> bool:
+        """Their ids are among those that were skipped. A backup may have one from before it passed."""
+        try:
+            landings = await find_landings()
+            for first in range(0, len(landings), LOADED_AT_ONCE):
+                landed = {
+                    each.build: each.changes[-1].id for each in landings[first : first + LOADED_AT_ONCE]
+                }
+                builds = [
+                    each for each in await self._find_builds(sorted(landed)) if each.change == landed[each.id]
+                ]
+                found = _by_commit([_as_passed(each, self._listener.now()) for each in builds])
+                self._recent = found | self._recent | found
+        except TollgateError:
+            return False
+        return True
 
     def _pass_on(self, commit: str) -> _Pass | None:
         if not ((build := self._recent.get(commit)) and build.ci):
@@ -160,6 +183,13 @@ class LateReports:
         change = self._state.changes.get(build.change or 0)
         if build.kind == "chain" and change and change.state == "queued":
             self._listener.pass_doubted(build.id, late)
+
+
+def _as_passed(landed: Build, now: float) -> Build:
+    if landed.state == "passed" or not landed.ci:
+        return landed
+    run = replace(landed.ci, checks=tuple(Check(each.name, "passed") for each in landed.ci.checks))
+    return replace(landed, state="passed", ended_at=landed.ended_at or now, ci=run)
 
 
 def _by_commit(builds: Sequence[Build]) -> dict[str, Build]:

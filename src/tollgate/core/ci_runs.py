@@ -14,8 +14,10 @@ NOT_STARTED = "not started"
 REFUSED, DEFECTIVE = "the host refused the tree", "no clone could check the tree out"
 # Begins what is said of a result that the gate can't confirm, as when a report or a webhook was lost.
 UNCONFIRMED = "unconfirmed: "
+# Said afterwards of an error that came once another gate had pushed a build.
+DISPLACED = "perhaps cancelled for a build of another gate"
 # A filter, a newer run or a person leaves a check so, whatever the tree holds.
-_NOT_RUN = (NOT_STARTED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
+_NOT_RUN = (NOT_STARTED, DISPLACED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
 
 
 class Check(Struct, frozen=True, gc=False):
@@ -57,6 +59,11 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
         return any(check.said not in _NOT_RUN and not check.is_unconfirmed for check in causes)
 
     @property
+    def has_hung(self) -> bool:
+        """Of one that was lost."""
+        return self.was_tried and not self.having("error")
+
+    @property
     def was_pushed(self) -> bool:
         return self.checks[0].said not in (REFUSED, DEFECTIVE)
 
@@ -68,8 +75,8 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def after(self, report: Check) -> "CiRun":
         """A failure or an error stands for good, so that a rerun by hand can't make a pass of it."""
+        final = ("failed",) if report.said == DISPLACED else ("failed", "error")
         checks = (
-            report if each.name == report.name and each.state not in ("failed", "error") else each
-            for each in self.checks
+            report if each.name == report.name and each.state not in final else each for each in self.checks
         )
         return replace(self, checks=tuple(checks))
