@@ -16,6 +16,7 @@ A blind spell runs from the last listing of pull requests to the next one that s
 | A head that came and went | A force push or a change of target in the timeline, with no unbroken chain of pushes in the log | A commit beneath a head, made before then and first seen since, is named. Only a later request by a person queues it. |
 
 A pull request that can't be read, and a reopened one whose commits Gitea does not list, count as the second kind. So does [the time before a new gate's first list](bugs/k-a65-heads-never-seen.md), if that list was cut.
+On Gitea, [a date that nothing explains](bugs/new-cancel-erased-unseen.md) counts as the first kind, if no webhook has come for that pull request since its request.
 
 ## How often people are asked
 

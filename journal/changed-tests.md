@@ -559,3 +559,13 @@ A reviewer who wrote none of these changes read each of them.
 - `test_a_copied_lease_makes_no_standby` has one more assertion.
 - The mutations "a second key is pinned" and "a new leader moves the fence" follow new arguments.
 - Five expected failures must now pass: on a reused name, a bot's squash, a put-back, a held withdrawal and the time of an approval.
+## Pull requests and a team's CI, for 0.6.0
+
+These await a second reader.
+
+| Change | Why |
+| --- | --- |
+| `test_runs_that_another_gates_pushes_cancel_fail_no_good_change` leaves the neighbour's branch in place, queues one change, and demands a pause and then a merge. | The old expected failure deleted the branch before the error, so nothing showed the push. That stays an expected failure, as the case `another`. |
+| `test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody` replaces the expected failure `test_a_build_that_hangs_casts_no_doubt_on_the_ci`. | The old one pinned a flag of one design. The new one counts the tries. |
+| `test_a_cancel_that_was_lifted_stays_so_after_a_push` lets the gate read the request before the push, and dismisses the review at the push. | Only a request that the gate saw standing lifts a `/cancel` now. The assertion is the same. |
+| Two tests in `test_masking.py` set the limit on learnt secrets to 500. | That was its value, and it is now too large to reach in a quick test. |

@@ -43,7 +43,7 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A45, A46 | Fixed | Both showed with real jobs. |
 | A66 | Fixed | See [its entry](bugs/k-a66-one-404.md). |
 | A65, B15 | Partly fixed | See [its entry](bugs/k-a65-heads-never-seen.md). |
-| A64, B14 | Partly fixed | [Unseen edits](bugs/k-b14-unseen-edits.md) are. A deleted `/cancel` whose webhook is lost is still missed. |
+| A64, B14 | Partly fixed | [Unseen edits](bugs/k-b14-unseen-edits.md) are, and so is a deleted `/cancel` on a gate that gets no webhooks. [The rest](bugs/new-cancel-erased-unseen.md) has no fix. |
 | A63, A44, B19 | Open | They show. The push shares no transaction with the forge or the LFS server, so nothing can prevent them. |
 | A41, B11, A42, A43, A71, B22, A97 | Open | They show, and have had no new attempt. |
 | A11, A62 | Limit, by reading | The operator declares or turns off something, and the manual says what follows. |

@@ -14,9 +14,9 @@ These are the checks that workers make, and what stands for each on a CI.
 | --- | --- |
 | LFS objects, submodule commits, their settings and their depth | The leader does. |
 | That git can write each path | The approval already did. |
-| That an LFS object has the hash of its pointer | Nothing does. The leader only asks whether the server has it. |
+| That an LFS object has the hash of its pointer | The leader downloads each new object once, and keeps only an empty file as its receipt. At first it only asked whether the server had it, and a damaged object or a wrong size landed. |
 | That the checkout is the tree | The CI is trusted, as the manual says. |
 
 **Test.** `tests/ci/test_content.py`.
 
-**Cost.** Three git processes for each chain build and landing. An edit of `.gitattributes`, `.lfsconfig` or `.gitmodules` makes the leader read every small file of both trees. Neither was measured.
+**Cost.** Three git processes for each chain build and landing. An edit of `.gitattributes`, `.lfsconfig` or `.gitmodules` makes the leader read every small file of both trees. Each coordinator that leads downloads the LFS objects that queued changes add, which is all of them if `.lfsconfig` names a new server. None of this was measured.

@@ -15,7 +15,8 @@
 We had thought that demanding a start would not help, since a rerun sends one. But a run that the gate never heard begin could not have passed, so each build still has one chance.
 
 **What is left.** On a CI that lists no jobs, a namesake that reports nothing until the landing is still unseen: `test_a_run_that_has_yet_to_report_keeps_its_change_from_landing` stays an expected failure. Up to then, the reports are those of one sound job.
-Holding each pass until the CI has started a later build would narrow that, on a CI that serves in order. It costs a spare build whenever the queue is idle, and was not built.
+Holding each pass until the CI has started a later build would narrow that, on a CI that serves in order. It would not close it, since the namesake may wait for another kind of runner, and it was not built.
+So no fix is possible: however long the gate waits, one passed job and one passed job with a silent namesake have told it the same.
 
 **Test.** Five expected failures in `tests/ci/test_one_run.py` and `tests/forge/test_ci_checks.py` now pass. See also `tests/forge/test_ci_runs.py`.
 

@@ -17,5 +17,15 @@
 
 **Cost.** In a busy repository, most pull requests of several commits that are open at the connection need one `/merge`, and no token can queue them until then.
 
-**What is left.** An earlier release stored no sign that its first list was cut. And a hidden head whose date lies after the outage has no fix: the gate first sees it later, with a later date, as it does every new commit.
-Going by first sight alone would ask about all commits for ever. `test_a_lost_head_is_doubted_though_it_is_dated_after_the_outage` is an expected failure.
+**Gates that an earlier release connected** had no sign that their first list was cut. The row `progress/past` now says that it has been looked into, and a store without that row lists the latest 300 again.
+Dates only grow, so that list is cut no earlier than the first one was. The upgrade thus has the cost above, once. Going by the date of the connection would ask less, but a store can be newer than that.
+The test is `test_so_does_a_gate_whose_first_list_an_earlier_release_made`.
+
+**What has no fix** is a hidden head whose date lies after the outage. Take two histories:
+
+1. In an outage, a private fork's pull request has a commit as its head, and is forced away from it. The author's clock is fast. Nobody reviews that commit, since a review would name it.
+2. That pull request is forced away from some other commit. After the outage, the same commit is made at the time that it gives.
+
+In both, a later pull request brings the commit beneath its head. Git has the same objects, and the forge shows the gate the same events, so no rule can stop the first and pass the second.
+Asking in both means asking about every commit beneath a head for ever, and then no review or token could queue a pull request of two commits.
+`test_a_lost_head_is_doubted_though_it_is_dated_after_the_outage` is an expected failure.

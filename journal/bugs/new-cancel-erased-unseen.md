@@ -32,3 +32,20 @@ one that of an edited one, and none that of a deleted one. So a deleted `/cancel
 | Gitea's log as it is | It shows a comment on a line of the diff like any other, so the gate also looks for it in the timeline. |
 
 That look at the timeline at first let one unreadable pull request pause all landings, as a tester showed. The gate now asks about such a `/cancel` (`test_a_cancel_on_one_that_cannot_be_read_stops_no_other`).
+
+## With the gate up, and no webhook
+
+`experiments/gitea_dates.py` shows what each act leaves for the gate on a real Gitea 1.25, between two readings.
+
+| Act | A new date | An entry in the timeline and the log | A webhook |
+| --- | --- | --- | --- |
+| A `/cancel` that is deleted | Yes | No | Yes |
+| An edit of the description | Yes | No | Yes |
+| A mention in a repository that the gate can't read | Yes | No | No |
+| A comment, with or without a deleted `/cancel` before it | Yes | The comment's | Yes |
+
+**Fix, where webhooks don't arrive.** If a pull request has had no webhook since it was asked for, a new date that no entry explains makes the gate ask again.
+The test is `test_a_cancel_that_comes_and_goes_between_two_syncs_stops_a_gate_with_no_webhooks`. Such a gate now also asks after the second and third acts.
+
+**What has no fix.** With its own webhooks lost, a deleted `/cancel` that a comment follows within the sync leaves just what that comment leaves alone. Where other webhooks do arrive, one that nothing follows leaves just what a hidden mention does.
+To ask in those cases would let any comment or mention, by anyone, hold the whole queue and then withdraw a pull request.

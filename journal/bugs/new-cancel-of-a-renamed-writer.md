@@ -12,4 +12,6 @@
 
 **Cost.** Four more calls for each name that Gitea does not know.
 
-**What is left.** GitHub, and an author who may not write, were not tried. Storing each writer's id would cover both.
+**That was not enough.** It still showed on GitHub, and for an author who may not write. The gate now stores the account's number from the webhook, and asks the forge for its present name.
+That costs one call at each look, for each `/cancel` that the timeline no longer shows. The redirect stays for those that earlier releases stored.
+The test is `test_so_does_one_whose_writer_is_then_renamed`, on real Gitea and on the stand-in for GitHub.

@@ -6,6 +6,14 @@
 
 **Cause.** `excuses_loss` in `ci/crowding.py` takes a timeout after a newer push for a cancel.
 
-**Open.** Undoing that fix would fail good changes again, which is worse. Excusing only a reported error was dropped on paper, since a CI may cancel a run without a word. It is left to try excusing a timeout only if no other tree's build has outlived a push.
+**Fix.** After a build has hung among others, the CI gets one at a time, and a pass of main no longer ends that. So every later try runs alone, and counts.
+With three changes behind it, the test's hang took 9 tries and 14 rounds of hanging builds before, and takes 6 and 10 now.
 
-**Test.** `test_a_build_that_hangs_casts_no_doubt_on_the_ci` is an expected failure.
+| Dropped, on paper | Why |
+| --- | --- |
+| Excusing only a reported error | A CI may cancel a run without a word. |
+| Excusing a timeout only if no other build has outlived a push | All the builds behind a hang hang too, so none does. |
+
+**Test.** `test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody`.
+
+**Cost.** After any such hang, no second build starts until a change's build has a result. So the first build after the verdict runs alone.

@@ -6,6 +6,12 @@
 
 **Cause.** `note_push` in `ci/follower.py` knows only its own gate's pushes, so these losses look like those of a tree that the CI can't run.
 
-**Open.** It was found too late for an attempt. A gate could count the other gates' new branches on the origin as pushes. That would excuse the losses, but the build would end only if the gates also took turns.
+**Fix.** Before it judges an error, the gate lists the origin's branches under `tollgate-ci/`. If another gate has a new one, the error counts as a cancel. Builds go on, and six such losses beside a passing main end in a pause that gives the remedy.
+That caution ends for the term once a build has outlived a push of either gate. Having the gates take turns was dropped on paper, since it needs a lock between installations.
 
-**Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change` is an expected failure.
+**Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change`, and the one after it.
+
+**Cost.** Until then each error takes a listing of the origin. On a sound CI that a busy neighbour shares, an unbuildable change can then pause a quiet gate where it would have failed.
+
+**What has no fix.** The push may be to another repository, or its branch may be gone before the error is heard. Or the CI may cancel in silence, which on a shared CI is just what a hang looks like.
+The gate then sees a tree that gets no verdict six times while main passes, as it does for a tree that the CI can't run. The case `another` of that test is an expected failure.

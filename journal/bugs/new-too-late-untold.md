@@ -21,3 +21,6 @@ The claim that no fix is possible was checked a second time, by reading. It stan
 | Add the pull request's branch to the atomic push | A comment moves no ref. |
 | Ask again from a hook on the host | It narrows the window and does not close it, and github.com has no such hooks. |
 | Revert by itself | Only an admin may revert, and others may have built on the landing. |
+| Look at the webhooks that came after the forge's answer | The push starts as soon as that answer is judged, so a `/cancel` still has the whole push to come in. |
+
+Up to the moment at which the host moves main, a history with a `/cancel` in that last instant gives the gate the same messages as one without. `test_a_cancel_during_the_push_stops_it` is the expected failure.

@@ -20,6 +20,9 @@
 | Holding each pass for a minute | A second job may take an hour more. |
 
 **Why it was undone.** The next tester's change hung the second of two such jobs. The gate took that silence for proof of one job, landed the change at its timeout, and then landed a change that failed the second job. A CI that passes nothing, and is told why, is the lesser harm.
-Learning only from a build of main's own tree is left to try.
+
+**Why no rule can mend it.** Learning only from builds of main's own tree was weighed on paper, and has the same hole. Take one CI with a job that starts twice, and one with two jobs, whose second has lost its runner.
+Both write `pending`, `pending` and `success` on every tree, main's too, for as long as that outage lasts. Whatever passes the first lands changes on the second whose other job never ran.
+Only the CI can tell them apart, by a link or a `run`. The changelog has that upgrade step, and `tollgate check` finds a CI that needs it.
 
 **Test.** `test_a_run_with_two_pendings_and_no_link_passes` is an expected failure.

@@ -1,0 +1,15 @@
+# The masks stopped learning, and missed three forms of trace
+
+**Found by** an independent, model-run tester. Release 0.5.0 had all of them.
+
+**How it showed.** A token from a traced `cat` reached the log after two traced RSA keys, or 300 traced values of `key`. So did one from `cat README token`, one from a file that a traced `NPM_TOKEN_FILE` named, and one after `Authorization:` with no space.
+
+**Cause.** Learning stopped at 500 forms, since each secret that began like the output cost a search of all of it. The three patterns were too narrow.
+
+**Fix.** Secrets that begin alike are kept sorted, and looked up only where their beginning occurs. So the limit only guards memory, and is 300,000 forms. Each argument of `cat` counts, and so does a traced variable that names a file.
+
+Forgetting the oldest was dropped on paper: a job's real token usually comes first.
+
+**Test.** `test_a_traced_file_is_learnt_whatever_else_the_trace_shows`.
+
+**Cost.** After 100,000 traced secrets, the mask takes about 50 MB and handles 2 to 6 MB of output a second.
