@@ -4,7 +4,7 @@ import re
 import secrets
 import time
 from collections.abc import Container, Sequence
-from itertools import islice
+from itertools import filterfalse, islice
 from typing import NamedTuple, get_args
 
 from tollgate.base.config import Ci
@@ -72,7 +72,7 @@ class Branches:
         for name in found:
             if any(each.startswith(f"{name}/") for each in samples):
                 raise Unavailable(f"git allows no branch under the branch {name}: rename or delete that")
-        self.neighbours = frozenset(name for name in found if not self._own.fullmatch(name))
+        self.neighbours = frozenset(filterfalse(self._own.fullmatch, found))
         forgotten_before = time.time() - self._ci.timeout_seconds
         return {
             name: commit

@@ -75,8 +75,9 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
 
     def after(self, report: Check) -> "CiRun":
         """A failure or an error stands for good, so that a rerun by hand can't make a pass of it."""
-        final = ("failed",) if report.said == DISPLACED else ("failed", "error")
-        checks = (
-            report if each.name == report.name and each.state not in final else each for each in self.checks
-        )
-        return replace(self, checks=tuple(checks))
+
+        def yields(each: Check) -> bool:
+            is_explained = report.said == DISPLACED and report == replace(each, said=DISPLACED)
+            return is_explained or (each.name == report.name and each.state not in ("failed", "error"))
+
+        return replace(self, checks=tuple(report if yields(each) else each for each in self.checks))
