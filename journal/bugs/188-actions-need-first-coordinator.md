@@ -18,3 +18,4 @@ Counting legs exactly was dropped, since any slip in the rules for `include` and
 **Cost.** Such a reading pages through all tasks since the build began.
 
 **What is left.** If the gate can work out neither the names nor the number of legs, as with a function in the name and an `exclude`, it still needs the webhook.
+It is left to try evaluating such names, or finding the run's id by counting up from the last one known.

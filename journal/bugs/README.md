@@ -558,6 +558,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-signed-out-reads-in-a-stall](new-signed-out-reads-in-a-stall.md): A signed-out session can read while the store stalls
 - [new-drain-lost-at-second-restore](new-drain-lost-at-second-restore.md): A second restore loses a stopped gate's drain
 - [new-hang-takes-eight-tries](new-hang-takes-eight-tries.md): On a sound CI, a change that hangs takes eight tries
+- [new-unseen-cancel-on-a-squash](new-unseen-cancel-on-a-squash.md): A top landed unasked after an outage had hidden a `/cancel` on its squashed bottom
+- [new-twin-cancel-lost-after-a-detour](new-twin-cancel-lost-after-a-detour.md): A twin's `/cancel` was missed if the twin came back or left the branch
 - [new-masks-stop-learning](new-masks-stop-learning.md): The masks stopped learning, and missed three forms of trace
 - [new-late-failure-after-a-restore](new-late-failure-after-a-restore.md): After a restore or a take-over, a CI's late failure caused no pause
 - [new-cancel-before-twinship](new-cancel-before-twinship.md): A `/cancel` on a top withdrew its good bottom

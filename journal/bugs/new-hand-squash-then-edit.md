@@ -27,3 +27,6 @@ A tester then saw that message on a real conflict that had been resolved and lan
 **Why it stays.** An outside study held that git's merge really conflicts here, and that only linking the admin's squash into the history would help. That was checked against [the rule for squashes](../squash-by-git.md), and it stands.
 A link is possible, but it would gain little: the pull requests above would be children of a squash whose lines main has edited, which that rule refuses anyway. It would only change the bottom's ending to `merged`, where git can't tell the
 follow-up from an undoing and a new edit (`IN_DOUBT` and `UNDONE` in `tests/git/test_undone_work.py` end in such files).
+
+**Left to try** is to ask the forge before the verdict on a conflict, and to withdraw a pull request that is merged. The core would have to hold verdicts back as it does landings.
+`test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed` is the expected failure.

@@ -15,3 +15,6 @@
 **That fix blocked good tops.** The next tester showed that a top was refused if its bottom's `/cancel` had been lifted before one more push, and withdrawn if the label was tidied off the merged bottom. The rule counted every stop ever made, unless a request stood for the last head.
 Now a sound request for a former head also lifts the stops before it, and a label that is removed after the merge counts for nothing. A dismissed review lifts them too if a push followed, since a rule may dismiss all reviews at a push. Our first try lacked that, and still failed on a real Gitea.
 The tests are `test_a_cancel_that_was_lifted_stays_so_after_a_push` and the one after it.
+That rule let [void requests](new-void-request-lifts-cancel.md) through, and was replaced.
+
+A later tester noticed that the manual still counted a label that is removed after the merge. That withdraws a queued bottom with its tops, and a new request can queue a top again. The manual now says so, since to bar the top for good would bring the regression back.

@@ -582,3 +582,17 @@ def test_only_a_request_that_stood_lifts_a_cancel_beyond_the_next_push(world, ho
     pull.act("close", changes={"state": "merged"})
     is_taken_back = world.runner.run(world._bridge._entry._eligibility.is_taken_back(pull.pull))
     assert is_taken_back == (how not in ("review", "/merge", "dismissed by the push"))
+
+
+@pytest.mark.parametrize("then", ["comes back", "leaves"])
+def test_a_twins_cancel_counts_whatever_follows_its_next_push(world, then):
+    twin = world.open((pull := queued(world)).head)
+    with world.busy():
+        twin.say("/cancel")
+        twin.push()
+        if then == "leaves":
+            twin.retarget()
+        else:
+            twin.log.append(Push(world.now, twin.head, pull.head))
+            twin.act("push", changes={"head": pull.head}, commit=pull.head, before=twin.head)
+    assert pull.states == ["withdrawn"]

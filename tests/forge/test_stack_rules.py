@@ -93,6 +93,18 @@ def test_nor_once_it_is_cancelled_after_its_squash(world, is_deleted):
     assert "never cleared" in top.at_landing().obstacle
 
 
+def test_a_cancel_that_an_outage_may_hide_after_the_squash_takes_a_new_request(world):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.merge(squash=True)
+    assert top.ask() == ""
+    with world.down():
+        bottom.say_and_delete()
+    assert "could not see" in top.at_landing().obstacle
+    world.queue.clear()
+    assert top.ask() == ""
+
+
 @pytest.mark.parametrize("how", ["a refused /merge", "the label"])
 def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
     bottom = world.open(world.commit())

@@ -79,16 +79,19 @@ class Eligibility:
         """Those on the other that are about this one's head."""
         await self._claims.note_comments(other)
         other = await self._requests.with_objections(other)
-        if other.head == pull.head:
-            return self._terms.timeline(other).objections(self._terms.branch)
+        branch = self._terms.branch
+        found = self._terms.timeline(other).objections(branch) if other.head == pull.head else []
         cancels = [
-            each for each in other.events if is_cancel(each) and not each.twin and each.at >= pull.opened_at
+            each
+            for each in other.events
+            if is_cancel(each) and not each.twin and each.at >= pull.opened_at
+            if _target_at(other, each) == branch and all(each.id != known.id for known in found)
         ]
-        if not cancels or other.target != self._terms.branch:
-            return []
+        if not cancels:
+            return found
         # It has moved on since, which it may have done before the gate had read the cancel.
         (pushes,) = await self._forge.pushes([other], cancels[0].at)
-        return [
+        return found + [
             replace(each, twin=other.number)
             for each in cancels
             if _may_have_had(other, pull.head, each.at, pushes)
@@ -157,6 +160,11 @@ class Eligibility:
 
     def _is_asked_for(self, judged: Judged) -> bool:
         return any(not each.void for each in self._requests.current_signals(judged))
+
+
+def _target_at(pull: Pull, event: Event) -> str:
+    later = pull.events[pull.events.index(event) :]
+    return next((each.left for each in later if each.kind == "retarget"), pull.target)
 
 
 def _may_have_had(pull: Pull, past_head: str, moment: float, log: Sequence[Push]) -> bool:

@@ -70,6 +70,8 @@ class StackReader:
         is_partner = is_queued or seen.pull.number in self._awaited_by(theirs.number)
         was_a_twin = theirs.head in seen.claims and seen.pull.number in seen.claims[theirs.head].heads
         walked = stacks.commits_to_walk(theirs, seen)
+        if is_by_hand:
+            await self._claims.note_comments(theirs)
         return Other(
             pull=theirs,
             commits=frozenset({theirs.head, *history.commits}),
@@ -78,6 +80,7 @@ class StackReader:
             is_landed_by_gate=is_landed,
             is_work_on_main=is_by_hand and await self._is_work_on_main(history, seen),
             is_taken_back=is_by_hand and await self._eligibility.is_taken_back(theirs),
+            unseen_at=await self._claims.spells.changed_at([theirs.number]) if is_by_hand else 0,
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),
         )

@@ -44,6 +44,8 @@ class Other(Struct, frozen=True):
     is_work_on_main: bool
     # Only then too: whether a `/cancel` or a removed label stands against it.
     is_taken_back: bool
+    # And when it last changed while the gate could not see. Else 0.
+    unseen_at: float
     # Only if it was asked for and can't be queued first: it waits for this one, or this one is queued.
     ruling: Ruling | None
     # It was closed while the two had the same head.
@@ -103,6 +105,11 @@ def decide(seen: Snapshot) -> Beneath:
                 return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending, merges=in_vain)
             if other.has_gone and (is_merged or not (was_head or other.is_ready)):
                 return Beneath(obstacle=_ask_again(number))
+    for number in (each.theirs.number for each in merged_here):
+        if seen.others[number].unseen_at > seen.asked_at:
+            return Beneath(
+                obstacle=_ask_again(number, "may have been cancelled while the gate could not see")
+            )
     merges = tuple(filter(None, (each.theirs.merged_as for each in merged_here)))
     return Beneath(tuple(sorted(set(seen.bringers.values()))), covers=tuple(seen.covers), merges=merges)
 
@@ -211,9 +218,8 @@ class _Relation:
         return self._other.covers.get(commit, ())
 
 
-def _ask_again(number: int) -> str:
-    why = f"it is built on #{number}, which was closed or moved since it was asked for"
-    return f"{why}: rebase it, or ask again if that work is to land"
+def _ask_again(number: int, why: str = "was closed or moved since it was asked for") -> str:
+    return f"it is built on #{number}, which {why}: rebase it, or ask again if that work is to land"
 
 
 def _is_split_off(theirs: Pull, seen: Snapshot) -> bool:
