@@ -16,3 +16,5 @@
 
 **The folders were not enough.** The failure was still forgotten if they were lost too. A chain build with a widened diff now starts only once the origin knows of that diff (`Outbox.may_start`). If pushes fail, the pause `cant_build` says why it waits. `test_a_diff_that_was_widened_and_failed_is_as_wide_after_a_restore` shows both.
 Such a build starts a second and one push later. After a restore its change owes that diff even if the build had passed.
+
+**Checked later.** With these fixes taken out together, each of the four tests failed, in five of their six cases.

@@ -8,7 +8,7 @@
 
 **Fix.** Main, or the ref that keeps its lost commits, goes forward in steps along main's own line. They are halved after each push that fails (`LostMerges._in_steps`).
 
-**Test.** `test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller`.
+**Test.** `test_a_push_of_lost_merges_that_gets_no_answer_is_made_smaller`. All four of its cases fail with the halving taken out.
 
 **Cost.** None, unless a push fails.
 

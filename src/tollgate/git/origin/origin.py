@@ -1,6 +1,7 @@
 """What a leader asks of the origin: to move the fence, land, pin and unpin, each whole or not at all."""
 
 import asyncio
+import time
 from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
@@ -310,8 +311,8 @@ def _way(main: str, goal: str) -> tuple[str, str] | None:
     return None if main == goal else (main, goal)
 
 
-def _time_of(approval: Approval, now: float | None) -> float | None:
-    return approval.approved_at if isinstance(approval, Change) else now
+def _time_of(approval: Approval, now: float | None) -> float:
+    return approval.approved_at if isinstance(approval, Change) else now or round(time.time(), 3)
 
 
 def _facts_of(approval: Approval) -> Approval:
