@@ -74,3 +74,38 @@ async def test_the_child_of_someone_else_is_named_and_left_alone(paused):
     [refusal] = (await retry(paused, parent, by=person("ann@example.com"))).skipped
     assert f"change {child.id} will fail" in refusal
     assert (await paused.change(child.id)).state == "queued"
+
+
+async def requeued(site, *changes):
+    await withdraw(site, *changes)
+    request = RetryRequest(changes=[each.id for each in changes], key="earlier")
+    return (await site.ask(lambda service: service.retry(request, THE_GATE))).changes
+
+
+async def test_a_child_that_is_named_by_an_earlier_id_is_replaced_too(paused):
+    parent, child, grandchild = await stack(paused, "ABC")
+    await withdraw(paused, grandchild)
+    parent, doomed = await requeued(paused, parent, child)
+    await withdraw(paused, parent)
+    answer = await retry(paused, parent, child, grandchild)
+    assert doomed.id not in [each.id for each in answer.changes]
+    assert not answer.skipped
+    assert await landed(paused) == "ABC"
+
+
+async def test_a_named_change_that_was_queued_long_ago_hides_no_child(paused):
+    (other,) = await stack(paused, "X")
+    await requeued(paused, other)
+    parent, _ = await stack(paused, "AB")
+    await withdraw(paused, parent)
+    await retry(paused, other, parent)
+    assert await landed(paused) == "XAB"
+
+
+async def test_a_child_that_stays_ahead_of_its_parent_is_not_given_as_retried(paused):
+    parent, child = await stack(paused, "AB")
+    parent, doomed = await requeued(paused, parent, child)
+    await withdraw(paused, parent)
+    answer = await retry(paused, parent, child, alone=True)
+    assert [each.commit for each in answer.changes] == [parent.commit]
+    assert f"as change {doomed.id}, which is bound to fail" in answer.skipped[0]

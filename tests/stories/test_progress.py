@@ -3,6 +3,7 @@
 import pytest
 
 from tests.stories.story import Story
+from tollgate.base.config import Job
 from tollgate.core import apply, ledger, rules, stalls
 from tollgate.core import records as r
 from tollgate.core.ledger import BrokenInvariant
@@ -265,6 +266,37 @@ def test_timeouts_blame_nobody_once_main_itself_turns_out_to_be_as_silent(gate):
     ends(gate, "AB", "passed", 2000)
     gate.expect(merged="AB")
     assert gate.world.gate.hang_limit(0).silence > 2000
+
+
+def shard_ends(gate, name, shard, outcome, silence):
+    (job,) = (job for job in gate.workers.jobs if (gate.name(job.run.build), job.held.shard) == (name, shard))
+    gate.world.end(job, outcome, silence=silence)
+    gate.settle()
+
+
+def test_a_quiet_test_may_move_to_any_shard_of_its_job_but_excuses_no_other_job(begin):
+    gate = begin()
+    gate.fail_over(jobs=(Job(name="tests", command="tests", shards=2), Job(name="lint", command="lint")))
+    gate.approve("A")
+    gate.wait(5000)
+    for shard, silence in ((1, 50), (2, 50), (0, 4500)):
+        shard_ends(gate, "A", shard, "passed", silence)
+    gate.approve("B")
+    may_be_quiet = {job.held.shard: job.held.limit.silence > 4500 for job in gate.workers.jobs}
+    assert may_be_quiet == {0: True, 1: True, 2: False}
+    gate.play()
+
+
+def test_timeouts_blame_nobody_if_main_is_as_silent_in_another_shard_of_the_job(gate):
+    taught(gate)
+    gate.approve("B")
+    for _ in range(2):
+        ends(gate, "AB", "timeout", 1200)
+    shard_ends(gate, "-B", 0, "passed", 50)
+    shard_ends(gate, "-B", 1, "passed", 2000)
+    assert all(job.order.patience > 1 for job in gate.workers.jobs) and gate.running == ["AB"]
+    ends(gate, "AB", "passed", 2000)
+    gate.expect(merged="AB")
 
 
 def test_a_commit_that_timed_out_gets_longer_when_it_is_approved_again_and_so_do_those_on_top(gate):

@@ -1,6 +1,7 @@
 """The one TOML file that configures every role."""
 
 import hashlib
+import itertools
 import os
 import re
 import tomllib
@@ -537,6 +538,12 @@ class Config(Section, frozen=True, kw_only=True):
     def shards(self) -> int:
         """Workers that one build holds. On a CI it holds one of `max_builds`, whatever its checks."""
         return 1 if self.ci else sum(job.shards for job in self.jobs)
+
+    def job_shards(self, shard: int) -> range:
+        """All shards of the job that has this one."""
+        ends = itertools.accumulate((job.shards for job in self.jobs), initial=0)
+        jobs = itertools.starmap(range, itertools.pairwise(ends))
+        return next((each for each in jobs if shard in each), range(shard, shard + 1))
 
     @property
     def runs_all_tests(self) -> bool:

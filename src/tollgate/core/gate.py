@@ -44,7 +44,7 @@ from tollgate.core.state import State
 from tollgate.core.thresholds import THRESHOLDS
 from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
 from tollgate.core.verdicts import lost_builds as losses
-from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
+from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit, widest
 from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
 
 RECORDS_BETWEEN_MEMORIES = 500
@@ -321,10 +321,12 @@ class Gate:
         self.pauses.pool_counted(live_workers, machines, limit)
 
     def hang_limit(self, shard: int) -> HangLimit:
-        passes = self.state.passes.get(shard)
-        if not passes or self.state.job != self._job_digest:
+        """Any change can move a test to another shard, so a job's shards share what they have learnt."""
+        passes = self.state.passes
+        if shard not in passes or self.state.job != self._job_digest:
             return UNLEARNT
-        return passes.limit.at_least([job for job in self._config.jobs for _ in range(job.shards)][shard])
+        limit = widest([passes[each].limit for each in self._config.job_shards(shard) if each in passes])
+        return limit.at_least([job for job in self._config.jobs for _ in range(job.shards)][shard])
 
     def changes_in(self, build_id: int) -> set[int] | None:
         """Those of the build's changes that have not merged. None once it is archived."""
@@ -424,6 +426,8 @@ class Gate:
         if build is not None and ci_losses.must_repeat(self.state, build):
             return
         if build is not None and rules.result_counts(self.state, build, result):
+            if result.outcome == "timeout":
+                result = replace(result, job_shards=tuple(self._config.job_shards(result.shard)))
             self._at(now).write(r.ShardEnded(now, build_id, result))
             self._settle(build)
 

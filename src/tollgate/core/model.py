@@ -389,6 +389,8 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     silence: float | None = None
     # Those of the tests that it was asked for which the job says that it ran, and saw pass.
     confirmed: tuple[str, ...] = ()
+    # Of a timeout, since format 6: all shards of its job, any of which may run the quiet test on main.
+    job_shards: tuple[int, ...] = ()
 
     @property
     def cause(self) -> str:

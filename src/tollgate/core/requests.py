@@ -76,7 +76,7 @@ class Requests:
         _require_queued(change)
         state = self._state
         # An ordinary change ahead of an urgent one would hold that behind any pause.
-        stay_ahead = [] if urgent or change.urgent else [id for id in state.queue if state.changes[id].urgent]
+        stay_ahead = [] if urgent or change.urgent else urgency.front(state)
         changes = tuple(dict.fromkeys([*stay_ahead, *(member.id for member in state.with_parents(change))]))
         # A repeat must not be a new order, which the origin would have to take before it is confirmed.
         is_recorded = change.promoted_by == by and (by or change.place != change.id)

@@ -37,6 +37,12 @@ def held_back(state: State) -> tuple[int, ...]:
     return () if changes == tuple(state.queue[: len(changes)]) else changes
 
 
+def front(state: State) -> list[int]:
+    """The queue up to its last urgent change. A doomed one may be behind a parent that is urgent no more."""
+    urgent = _urgent(state)
+    return state.queue[: state.queue.index(urgent[-1].id) + 1] if urgent else []
+
+
 def _urgent(state: State) -> list[Change]:
     return [change for change in map(state.changes.__getitem__, state.queue) if change.urgent]
 

@@ -88,7 +88,13 @@ class Orders:
             return None
         return Limit(build=held.build, limit=limit, gate=held.gate)
 
-    def relearn_limit(self, shard: int) -> bool:
+    def relearn_limits(self, shard: int) -> set[int]:
+        """The shards whose limits this one's result has changed."""
+        if not self._relearn_limit(shard):
+            return set()
+        return {shard, *filter(self._relearn_limit, self._config.job_shards(shard))}
+
+    def _relearn_limit(self, shard: int) -> bool:
         """Whether it changed. Only a marked change counts: it goes to every worker that runs that shard."""
         limit = self._hang_limit(shard)
         if limit == self._limits[shard] or limit.is_close(self._limits[shard]):

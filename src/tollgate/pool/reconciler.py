@@ -268,9 +268,9 @@ class WorkerReconciler:
             confirmed=ending.confirmed,
         )
         self._listener.shard_ended(build, result)
-        if self.orders.relearn_limit(shard):
+        if changed := self.orders.relearn_limits(shard):
             self._to_compare += (
-                name for name, (_, held) in self.placements.by_worker.items() if held == shard
+                name for name, (_, held) in self.placements.by_worker.items() if held in changed
             )
 
     # Workers that went away.

@@ -110,7 +110,18 @@ class Retry:
         wave: dict[str, Renewal] = {}
         landed = await self._history.merged_in({c for change in self._chosen.values() for c in change.covers})
         lost = await self._forced_off(min(change.id for change in self._chosen.values()))
+        doomed = set[str]()
         for change in await self._parents_first():
+            latest = await self._latest(change)
+            if latest.state == "queued" and not self._is_ours(latest) and not await self._is_met(latest):
+                doomed.add(change.commit)
+                why = f"it is queued as change {latest.id}, which is bound to fail for its parent"
+                self._refusals.append(Conflict(f"change {change.id} was not retried: {why}"))
+                continue
+            if not doomed.isdisjoint(change.covers):
+                why = "it is built on a queued change that is bound to fail"
+                self._refusals.append(Conflict(f"change {change.id} was not retried: {why}"))
+                continue
             parents = await self._after(change)
             awaited = {*(parent.commit for parent in parents), *(change.covers if vetted else ())}
             if not awaited.isdisjoint(wave):
@@ -135,7 +146,10 @@ class Retry:
 
         Also returns why the caller may not replace others.
         """
-        state, first_made = self._state, min(each.id for each in self._made.values())
+        state = self._state
+        # The answer also holds changes that were queued already.
+        new = (each.id for commit, each in self._made.items() if each.key == self._key(self._chosen[commit]))
+        first_made = min(new, default=math.inf)
         queued = list(map(state.changes.__getitem__, state.queue))
         may_land = {each.id for each in not_doomed(state, queued)}
         renewed = {commit for commit, each in self._made.items() if each.id in may_land}

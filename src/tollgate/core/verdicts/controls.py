@@ -84,14 +84,14 @@ def was_only_slow(state: State, build: Build) -> bool:
         return False
     # Its parent may become main in the very push that would fail it.
     ahead = state.candidates.get(state.candidates[build.candidate].parent or 0, state.root)
+    shards = failure.job_shards or (failure.shard,)
     silences = [
         result.silence or 0.0
         for main in (*state.builds_of(state.root), *state.builds_of(ahead))
         for result in main.results
-        if result.shard == failure.shard and result.outcome == "passed"
+        if result.shard in shards and result.outcome == "passed"
     ]
-    if passes := state.passes.get(failure.shard):
-        silences.append(passes.longest_silence)
+    silences += [state.passes[each].longest_silence for each in shards if each in state.passes]
     return failure.silence <= state.thresholds.excused_silence_factor * max(silences, default=0.0)
 
 

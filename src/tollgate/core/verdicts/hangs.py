@@ -56,6 +56,10 @@ class HangLimit(Struct, frozen=True, gc=False):
 UNLEARNT = HangLimit()
 
 
+def widest(limits: list[HangLimit]) -> HangLimit:
+    return HangLimit(max(each.length for each in limits), max(each.silence for each in limits))
+
+
 def fixed_limit(job: Job, timeout_factor: int = 1, learnt: HangLimit = UNLEARNT) -> float:
     """When a shard is stopped even if it still prints."""
     usual = timeout_factor * max(FIXED_LIMIT_SECONDS, 2 * job.hang_after_seconds)
