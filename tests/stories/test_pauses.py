@@ -306,6 +306,18 @@ def test_a_parent_that_is_no_longer_urgent_holds_back_no_urgent_change(gate):
     gate.resume()
 
 
+def test_a_promotion_leaves_a_doomed_urgent_change_behind_its_parent(gate):
+    gate.pause()
+    approve_stack(gate, "ABC")
+    gate.approve("D", "E")
+    gate.promote("C", urgent=True)
+    gate.withdraw("A")
+    gate.promote("E")
+    assert gate.world.state.queue == [gate.ids[name] for name in "BCED"]
+    gate.resume()
+    gate.play()
+
+
 def test_a_parent_that_an_earlier_release_promoted_is_urgent_only_for_its_child(gate):
     gate.pause()
     approve_stack(gate, "AB")
