@@ -14,7 +14,8 @@ The storm on real git failed once, when the gate refused a child since main had 
 That tester also found two checks that were looser than in 0.5.0. [Both are back](changed-tests.md#tests-that-were-removed-or-loosened-since-050), one as an expected failure.
 A test that holds a push to main failed once, because `resume` got 503: its order went into that push, and not into one of its own before it. Why is not traced. Those tests now resume through the API, which does not demand the origin's confirmation. The command [now waits for such a push](bugs/new-order-behind-a-slow-push.md).
 
-On two new seeds of the tester's [busy day](bugs/152-busy-days.md), the p99 waits are 218 and 227 minutes, against 368 and 381 in 0.4.0. On its day whose tests move between shards they are 223 and 185, against 149 and 139. That misses our aim of at most 1.25 times as long, and was not traced.
+On two new seeds of the tester's [busy day](bugs/152-busy-days.md), the p99 waits are 218 and 227 minutes, against 368 and 381 in 0.4.0. On its day whose tests move between shards they are 223 and 185, against 149 and 139. That misses our aim of at most 1.25 times as long.
+A trace of seed 1, with a p99 of 172, shows no pairs and no void ladder. That job fails only at the end of its run, so a verdict takes a run to fail on the exact prefix, and then about 75 minutes. Before that, most broken changes waited about an hour for those ahead to be found. Left to try: `scouted` never uses that job's four-minute short runs to find them.
 
 ## The simulated days of 0.5.0
 

@@ -12,3 +12,5 @@ So a pool of eight builds can't keep both rules once several neighbours are brok
 
 **Tests.** Two expected failures are in `tests/policy/test_scouted.py`, and one is in `tests/policy/test_drawn_days.py`. They are strict, and don't depend on chance.
 The selective live trial still ends as an expected failure whenever it happens to crawl or pause. Dropping those marks only hid the breach, so they are back.
+
+Of the sweep's seeds 71001 to 71200, one crawls: on seed 71013 a change waits 1,420 minutes, of 1,270 allowed. Whether it has this cause is not traced.

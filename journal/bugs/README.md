@@ -571,3 +571,5 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-quiet-test-moves-shard](new-quiet-test-moves-shard.md): A good change that moved a quiet test to another shard failed as hung
 - [new-retry-leaves-child-doomed](new-retry-leaves-child-doomed.md): `retry` reported success, and left a queued child to fail
 - [new-promotion-passes-a-parent](new-promotion-passes-a-parent.md): A promotion put a doomed urgent change ahead of its parent
+- [new-outvoted-tree-slows-the-leader](new-outvoted-tree-slows-the-leader.md): A tree that had passed, but failed more often, used up the leader's processor
+- [new-hung-controls-outlast-outage](new-hung-controls-outlast-outage.md): Controls that hung in an outage held the queue long after it

@@ -30,3 +30,15 @@ The rest is open. A red spell still begins every proof anew, and so does a withd
 **Test.** `tests/stories/test_plain_proof.py` and `test_a_ladder_that_comes_to_nothing_is_followed_by_the_plain_proof`.
 
 **Cost.** A busy queue's plain proof may start four more builds.
+
+## What later traces show
+
+Five more days were traced: seeds 11001 to 11004, and 11010. The last [did not end for another reason](new-outvoted-tree-slows-the-leader.md).
+Red spells are not the only cause. Seed 11001 has none, and a p99 of 226 minutes. On the first four days, outages voided 6 to 32 ladders each by failing two sentries. One that is voided just before its verdict loses two runs, and the plain proof then took 61 and 97 minutes in the two cases that were followed.
+The longest holds, of 122 to 223 minutes, each had a red spell and further outages.
+
+None of these has been tried:
+
+- Let a ladder go on after failed sentries, and demand the order anew behind the last of them. The referee and the audit forbid that today, and it must be measured against a flapping service.
+- Resume the plain proof's rounds once a control has outlasted the failed ones. Waiting for a pass cost 22 minutes in one trace.
+- Keep results across a red spell.

@@ -1,0 +1,45 @@
+"""A call that hung during an outage stays hung, and main's builds have far longer limits than a change's."""
+
+import pytest
+
+from tests.stories.timed import HUNG_AT, RUN, SHARDS, TimedStory
+from tollgate.core.model import Build
+from tollgate.lab.sim.workers import Job
+
+
+class HangingStory(TimedStory):
+    """Jobs that begin in the outage hang. Once `main_is_patient`, no limit stops those of main."""
+
+    outage = range(0)
+    main_is_patient = False
+
+    def _go_on(self, job: Job, build: Build, age: float) -> None:
+        if build.id not in self.outage:
+            super()._go_on(job, build, age)
+        elif age >= HUNG_AT and not (self.main_is_patient and build.kind == "main"):
+            self.world.end(job, "timeout", silence=age)
+
+
+def after_an_outage(policy: str, builds: int, *, is_red: bool) -> HangingStory:
+    gate = HangingStory(policy, workers=builds * SHARDS)
+    gate.outage = range(1_000_000)
+    gate.approve("A")
+    gate.until(lambda: gate.paused if is_red else gate.world.state.doubt.failing, runs=40)
+    gate.main_is_patient = True
+    gate.goes_on(4 * HUNG_AT)
+    gate.outage = range(gate.world.state.next_build)
+    return gate
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.parametrize("builds", [9, 100])
+@pytest.mark.parametrize("is_red", [False, True])
+def test_a_good_change_does_not_wait_for_controls_that_an_outage_left_hanging(policy, builds, is_red):
+    gate = after_an_outage(policy, builds, is_red=is_red)
+    gate.until(lambda: gate.change("A").state == "merged", runs=2 * HUNG_AT / RUN + 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hung control holds the only workers")
+def test_nor_does_it_wait_in_a_pool_of_one_build():
+    gate = after_an_outage("classic", 1, is_red=False)
+    gate.until(lambda: gate.change("A").state == "merged")
