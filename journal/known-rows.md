@@ -45,7 +45,9 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A65, B15 | Partly fixed | See [its entry](bugs/k-a65-heads-never-seen.md). |
 | A64, B14 | Partly fixed | [Unseen edits](bugs/k-b14-unseen-edits.md) are, and so is a deleted `/cancel` on a gate that gets no webhooks. [The rest](bugs/new-cancel-erased-unseen.md) has no fix. |
 | A63, A44, B19 | Open | They show. The push shares no transaction with the forge or the LFS server, so nothing can prevent them. |
-| A41, B11, A42, A43, A71, B22, A97 | Open | They show, and have had no new attempt. |
+| A41, B11, A71, B22, A97 | Open | They show, and have had no new attempt. |
+| A42 | Open | See [its entry](bugs/new-short-temporary-folder.md). |
+| A43 | Open | [No fix exists](bugs/077-expired-login.md). |
 | A11, A62 | Limit, by reading | The operator declares or turns off something, and the manual says what follows. |
 | A14, B46, A108, A105 | Limit, by reading | These are hints beside a verdict, and the manual says what they hold. |
 | A15 | Limit, by reading | No trigger is known, and `status` would name the change. |
@@ -58,7 +60,7 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A94, B26, A95 | Limit, by reading | The store stops, and loses nothing. The runbook says when. |
 | A50, A93, A99, A100, A104, A106, A110, B47, B17 | Limit, by reading | The manual states each. |
 | A91, B25, A59 | Limit, by reading | They lie in the code of old releases. |
-| B20 | Open | A job on an old worker may lack a variable. It has an expected failure. |
+| B20 | Fixed | See [its entry](bugs/new-roll-back-unsets-variables.md). |
 | B28 | Limit, by reading | It concerns later edits of the rules. Each term records the thresholds that it went by. |
 | A68, A109, A111 | Unsettled | They need GitHub, a hosted provider, Slack or systemd, which we had no access to. |
 | A16, B39, A52, A74, B43, A96, B27, B38, B50 | Unsettled | These untraced leads were not run again. |

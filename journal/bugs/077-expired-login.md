@@ -11,3 +11,5 @@
 **Test.** `test_an_expired_login_for_a_listed_host_is_an_outage`.
 
 **Cost.** The queue waits until the login is renewed, or the change is withdrawn. A host that answers a bad login with 404 still fails the change after ten minutes, since a misspelt name looks the same.
+
+**No fix exists for that, or for a new host that is down.** A broken change names a repository that never existed, or a host that has gone for good. The gate gets the same 404 or the same silence, for as long as it waits, and must end that change. So any bound also fails a good change whose outage is longer.

@@ -39,3 +39,9 @@ All but the last were new. The first has no repair short of seeing every write: 
 | An overlay for each job, merged once its tree has landed | A `flock` in the cache would keep nobody out, though the manual sends locks there. Two merged copies of an index or a database are neither's, and a lower layer may not change under running jobs. A file that a landed change later deletes stays too. |
 | Delete what was written during a job that did not pass | A neighbour's files look the same, and half a module in Go's or Maven's cache fails good changes. Jobs beside it see the files meanwhile. |
 | Share only the folders of tools that go by content | It is safe, but takes the promised cache from every tool that is not on the list. It is the one to try next. |
+
+That last design would also stop a `flock` in `~/.cache` from excluding anyone, so such jobs would have to run alone.
+
+**No fix leaves every correct job alone.** A job makes `$TMPDIR/x` and writes a file in it. In one history that is output, which must end with the job. In another it is a lock or a spool that a service reads. The job's calls are the same, so any fix changes what `TMPDIR` means, and needs an upgrade step.
+
+**Left to try** for the temporary folder: give each job its own, and claim each name that it makes there as a port is claimed, so that two jobs with one lock take turns. That would repair the first fix's worst fault. It would still break a lock that is shared with a service, and shards that meet there.

@@ -13,3 +13,5 @@
 **Cost.** A job that moves such a cache loses its first builds of main.
 
 **Left.** If part of the job is not traced, or it calls Docker or ssh, a line is believed only if the checkout has that tool's sources. It is also believed if Gradle runs and a test prints a nested build's line, since both come through Gradle's own output. A tool that the worker does not know [can still replay](../same-job.md#why-no-fix-covers-every-tool).
+
+Left to try: disbelieve `(cached)` if every `go test` was seen to start with this build's `GODEBUG`. Gradle has no such proof, since a settings script can turn its cache on again.

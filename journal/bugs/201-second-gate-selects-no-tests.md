@@ -10,6 +10,6 @@
 
 **Test.** `test_a_job_that_was_written_for_another_branch_sees_the_change`.
 
-**Cost.** A job whose command names such a ref waits for upgraded workers. One that names it only in a script is protected once its workers are upgraded.
+**Cost.** A job whose command names such a ref waits for upgraded workers. One that names it only in a script [gets it from the leader](new-roll-back-unsets-variables.md).
 
 **What the first fix broke.** It made a local branch `main` on every gate. An independent, model-run tester then landed a broken change on a gate of `master` whose repository has a folder `main/`: git called that argument ambiguous, and the job chose no test. Now only the default gate's branch is a local one, and `main` is otherwise only `origin/main`. The test is `test_a_folder_named_main_is_no_branch_on_a_gate_of_another`.

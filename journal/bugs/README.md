@@ -547,6 +547,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-note-names-a-mount](new-note-names-a-mount.md): A lost build's note named a file that the job had not written
 - [new-cell-shuts-job-user-out](new-cell-shuts-job-user-out.md): A cell's restart shut `job_user` out of a worker's folder
 - [new-shards-wait-in-turn](new-shards-wait-in-turn.md): Shards that wait for each other ran in turn, and turned main red
+- [new-both-give-a-machine-up](new-both-give-a-machine-up.md): Two gates that wanted one busy machine both gave it up
 - [new-uncompared-store-answers](new-uncompared-store-answers.md): A leader answered from a store that it had never compared with the origin
 - [new-unconfirmed-pass-blames-change](new-unconfirmed-pass-blames-change.md): An outage of Gitea's webhooks failed a change whose jobs all passed
 - [new-upgrade-locks-out-a-gate](new-upgrade-locks-out-a-gate.md): The upgrade locked a second gate out of the origin that `up` serves

@@ -15,3 +15,5 @@ The tester then left 100 MB of 400 free, and a test that needed 150 failed as un
 **Cost.** A machine whose `/tmp` is full reports no failure until someone frees it. Its stall names the disk.
 
 **Left.** A job that fills and frees a disk within 20 ms, and says nothing known, is not noticed. On a tight disk it runs again alone, and then its failure counts. Nothing tells it from a broken change, and excusing both held the queue in [173](173-unrelated-full-disk.md). `test_a_silent_want_of_room_fails_no_change` is its expected failure.
+
+Left to try: a root worker could have the kernel report each `ENOSPC`, as it does [signals](168-status-0-after-a-signal.md). That would run at every system call of the machine.

@@ -6,14 +6,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.pool.world import TREE, World
+from tests.pool.world import PLAIN, TREE, World
 from tollgate.base.config import Checkout, Job
 from tollgate.core.effects import Dispatch
-from tollgate.packs.ticket import Ticket
 from tollgate.protocol import abilities
 from tollgate.protocol.abilities import OWN
 
-PLAIN = Ticket(TREE, root=TREE, stream="0", length=0, base="b")
 MADE_BASE = replace(PLAIN, true_base="t")
 NEW = replace(MADE_BASE, checkout=Checkout(history=True))
 
@@ -96,9 +94,6 @@ def test_this_release_still_understands_all_that_goes_without_saying():
     assert set(abilities._known(abilities._START)) >= abilities.BASIC
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the job's command is searched for the name"
-)
 def test_a_script_that_may_read_a_new_variable_does_not_run_without_it():
     world = World(jobs=(Job(command="./script", shards=2),))
     dispatch(world, 1, PLAIN)

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from tests.pool.world import TREE, World
+from tests.pool.world import PLAIN, TREE, World
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Symptom
 
@@ -59,7 +59,7 @@ def test_in_a_pool_of_one_build_the_shard_that_failed_moves_to_another_machine()
     world.dispatch(1)
     hung_on = world.heard.seat(1, 0).machine
     world.release(1)
-    world.scheduler.dispatch(Dispatch(2, TREE, 16, 2, 0, avoid=(hung_on,), failed_shard=0), None)
+    world.scheduler.dispatch(Dispatch(2, TREE, 16, 2, 0, avoid=(hung_on,), failed_shard=0), PLAIN)
     world.settle()
     assert world.heard.seat(2, 0).machine != hung_on
 
@@ -95,7 +95,7 @@ def test_a_copy_shuns_the_machines_where_the_first_seems_to_hang():
     world.dispatch(1, 2)
     (third,) = {"m0", "m1", "m2"} - world.heard.machines(1) - world.heard.machines(2)
     for build in (3, 4):
-        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 1, 1, 0, prefer=(third,)), None)
+        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 1, 1, 0, prefer=(third,)), PLAIN)
     for name in (world.worker(1), world.worker(2)):
         world.report(name, held=replace(world.reports[name].held, symptoms=(Symptom(0, 9, None),)))
     world.dispatch(5)
@@ -107,8 +107,8 @@ def test_a_copy_shuns_the_machines_where_the_first_seems_to_hang():
 def test_copies_that_share_machines_put_each_shard_on_another():
     world = World(machines=2, each=3, shards=2)
     for build in (8, 9):
-        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 1, 1, 0, prefer=(f"m{build % 2}",)), None)
+        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 1, 1, 0, prefer=(f"m{build % 2}",)), PLAIN)
     for build in (1, 2):
-        world.scheduler.dispatch(Dispatch(build, TREE, 2, 1, 0, prefer=("m0", "m1")), None)
+        world.scheduler.dispatch(Dispatch(build, TREE, 2, 1, 0, prefer=("m0", "m1")), PLAIN)
     world.settle()
     assert all(world.heard.seat(1, shard).machine != world.heard.seat(2, shard).machine for shard in (0, 1))

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.pool.day import Day
-from tests.pool.world import LEASE, TREE, World
+from tests.pool.world import LEASE, PLAIN, TREE, World
 from tollgate.core.effects import Dispatch
 from tollgate.pool.machine_health import DOUBTFUL_STREAK, FIRST_REST_SECONDS, doubtful_machines
 from tollgate.pool.roster import VACANT_MACHINE_KEPT_SECONDS
@@ -21,7 +21,7 @@ def spoil(world, machines):
 
 
 def start_on(world, machine, build):
-    world.scheduler.dispatch(Dispatch(build, TREE, 2, 1, 0, prefer=(machine,)), None)
+    world.scheduler.dispatch(Dispatch(build, TREE, 2, 1, 0, prefer=(machine,)), PLAIN)
     world.settle()
 
 

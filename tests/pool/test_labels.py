@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from tests.pool.world import TREE, World
+from tests.pool.world import PLAIN, TREE, World
 from tollgate.base.config import Job
 from tollgate.core.effects import Dispatch
 
@@ -21,7 +21,7 @@ def pool(jobs, machines, each=1):
 
 def scout(world, build, shard):
     world.heard.only[build] = (shard,)
-    world.scheduler.dispatch(Dispatch(build, TREE, 1, 1, build, only=(shard,), is_hint=True), None)
+    world.scheduler.dispatch(Dispatch(build, TREE, 1, 1, build, only=(shard,), is_hint=True), PLAIN)
     world.settle()
 
 

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.pool.world import World
+from tests.pool.world import PLAIN, World
 from tollgate.core.effects import Dispatch
 from tollgate.pool.precautions import KEPT_SECONDS
 from tollgate.protocol.messages import ALL_THE_ROOM
@@ -12,7 +12,7 @@ from tollgate.protocol.messages import ALL_THE_ROOM
 def run(world, tree, lacked=(), **report):
     """Returns the precautions of a new build, which then ends with no result."""
     build = len(world.starts) + 1
-    world.scheduler.dispatch(Dispatch(build, tree, 1, 1, 0), None)
+    world.scheduler.dispatch(Dispatch(build, tree, 1, 1, 0), PLAIN)
     world.settle()
     world.report("m0-0", held=replace(world.reports["m0-0"].held, error="no", lacked=lacked), **report)
     world.release(build)

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.pool.world import LEASE, TREE, World
+from tests.pool.world import LEASE, PLAIN, TREE, World
 from tollgate.base.config import Job
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Symptom
@@ -261,7 +261,7 @@ def test_a_slow_start_is_passed_on_once_and_so_is_its_end():
 def test_a_build_of_some_shards_holds_only_their_workers_and_keeps_their_numbers():
     world = World(shards=4)
     world.heard.only[1] = (1, 3)
-    world.scheduler.dispatch(Dispatch(1, TREE, 2, 1, 0, only=(1, 3)), None)
+    world.scheduler.dispatch(Dispatch(1, TREE, 2, 1, 0, only=(1, 3)), PLAIN)
     world.settle()
     assert sorted((start.held.shard, start.job_shard) for start in world.starts) == [(1, 1), (3, 3)]
     world.end(1, 3)

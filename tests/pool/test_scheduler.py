@@ -1,6 +1,6 @@
 """The order in which builds are served."""
 
-from tests.pool.world import World
+from tests.pool.world import PLAIN, World
 from tollgate.core.effects import Dispatch
 
 
@@ -39,11 +39,11 @@ def test_a_copy_waits_for_another_machine_and_lets_other_builds_pass():
     world.dispatch(1)
     (first,) = world.heard.machines(1)
     for build in (2, 3, 4):
-        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 2, 1, 0, (first,)), None)
+        world.scheduler.dispatch(Dispatch(build, f"tree {build}", 2, 1, 0, (first,)), PLAIN)
     world.dispatch(5)
-    world.scheduler.dispatch(Dispatch(6, "tree 6", 2, 1, 9), None)
+    world.scheduler.dispatch(Dispatch(6, "tree 6", 2, 1, 9), PLAIN)
     world.settle()
     assert 5 not in world.heard.started and world.heard.machines(6) == {first}
-    world.scheduler.dispatch(Dispatch(7, "tree 7", 2, 1, 9, (first,)), None)
+    world.scheduler.dispatch(Dispatch(7, "tree 7", 2, 1, 9, (first,)), PLAIN)
     world.release(2)
     assert first not in world.heard.machines(5)

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
+from tests.pool.world import PLAIN
 from tollgate.base.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
 from tollgate.pool.scheduler import Scheduler
@@ -110,7 +111,7 @@ class Chaos:
     def dispatch(self):
         self.builds += 1
         self.live.add(self.builds)
-        self.scheduler.dispatch(Dispatch(self.builds, "tree", 2, 1, self.builds), None)
+        self.scheduler.dispatch(Dispatch(self.builds, "tree", 2, 1, self.builds), PLAIN)
 
     def cancel(self):
         if self.live:

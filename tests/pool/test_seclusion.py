@@ -107,3 +107,18 @@ def test_it_takes_whichever_machine_is_clear_first():
     busy.finish(next(build for build in busy.running if busy.machines(build) == {"m1"}))
     world.wait(3)
     assert other.running == [1]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_two_gates_that_want_one_busy_machine_do_not_both_give_it_up(seed):
+    world = SharedWorld((1, 1), (1, 1), (1, 1), machines=((),), seed=seed)
+    first, second, busy = world.leaders
+    busy.want(200)
+    world.wait(1)
+    for leader in (first, second):
+        leader.want(1, may_be_deadly=True)
+    for _ in range(3):
+        world.wait(3)
+        busy.finish(busy.running[0])
+    world.wait(3)
+    assert world.held == [1, 0, 0]

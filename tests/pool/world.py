@@ -7,11 +7,13 @@ from msgspec.structs import replace
 from tests.pool.listener import Recorder
 from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core.effects import Dispatch
+from tollgate.packs.ticket import Ticket
 from tollgate.pool.scheduler import Scheduler
 from tollgate.protocol.messages import Ending, Limit, Report, Start
 
 LEASE = 10
 TREE = "a" * 40
+PLAIN = Ticket(TREE, root=TREE, stream="0", length=0, base="b")
 
 
 class World:
@@ -62,7 +64,9 @@ class World:
 
     def dispatch(self, *builds, priority=0, avoid=(), attempt=1, settle=True):
         for build in builds:
-            self.scheduler.dispatch(Dispatch(build, TREE, self.config.shards, attempt, priority, avoid), None)
+            self.scheduler.dispatch(
+                Dispatch(build, TREE, self.config.shards, attempt, priority, avoid), PLAIN
+            )
         if settle:
             self.settle()
 

@@ -14,6 +14,7 @@ from tollgate.pool.choice import choose_stand_in
 from tollgate.pool.handover import Handover
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.machine_health import MachineHealth
+from tollgate.pool.old_workers import for_worker
 from tollgate.pool.orders import Orders
 from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
 from tollgate.pool.roster import Roster
@@ -187,7 +188,7 @@ class WorkerReconciler:
             order = self.orders.start(
                 placement.request, shard, placement.offer, is_rerun=shard in placement.moved
             )
-            self._send(cell, worker.name, order)
+            self._send(cell, worker.name, for_worker(order, worker.report.abilities))
 
     def _follow(self, placement: Placement, held: Held) -> None:
         if placement.tree is None:

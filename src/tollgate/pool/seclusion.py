@@ -117,7 +117,7 @@ class Seclusion:
         return frozenset(each.name for each in chosen)
 
     def _are_clear(self, names: Set[str]) -> bool:
-        return not any(map(_taken, self._machines(names)))
+        return bool(names) and not any(map(_taken, self._machines(names)))
 
     def _machines(self, names: Set[str]) -> list[Machine]:
         return [*filter(None, map(self._roster.machines.get, names))]

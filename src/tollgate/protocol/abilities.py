@@ -29,7 +29,7 @@ _BASIC = {
 BASIC = Abilities(prefix + name for prefix, names in _BASIC.items() for name in names.split())
 # A worker that ignores these fields gives the results that its own release would.
 OPTIONAL = {"focus", "precautions", "is_rerun"}
-TRUE_BASE, OFFER, ALIASES = "ticket.true_base", "held.offer", "ticket.aliases"
+TRUE_BASE, OFFER, ALIASES, RERUN = "ticket.true_base", "held.offer", "ticket.aliases", "is_rerun"
 _START = inspect.type_info(Start)
 _TELLING: dict[tuple[type, str], list[tuple[str, inspect.Field]]] = {}
 

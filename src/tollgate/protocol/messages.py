@@ -144,6 +144,11 @@ class Start(Message, frozen=True, kw_only=True):
     # Another worker has started this shard before.
     is_rerun: bool = False
 
+    @property
+    def run(self) -> str:
+        """A gate that is set up afresh counts its builds, epochs and offers from the start again."""
+        return f"{self.held.run}-{round(self.ticket.planned_at * 1e6):x}"
+
 
 class Stop(Message, frozen=True, kw_only=True):
     """Cancels a shard that is running, and acknowledges one that has ended."""

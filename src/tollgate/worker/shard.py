@@ -201,8 +201,7 @@ class Shard:
         order, host = self._order, self._host
         assignment = Assignment(
             build=order.held.build,
-            # A gate that is set up afresh counts its builds, epochs and offers from the start again.
-            run=f"{order.held.run}-{round(order.ticket.planned_at * 1e6):x}",
+            run=order.run,
             attempt=order.attempt,
             tree=order.held.tree,
             supply=Supply(order.ticket, self._through_cell),
