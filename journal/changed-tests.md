@@ -569,3 +569,11 @@ These await a second reader.
 | `test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody` replaces the expected failure `test_a_build_that_hangs_casts_no_doubt_on_the_ci`. | The old one pinned a flag of one design. The new one counts the tries. |
 | `test_a_cancel_that_was_lifted_stays_so_after_a_push` lets the gate read the request before the push, and dismisses the review at the push. | Only a request that the gate saw standing lifts a `/cancel` now. The assertion is the same. |
 | Two tests in `test_masking.py` set the limit on learnt secrets to 500. | That was its value, and it is now too large to reach in a quick test. |
+
+## Jobs and the pool, awaiting a second reader
+
+| Change | Why |
+| --- | --- |
+| `tests/pool` dispatches with a real ticket in place of `None`. | The leader now reads it for old workers. No assertion changed. |
+| `test_however_the_job_takes_the_signal` must pass under root with isolation, and is expected to fail without isolation. Its case of another thread is a test of its own. | [168](bugs/168-status-0-after-a-signal.md) is fixed there. |
+| `test_a_script_that_may_read_a_new_variable_does_not_run_without_it` must pass. | It is fixed. |

@@ -5,7 +5,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from tests.pool.world import World
+from tests.pool.world import PLAIN, World
 from tollgate.core.effects import Dispatch
 from tollgate.protocol.messages import Ending
 
@@ -26,7 +26,7 @@ class Day:
         build = self.builds = self.builds + 1
         world.heard.changes[build] = changes or set(range(self.minute // 5 * 5 - 5, self.minute // 5 * 5))
         world.scheduler.dispatch(
-            Dispatch(build, f"tree {build}", 2, 1, 0, avoid, is_hint=build % 2 == 0), None
+            Dispatch(build, f"tree {build}", 2, 1, 0, avoid, is_hint=build % 2 == 0), PLAIN
         )
         world.settle()
         (machine,) = world.heard.machines(build)
