@@ -40,3 +40,5 @@ Each coordinator's folder has `last-seen.json` and `mirror/first-origin`, which 
 
 `tests/upgrade/format-5` holds live queues and backups that 0.5.0 wrote, on SQLite and etcd. Their maker first failed, since a repeated pause writes no record in that release, and it now drains and undrains a machine to bring on a snapshot.
 No fixture yet stops 0.5.0 amid a short ladder or a ladder with witnesses.
+
+The archive's `owed` rows also have names of the form `below COMMIT`, for a failed change's lower commits. Older data has none.

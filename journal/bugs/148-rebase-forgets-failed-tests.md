@@ -39,3 +39,5 @@ A failed change now takes up to two rows for each of its files, of which at most
 **Cost.** An approval reads up to 50 changed files and 512 KiB (`git/mirror/edit_marks.py`), unless every job runs all tests. For 200 commits of this project, on a busy machine, that took 5 ms on average and 23 ms at most. It stores up to 100 checksums, and a failed change takes up to two more rows for each.
 
 **Still open.** After a version has landed, work on its files counts as new unless it repeats a known edit. So the rest is missed if it is written anew, or if it lies outside the 50 sampled lines and its file differs from the failed one.
+
+`test_the_rest_of_a_cut_down_version_stays_owed_if_it_is_written_anew` shows it, as a strict xfail. The gate sees the same in it as in the case "other work" of `test_an_edit_that_has_not_landed_stays_owed`, so a fix must make that owe too. Never repaying would, and is left to try.

@@ -375,6 +375,9 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [146-small-pools-weak-proof](146-small-pools-weak-proof.md): A small pool's proof was far weaker against chance
 - [147-lucky-pass-lands](147-lucky-pass-lands.md): A change that mostly fails was run until it passed
 - [148-rebase-forgets-failed-tests](148-rebase-forgets-failed-tests.md): A rebased change landed without the test that it had failed
+- [new-aborted-build-owes-nothing](new-aborted-build-owes-nothing.md): A change landed without the test that had filled the disk
+- [new-lower-commit-owes-nothing](new-lower-commit-owes-nothing.md): A failed change's lower commit landed without the failed test
+- [new-dropped-file-owes-nothing](new-dropped-file-owes-nothing.md): A version that leaves a file out skips that file's failed test (open)
 - [new-pass-without-failed-tests-votes](new-pass-without-failed-tests-votes.md): A pass that skipped the failed tests helped a change to land
 - [new-parent-withdrawn-during-lookup](new-parent-withdrawn-during-lookup.md): A parent that was withdrawn during its child's approval landed
 - [149-new-test-meets-outage](149-new-test-meets-outage.md): An outage fails a good change whose new test alone needs the service

@@ -572,3 +572,45 @@ async def test_a_parent_that_is_withdrawn_while_its_childs_debts_are_read_does_n
     child = await site.approve(edit(site, "c/code", on=parent.commit))
     site.farm.held = False
     assert (await site.verdict(child.id)).reason == "parent"
+
+
+@pytest.mark.parametrize(
+    ("top", "old_one"),
+    [("reworded", each) for each in ("queued", "fails later", "withdrawn", "archived")]
+    + [("dropped", each) for each in ("withdrawn", "archived")],
+)
+async def test_a_version_that_shares_only_a_lower_commit_shows_what_failed(site, jobs, request, top, old_one):
+    await site.elect()
+    ahead, low = await site.approve(edit(site, "a/test")), edit(site, "b/code")
+    old = await site.approve(edit(site, "c/code", on=low))
+    build = await jobs.of(old)
+    if old_one != "fails later":
+        await jobs.end(build, passes=False)
+    if old_one in ("withdrawn", "archived"):
+        await site.ask(lambda service: service.withdraw(old.id))
+        await land(site, jobs, ahead)
+    if old_one == "archived":
+        request.getfixturevalue("eager_snapshots")
+        await all_archived(site)
+    later = await site.approve(low if top == "dropped" else edit(site, "d/code", on=low))
+    if old.id in jobs.state.queue:
+        await jobs.end(build, passes=False)
+        await site.ask(lambda service: service.withdraw(old.id))
+        await site.ask(lambda service: service.withdraw(ahead.id))
+    assert "a/test" in await diff_of(jobs, later)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed change does not owe its own files")
+async def test_a_version_that_leaves_a_file_out_still_shows_it(site, jobs):
+    await site.elect()
+    both = site.host.commit(site.host.main, {"a/code": "new", "b/code": "new"})
+    await jobs.end(await jobs.of(old := await site.approve(both)), passes=False)
+    await site.ask(lambda service: service.withdraw(old.id))
+    assert "a/code" in await diff_of(jobs, await site.approve(edit(site, "b/code"), title=old.title))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a landing repays for all but the known edits")
+async def test_the_rest_of_a_cut_down_version_stays_owed_if_it_is_written_anew(site, jobs, abandoned):
+    await land(site, jobs, await site.approve(edit(site, "b/code", "b code\nharmless\n")))
+    rest = await site.approve(edit(site, "b/code", "b code\nharmless\nnew, in other words\n"))
+    assert "a/test" in await diff_of(jobs, rest)

@@ -550,3 +550,20 @@ def test_a_pass_without_the_slow_tests_speaks_for_nobody_who_owes_them(gate, slo
             gate.passes(run)
     state = gate.world.state
     assert state.can_land(own, state.candidates[own.candidate]) == (failures == 1)
+
+
+@pytest.mark.parametrize("retried", [False, True])
+def test_an_aborted_build_keeps_its_tests_as_a_failed_one_does(begin, retried):
+    gate = begin("classic", selective=True)
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A", tested_with="A")
+    gate.aborts("AB")
+    if retried:
+        gate.withdraw("B")
+        gate.play()
+        gate.approve("B")
+    else:
+        gate.passes("A")
+        gate.aborts(next(name for name in gate.running if name in ("AB", "B")))
+    gate.play()
+    assert gate.change("B").state == "failed"

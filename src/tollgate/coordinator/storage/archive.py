@@ -145,10 +145,13 @@ class Archive:
         for change in sorted(ended, key=lambda each: each.ended_at or 0):
             left |= versions.left_by(state, change)
         pulls = {each.pull for each in approvals if each.pull}
+        commits = {commit for each in approvals for commit in each.covers}
         queued = {
             each.commit: versions.leaving(each, debts.merged(apply_debts.failed_with(state, each) or ()))
             for each in map(state.changes.__getitem__, state.failed_bases)
-            if each.pull in pulls or all_labels.intersection(versions.labels(each))
+            if each.pull in pulls
+            or all_labels.intersection(versions.labels(each))
+            or commits.intersection(each.covers)
         }
         left |= await self._owed_rows(all_labels - left.keys())
         known = set(left).union(*queued.values())

@@ -31,14 +31,17 @@ def labels(approval: Approval, others: Iterable[tuple[str, str]] = ()) -> list[s
 def names(
     approval: Approval, traits: Traits, labelled: Collection[str], commits: Iterable[str] = ()
 ) -> list[str]:
-    found = [f"commit {commit}" for commit in (approval.commit, *commits)]
+    found = [f"{kind} {commit}" for commit in (approval.commit, *commits) for kind in ("commit", "below")]
     found += (f"{label}\0{path}" for label in labelled for path in approval.paths)
     found += (f"{label}\0\0{edit}" for label in labelled for edit in traits.edits)
     return [*found, f"pull {approval.pull}"] if approval.pull else found
 
 
 def _own_names(change: Change) -> list[str]:
-    return names(change, change.traits, labels(change))
+    """A lower commit has a name apart, so that it keeps what it owes as a change of its own."""
+    below = [f"below {commit}" for commit in commits_below(change.covers)]
+    found = names(change, change.traits, labels(change))
+    return [*(name for name in found if name != f"below {change.commit}"), *below]
 
 
 def left_by(state: State, ended: Change) -> dict[str, tuple[Span, ...]]:
@@ -67,6 +70,7 @@ def queued_after(state: State, change: Change) -> list[Change]:
     return [
         each
         for each in alike
-        if own.intersection(names(each, each.traits, own_labels & {*labels(each, each.traits.titles_below)}))
+        for shared in [own_labels.intersection(labels(each, each.traits.titles_below))]
+        if own.intersection(names(each, each.traits, shared, commits_below(each.covers)))
         and change.commit not in each.covers
     ]
