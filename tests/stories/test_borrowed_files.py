@@ -131,3 +131,17 @@ def test_a_fix_of_a_red_main_is_not_blamed_if_the_job_fails_for_its_borrowed_fil
     assert "$TOLLGATE_TRUE_BASE" in gate.paused
     withdraw_the_rest(gate)
     gate.play()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failures with borrowed files are not counted")
+def test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate):
+    tries = []
+
+    def fails(build, diff, _):
+        if build.kind != "chain" or "A" not in diff:
+            return False
+        tries.append(build)
+        return len(tries) != 3
+
+    play(gate, fails)
+    assert gate.change("C").state != "merged"
