@@ -137,6 +137,7 @@ async def restore(
 ) -> Summary:
     """Until it has finished, coordinators refuse the store. One that is cut short can be run again."""
     marker = await _claim(backend, replace, progress)
+    await _keep_drains(backend, marker)
     progress("removing the old rows")
     # Listing them takes longest. They are likely to be spread as the backup's are.
     cuts = contents.page_starts[:: len(contents.page_starts) // SCANS_AT_ONCE + 1][1:]
@@ -154,6 +155,14 @@ async def restore(
     ]
     await _swap(backend, [(IDENTITY, marker)], last, [])
     return contents.summary
+
+
+async def _keep_drains(backend: Backend, marker: bytes) -> None:
+    """If the gate has not led since the last restore, only that backup's row tells others of them."""
+    restored, lasting, replaced = await backend.get([*layout.DRAINS, layout.REPLACED_DRAINS])
+    if not lasting and (machines := layout.drained_in(restored, replaced)):
+        rows = [(layout.REPLACED_DRAINS, encode(machines)), (IDENTITY, marker)]
+        await _swap(backend, [(IDENTITY, marker)], rows, [])
 
 
 async def _removals(backend: Backend, start: bytes, end: bytes) -> AsyncIterator[Write]:

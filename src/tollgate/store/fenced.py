@@ -135,9 +135,15 @@ class FencedStore:
         await self._write_in_order(term, put=[(key, encode(machines)) for key in layout.DRAINS])
 
     async def drains_of(self, gates: Sequence[str]) -> dict[str, frozenset[str]]:
-        owners = {prefix_of(gate) + key: gate for gate in gates for key in layout.DRAINS}
-        rows = zip(owners.values(), await _get_all(whole_of(self._backend), [*owners]), strict=True)
-        return {gate: decode(row, type=frozenset[str]) for gate, row in rows if row}
+        names = (*layout.DRAINS, layout.REPLACED_DRAINS)
+        keys = [prefix_of(gate) + name for gate in gates for name in names]
+        rows, drains = iter(await _get_all(whole_of(self._backend), keys)), {}
+        for gate, restored, lasting, replaced in zip(gates, rows, rows, rows, strict=True):
+            if lasting:
+                drains[gate] = layout.drained_in(lasting)
+            elif restored or replaced:
+                drains[gate] = layout.drained_in(restored, replaced)
+        return drains
 
     async def sign_out(self, session: str, expires_at: float) -> None:
         while True:

@@ -23,7 +23,9 @@ LOG_END = b"l0"
 # The machines that a gate has drained, twice. Backups have the first row. The second overrides it, and lies
 # past `EVERY_KEY`, so no restore brings back an older one.
 DRAINS = b"a/drains", b"\xff/drains"
-# So do these, which all gates share: when each ended session expires, and a nonce that changes with that.
+# Until that is written, the drains of the backups that a restore has replaced count too.
+REPLACED_DRAINS = b"\xff/replaced-drains"
+# All gates share these, which no restore touches: when each ended session expires, and a nonce for that list.
 SIGNED_OUT, SIGNED_OUT_SERIAL = b"\xff/signed-out", b"\xff/signed-out-serial"
 
 
@@ -92,3 +94,7 @@ def chunk_key(slot: int, number: int) -> bytes:
 
 def slot_range(slot: int) -> tuple[bytes, bytes]:
     return chunk_key(slot, 0), chunk_key(slot + 1, 0)
+
+
+def drained_in(*rows: bytes | None) -> frozenset[str]:
+    return frozenset(machine for row in rows if row for machine in msgspec.json.decode(row, type=list[str]))

@@ -37,7 +37,8 @@ class SharedDrains:
 
     async def load(self) -> None:
         """Call before the pool runs."""
-        self._saved = (await self._store.drains_of([self._gate])).get(self._gate, frozenset())
+        # What is there may be only a backup's row, which the next restore would replace. So it is saved anew.
+        self._saved = None if await self._store.drains_of([self._gate]) else frozenset()
         await self._read()
 
     async def run(self) -> None:
