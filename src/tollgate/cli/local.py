@@ -236,7 +236,11 @@ def _given(values: dict[str, Any]) -> dict[str, Any]:
 
 @contextlib.contextmanager
 def _locked(folder: Path) -> Iterator[None]:
-    with (folder / ".lock").open("w") as lock:
+    # Whoever can read it can hold it. Releases up to 0.5.0 left it readable.
+    (path := folder / ".lock").touch(0o600)
+    with contextlib.suppress(PermissionError):
+        path.chmod(0o600)
+    with path.open("w") as lock:
         try:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
