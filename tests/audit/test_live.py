@@ -1,6 +1,8 @@
 """An audit of a gate that keeps working while it is read."""
 
 from collections.abc import Callable
+from contextlib import nullcontext
+from types import SimpleNamespace
 
 import pytest
 
@@ -8,6 +10,7 @@ from tests.audit.story import Story
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence, read_live
 from tollgate.base.errors import TollgateError
+from tollgate.cli.audit import _read_live
 
 
 class Record:
@@ -39,6 +42,16 @@ async def read(story: Story, before=lambda: None, after=lambda: None) -> Evidenc
     return await read_live(
         Record(story, before, after), f"file://{origin}", "main", origin.parent / "scratch"
     )
+
+
+async def read_by_command(story: Story, before) -> Evidence:
+    class WithStatus(Record):
+        async def get(self, path: str, **query) -> dict:
+            return await super().get(path, **query) if query else {}
+
+    client, origin = nullcontext(WithStatus(story, before, list)), story.git.folder
+    gate = SimpleNamespace(folder=None, name="default", client=lambda: client)
+    return await _read_live(gate, f"file://{origin}", None, "main", origin.parent / "scratch")
 
 
 async def test_landings_on_either_side_of_the_record_are_no_breach(story):
@@ -73,15 +86,31 @@ async def test_an_audit_that_spans_a_restore_could_not_run(story, when):
         await read(story, lambda: story.events.extend([restored] * (when == "between two pages")), restore)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a forced push that is not yet on record is laid at the gate"
-)
-async def test_a_push_that_is_forced_off_during_the_audit_is_no_breach(story):
+@pytest.mark.parametrize("what", ["push", "landing"])
+@pytest.mark.parametrize("is_recorded", [False, True])
+async def test_what_is_forced_off_during_the_audit_is_no_breach(story, what, is_recorded):
     earlier = story.main
-    seen = await read(
-        story, lambda: story.move_main(story.commit({"x": "y"})), lambda: story.set_main(earlier)
-    )
-    assert "overwritten" not in [each.check for each in audit(seen)[1].breaches]
+
+    def come_and_go():
+        if what == "push":
+            story.move_main(story.commit({"x": "y"}, earlier))
+        else:
+            story.merge(id := story.approve())
+            story.end_on_origin(id, "merged", merged_as=story.main)
+        (story.move_main if is_recorded else story.set_main)(earlier)
+
+    if is_recorded:
+        assert not audit(await read_by_command(story, come_and_go))[1].breaches
+    else:
+        with pytest.raises(TollgateError, match="does not tell of that yet"):
+            await read_by_command(story, come_and_go)
+
+
+async def test_a_landing_that_never_reached_the_origin_is_still_a_breach(story):
+    earlier = story.main
+    story.merge(story.approve())
+    story.set_main(earlier)
+    assert "on-main" in [each.check for each in audit(await read_by_command(story, list))[1].breaches]
 
 
 async def test_a_record_whose_end_is_held_back_is_not_audited(story):

@@ -9,6 +9,7 @@ from tollgate.audit import checks, evidence
 from tollgate.audit.ci_checks import is_of_ci
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.findings import CHECKS, PROMISES, Findings
+from tollgate.audit.rewinds import require_rewinds_on_record
 from tollgate.base.config import CONFIG_FILE, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.cli.connection import Gate, find_gate
@@ -134,4 +135,7 @@ async def _read_live(
             status.get("dry_run", False),
             status.get("runs_all_tests", False),
         )
+        # A backup that is only looked at never reads main.
+        if not status.get("is_backup"):
+            require_rewinds_on_record(found)
         return found
