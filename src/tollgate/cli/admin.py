@@ -42,8 +42,8 @@ def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float
 async def pause(gate: Gate, reason: str, start: float | None, until: float | None) -> None:
     """Stop landing and failing changes. Approvals are still taken, and builds still run.
 
-    Each run makes a pause of its own, with an id for `resume`, unless it repeats a run on this machine that
-    was not confirmed. A TIME is in ISO 8601, such as 2030-12-24T18:00Z. Without a zone, it is local time.
+    Each run makes a pause of its own, with an id for `resume`, unless it repeats an unconfirmed run with
+    the same home folder. A TIME is in ISO 8601, such as 2030-12-24T18:00Z. Without a zone, it is local time.
     """
     # An earlier release refuses these fields.
     times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}

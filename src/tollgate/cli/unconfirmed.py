@@ -30,6 +30,7 @@ def key_for(request: object) -> Iterator[str]:
                 f"{doubt}. But another run would be a new request, since its key can't be kept ({error}):"
                 " look at `tollgate status` first"
             ) from None
+        doubt.args = (f"{doubt}. Only a run on this machine, by this account, counts as a repeat",)
         raise
 
 
