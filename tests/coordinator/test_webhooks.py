@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
-from tests.coordinator.backups import catch_up_from, restore_into, resume, take_backup
+from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_identity import take_over, until_refused
 from tests.coordinator.test_outbox import REFUSE_FENCE
@@ -270,7 +270,6 @@ async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, 
     assert began["pause"]["id"] == ended["pause"]["id"]
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a refused gate may be a copy, and posts nothing")
 async def test_a_gate_tells_that_it_is_refused_before_any_take_over(site, other, hook, monkeypatch):
     monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
     await site.elect()
@@ -278,6 +277,63 @@ async def test_a_gate_tells_that_it_is_refused_before_any_take_over(site, other,
     receiver = hook(gate=other)
     await other.elect()
     await asyncio.wait_for(until(lambda: "another gate holds" in str(pauses_heard(receiver, "paused"))), 10)
+
+
+async def test_a_refusal_ends_under_an_id_that_the_old_gate_has_not_used(site, other, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    before, leader = hook(), await site.elect()
+    await end(site, "A")
+    await before.hears("merged 1")
+    await leader.kill()
+    after = hook(gate=other)
+    await other.elect()
+    await until_refused(other)
+    await take_over(other)
+    await until(lambda: "origin" in pauses_heard(after, "resumed"))
+    began, ended = (pauses_heard(after, event)["origin"]["id"] for event in ("paused", "resumed"))
+    assert began.replace("paused", "resumed") == ended
+    assert ended.split("-")[0] not in {each["id"].split("-")[0] for each in before.taken}
+
+
+async def restore_with_the_origin_down(site, backup):
+    """Returns what brings the origin back."""
+    await site.current.kill()
+    away = site.host.path.rename(site.folder / "away")
+    await restore_into(site, backup)
+    leader = await site.elect()
+    await until(lambda: leader.leader.engine.state.announced_pause == "origin")
+    return lambda: away.rename(site.host.path)
+
+
+async def test_a_pause_after_a_restore_with_the_origin_down_has_a_new_id(site, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    receiver = hook()
+    await site.elect()
+    await end(site, "A")
+    backup = await take_backup(site)
+    await end(site, "B")
+    used = (await site.events())[-1]["index"]
+    bring_back = await restore_with_the_origin_down(site, backup)
+    for _ in range(10):
+        await site.current.service.status()
+    await site.current.kill()
+    bring_back()
+    await lead_until_caught_up(site)
+    await until(lambda: "origin" in pauses_heard(receiver, "resumed"))
+    assert pauses_heard(receiver, "resumed")["origin"]["pause"]["id"] > used
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it may be a copy beside the live gate")
+async def test_a_restored_gate_tells_that_the_origin_is_down(site, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    receiver = hook()
+    await site.elect()
+    await end(site, "A")
+    bring_back = await restore_with_the_origin_down(site, await take_backup(site))
+    try:
+        await asyncio.wait_for(until(lambda: "origin" in pauses_heard(receiver, "paused")), 5)
+    finally:
+        bring_back()
 
 
 async def test_an_ending_keeps_its_id_when_a_backup_from_before_the_upgrade_is_restored(site, hook):

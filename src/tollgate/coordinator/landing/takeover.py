@@ -125,6 +125,18 @@ class Takeover:
             return True
         return self._trusts_store and bool(self._engine.view.pauses.find("origin"))
 
+    @property
+    def is_known_to_be_behind(self) -> bool:
+        if self._branch is BranchState.COMPARING:
+            return not self._looks_current and self._sighting.index > self._began_at
+        return self._branch not in NOT_IN_DOUBT | ANSWERING
+
+    @property
+    def is_refused_newcomer(self) -> bool:
+        """It has no past, so it is no copy of the gate that it was refused for, or of any other."""
+        holder = self._refused_for if self._branch is BranchState.REFUSED else None
+        return bool(holder and holder.gate != self._identity.owner.gate and not self._lineage.has_own_ids)
+
     async def hold(self, order: HeldOrder) -> bool:
         """For a leader that may not answer yet. Returns whether the order will precede any new landing."""
         if self._branch is BranchState.REFUSED or not self._held.takes_more:

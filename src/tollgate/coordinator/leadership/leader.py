@@ -82,7 +82,7 @@ class Leader:
     ) -> None:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
-        feed = Feed(store, term, state, now)
+        feed = Feed(store, term, state, now, self._may_post)
         gate = Gate(
             config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch, Classic
         )
@@ -277,6 +277,9 @@ class Leader:
             self._webhooks.run(self.service.queries, self.engine.faults),
             *([self.bridge.run()] if self.bridge else []),
         )
+
+    def _may_post(self) -> bool:
+        return self._takeover.may_answer or self._takeover.is_refused_newcomer
 
     async def _run_pool(self) -> None:
         await self._takeover.until_known_to_be_no_backup()

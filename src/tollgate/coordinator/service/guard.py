@@ -73,6 +73,10 @@ class AnswerGuard:
                 raise Conflict(pause_in_words(backup))
             yield
 
+    def posting(self) -> contextlib.AbstractAsyncContextManager[None]:
+        """For webhooks. What may be a copy of a live gate must not speak in that gate's name."""
+        return self.confirmed(caught_up=False) if self._takeover.is_refused_newcomer else self.changing()
+
     async def confirm(self) -> None:
         async with self.confirmed():
             pass

@@ -67,7 +67,7 @@ class Queries:
 
     async def for_webhooks(self, ids: Sequence[int]) -> dict[int, ChangeView]:
         """It does not hurry the origin to take an ending. A backup that is only looked at tells nobody."""
-        async with self._guard.changing():
+        async with self._guard.posting():
             return {each.id: self._views.change(each) for each in await self._archive.changes(ids)}
 
     async def by_key(self, key: str) -> ChangeView | None:

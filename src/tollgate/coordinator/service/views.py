@@ -101,6 +101,8 @@ class Views:
         running = sum(state.builds[id].state == "running" for id in state.live_builds)
         # Until a restored gate has caught up, its newest pause is yet to come.
         pause_ids = [pause.id for pause in state.pauses if self._takeover.may_answer]
+        # A backup's main may be days old.
+        knows_main = not self._takeover.is_known_to_be_behind
         return Status(
             leader=self._term.name,
             paused=other_gate or pause_reason(self._config, self._engine.view),
@@ -115,10 +117,10 @@ class Views:
             epoch=self._term.epoch,
             policy=self._config.queue.policy,
             branch=self._config.repo.branch,
-            main=state.main or None,
-            main_health=state.health,
-            main_failure=main_failure(self._config, state),
-            likely_fix=fix.id if fix else None,
+            main=state.main if knows_main and state.main else None,
+            main_health=state.health if knows_main else "unknown",
+            main_failure=main_failure(self._config, state) if knows_main else None,
+            likely_fix=fix.id if knows_main and fix else None,
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
             run_seconds=state.trend.run_seconds,

@@ -5,7 +5,7 @@ The record is trimmed within hours at a busy gate. These rows are not, so a rece
 
 import asyncio
 import contextlib
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import NoReturn
 
@@ -58,8 +58,11 @@ class _Head(Struct):
 
 
 class Feed:
-    def __init__(self, store: Store, term: Term, state: State, now: Clock) -> None:
+    def __init__(
+        self, store: Store, term: Term, state: State, now: Clock, may_post: Callable[[], bool]
+    ) -> None:
         """Call before the term writes any record."""
+        self._may_post = may_post
         self._store, self._term, self._state, self._now = store, term, state, now
         self._head = _Head(state.index, News.after(state))
         self._inherited_index = self._observed_index = state.index
@@ -120,6 +123,9 @@ class Feed:
                     await self._has_news.wait()
 
     async def _collect(self) -> None:
+        if not self._may_post():
+            # The store may turn out to be a backup, whose new records then get other indexes.
+            return
         if self._state.known_below is not None:
             # A restore is still bringing endings back, and they can be put in order only once all are here.
             return

@@ -30,6 +30,8 @@ class Item(Struct, frozen=True, omit_defaults=True):
     still_paused: bool = False
     # Another gate gave the pause its id, which an earlier pause of this one may have had too.
     is_inherited: bool = False
+    # The notice's id goes by when the pause began. Releases up to 0.5.0 may have sent it under another.
+    is_dated: bool = False
 
 
 class News(Struct):
@@ -82,7 +84,7 @@ class News(Struct):
         # A new leader's clock may be behind.
         while self.young and abs(now - (self.young[0].since or 0)) >= LASTING_SECONDS:
             self.pauses.append(self.young.pop(0))
-            yield Item("paused", now, pause=self.pauses[-1])
+            yield Item("paused", now, pause=self.pauses[-1], is_dated=True)
 
     def _follow(self, index: int, record: r.PauseChanged) -> Iterator[Item]:
         holding = record.holding or ([Pause(record.kind, record.reason or "")] if record.kind else [])
@@ -104,7 +106,14 @@ class News(Struct):
             self.pauses.remove(pause)
             if is_inherited := pause.kind == "admin" and pause.id in self.inherited:
                 self.inherited.remove(pause.id)
-            yield Item("resumed", at, pause=pause, still_paused=bool(self.pauses), is_inherited=is_inherited)
+            yield Item(
+                "resumed",
+                at,
+                pause=pause,
+                still_paused=bool(self.pauses),
+                is_inherited=is_inherited,
+                is_dated=pause.kind != "admin",
+            )
 
 
 def _own_changes(landing: Landing) -> list[int]:

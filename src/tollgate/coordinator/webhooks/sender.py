@@ -1,6 +1,7 @@
 """Takes each receiver through the feed at its own pace. Nothing else in the gate waits for this."""
 
 import asyncio
+import hashlib
 from collections.abc import Callable, Sequence
 from itertools import takewhile
 from typing import NoReturn
@@ -85,11 +86,17 @@ class Sender:
         if hidden:
             await asyncio.sleep(RETRY_SECONDS)
 
+    def _prefix(self, item: Item) -> str:
+        """The origin knows nothing of a gate's own pauses, so another store may have used the same index."""
+        if item.pause and item.is_dated:
+            return hashlib.sha256(f"{self._config.gate} {item.pause.since}".encode()).hexdigest()[:16]
+        return self._gate_id(item.at)
+
     def _notice(self, item: Item, change: ChangeView | None) -> Notice:
         config = self._config
         subject = f"{item.pause.id}{'-inherited' * item.is_inherited}" if item.pause else item.change
         return Notice(
-            id=f"{self._gate_id(item.at)}-{item.event}-{subject}",
+            id=f"{self._prefix(item)}-{item.event}-{subject}",
             event=item.event,
             at=item.at,
             gate=config.gate,
