@@ -1,16 +1,19 @@
 """A crowd of readers shares answers and takes turns. Only an overview is ever stale."""
 
 import asyncio
+import gc
 import gzip
 from types import SimpleNamespace
 
 import pytest
 from aiohttp.test_utils import make_mocked_request
 
+from tests.coordinator.rig import loop_runs_dry
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.coordinator.http import read_budget
 from tollgate.coordinator.http.read_budget import LONGEST_WAIT_SECONDS, Budget
-from tollgate.coordinator.http.shared_reads import Reply, SharedReads
+from tollgate.coordinator.http.reply import Reply
+from tollgate.runtime.shared_reads import SharedReads
 
 
 class Source:
@@ -46,6 +49,23 @@ async def test_a_reader_who_leaves_takes_nothing_from_the_others():
     leaves.cancel()
     source.may_answer.set()
     assert (await stays).body == b"old"
+
+
+async def test_a_read_that_fails_after_its_readers_have_left_is_no_fault(caplog):
+    async def fail():
+        await source()
+        raise NotFound("there is no such change")
+
+    source = Source()
+    reader = asyncio.create_task(SharedReads().fresh("key", fail))
+    await source.has_read.wait()
+    reader.cancel()
+    await asyncio.wait([reader])
+    source.may_answer.set()
+    del reader
+    await loop_runs_dry()
+    gc.collect()
+    assert "there is no such change" not in caplog.text
 
 
 async def test_a_read_that_hangs_does_not_hold_up_the_next():

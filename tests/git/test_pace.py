@@ -1,6 +1,8 @@
 import asyncio
 import itertools
 import time
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -87,4 +89,40 @@ async def test_a_trials_ref_is_dropped_once_it_has_stayed_behind(leaders, host):
 async def test_a_standby_stops_its_trial_once_the_leader_has_taken_the_turn_back(leaders, host):
     mirror = (await leaders.standby(pushes_per_minute=60)).mirror
     with pytest.raises(Unavailable, match="no longer waits"):
-        await try_as_standby(mirror, lambda: not host.refs("refs/tollgate/check"))
+        await try_as_standby(
+            mirror, lambda: not host.refs("refs/tollgate/check"), AsyncMock(return_value=True)
+        )
+
+
+async def test_a_standby_that_is_cut_off_from_the_leader_pushes_no_more(leaders, host):
+    async def leader_answers():
+        return not host.refs("refs/tollgate/check")
+
+    mirror = (await leaders.standby(pushes_per_minute=600)).mirror
+    with pytest.raises(Unavailable, match="no longer waits"):
+        await try_as_standby(mirror, lambda: True, leader_answers)
+    assert host.refs("refs/tollgate/check")
+
+
+async def test_a_push_keeps_its_distance_from_one_that_was_slow_to_reach_the_host():
+    pace, arrived = PushRateLimit(pushes_per_minute=600), []
+    for delay in (0.1, 0):
+        await pace.spend()
+        await asyncio.sleep(delay)
+        arrived.append(time.monotonic())
+        pace.note_end()
+    assert arrived[1] - arrived[0] >= 60 / 600
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells a leader of that push")
+async def test_a_push_keeps_its_distance_from_one_that_a_frozen_leader_had_begun(monkeypatch):
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr("tollgate.git.mirror.rate_limit.time", SimpleNamespace(monotonic=lambda: clock.now))
+    old, new = PushRateLimit(pushes_per_minute=1), PushRateLimit(pushes_per_minute=1)
+    await old.spend()
+    new.note_other_pusher()
+    clock.now = 600.0
+    old.note_end()
+    push = asyncio.create_task(new.spend())
+    await asyncio.sleep(0)
+    assert push.cancel()

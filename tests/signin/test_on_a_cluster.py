@@ -1,7 +1,10 @@
 """`tollgate login`, a provider and a running gate."""
 
 import json
+import os
+import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -17,6 +20,25 @@ def gate(tmp_path):
     gate.down()
 
 
+def log_in(name, url, folder):
+    env = ENVIRONMENT | {"TOLLGATE_URL": url, "XDG_CONFIG_HOME": str(folder / name), "BROWSER": "true"}
+    pipe = subprocess.PIPE
+    command = subprocess.Popen([*TOLLGATE, "login", "--json"], env=env, stdout=pipe, stderr=pipe, text=True)
+    try:
+        consent(command.stderr.readline().split()[-1], name)
+        return "".join(command.communicate())
+    finally:
+        command.kill()
+
+
+def children_of(pid):
+    return [
+        int(each)
+        for file in Path(f"/proc/{pid}/task").glob("*/children")
+        for each in file.read_text().split()
+    ]
+
+
 def test_check_says_that_the_provider_does_not_answer(tmp_path):
     oidc = f'[oidc]\nissuer = "{reserve_url()}"\nclient_id = "gate"\nadmins = ["ops"]'
     (file := tmp_path / "file").write_text(f'[repo]\nurl = "{tmp_path}"\n[[jobs]]\ncommand = "true"\n{oidc}')
@@ -29,15 +51,7 @@ def test_people_sign_in_act_under_their_names_and_outlast_the_provider(gate, tmp
         return {"TOLLGATE_URL": api.urls[coordinator], "XDG_CONFIG_HOME": str(tmp_path / name)}
 
     def login(name):
-        env, pipe = ENVIRONMENT | as_(name, 0) | {"BROWSER": "true"}, subprocess.PIPE
-        command = subprocess.Popen(
-            [*TOLLGATE, "login", "--json"], env=env, stdout=pipe, stderr=pipe, text=True
-        )
-        try:
-            consent(command.stderr.readline().split()[-1], name)
-            return "".join(command.communicate())
-        finally:
-            command.kill()
+        return log_in(name, api.urls[0], tmp_path)
 
     with running_provider(tmp_path) as provider:
         api = provider.serve(gate, "--workers", 2, "--coordinators", 2)
@@ -63,6 +77,25 @@ def test_people_sign_in_act_under_their_names_and_outlast_the_provider(gate, tmp
     tollgate("logout", **as_("ada", 0))
     assert "tollgate login" in refusal("status", **as_("ada"))
     for url in api.urls:
+        assert Api([url], tokens["ada"]).ask("GET", "/v1/me")[0] == 401
         assert Api([url], tokens["ada"]).ask("POST", "/v1/pause", {})[0] == 401
         until(lambda url=url: Api([url], tokens["ada"]).send("GET", "/v1/status")[0] == 401)
     tollgate("status", **as_("bob"))
+
+
+def test_while_the_store_is_silent_a_session_learns_only_that(gate, tmp_path):
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 1, "--store", "etcd")
+        person = Api(api.urls, json.loads(log_in("vera", api.urls[0], tmp_path))["token"])
+    members = [node.pid for node in gate.cluster.nodes() if node.role == "store"]
+    frozen = [*members, *(child for pid in members for child in children_of(pid))]
+    try:
+        for pid in frozen:
+            os.kill(pid, signal.SIGSTOP)
+        assert person.send("GET", "/v1/me")[0] == 503
+        code, status = person.send("GET", "/v1/status")
+        assert (code, status["leader"], status["main"]) == (200, None, None) and "store" in status["paused"]
+    finally:
+        for pid in frozen:
+            os.kill(pid, signal.SIGCONT)
+    assert person.get("/v1/me")["right"] == "viewer"

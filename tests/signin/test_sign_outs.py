@@ -24,14 +24,22 @@ class Sessions:
 async def test_a_read_that_comes_during_a_look_waits_for_it():
     here, there = SignOuts(store := Sessions()), SignOuts(store)
     await there.add("a.b.c", 0)
-    reads = (here.require_absent("a.b.c", only_reads=True) for _ in range(4))
+    reads = (here.require_absent("a.b.c") for _ in range(4))
     assert [*map(type, await asyncio.gather(*reads, return_exceptions=True))] == [Unauthorized] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a read then goes by a list of any age")
-async def test_a_read_is_refused_though_its_look_times_out():
+async def test_a_read_is_refused_though_its_look_times_out(monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.signin.sign_outs.LOOK_SECONDS", 0.01)
     here, there = SignOuts(store := Sessions()), SignOuts(store)
     await there.add("a.b.c", 0)
     store.signed_out = asyncio.Event().wait
-    (outcome,) = await asyncio.gather(here.require_absent("a.b.c", only_reads=True), return_exceptions=True)
+    (outcome,) = await asyncio.gather(here.require_absent("a.b.c"), return_exceptions=True)
     assert isinstance(outcome, Unauthorized | StoreUnavailable)
+
+
+async def test_a_sign_out_elsewhere_counts_at_once():
+    here, there = SignOuts(store := Sessions()), SignOuts(store)
+    await here.require_absent("a.b.c")
+    await there.add("a.b.c", 0)
+    with pytest.raises(Unauthorized):
+        await here.require_absent("a.b.c")

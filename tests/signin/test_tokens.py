@@ -162,16 +162,6 @@ async def test_a_session_serves_any_coordinator_with_the_rights_that_its_groups_
         await coordinator(idp).identify(token, *READ)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a session is checked without the provider"
-)
-async def test_a_session_ends_once_the_provider_removes_the_person(idp):
-    token = (await sign_in(idp, coordinator(idp))).token
-    idp.granted, idp.userinfo = "", {}
-    with pytest.raises(Unauthorized):
-        await coordinator(idp).identify(token, *READ)
-
-
 async def test_a_session_expires(idp):
     people = coordinator(idp, session_hours=1e-12)
     with pytest.raises(Unauthorized, match="expired"):

@@ -14,8 +14,8 @@ from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.base.gates import FOR_WORKERS, GATE_ROUTE, repository_of
 from tollgate.coordinator.http.forwarding import ANSWER_SECONDS
+from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
-from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
 from tollgate.runtime.lateness import watch_freezes

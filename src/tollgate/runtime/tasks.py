@@ -36,6 +36,13 @@ async def both(first: Coroutine[Any, Any, T], second: Coroutine[Any, Any, U]) ->
     return results[0], results[1]
 
 
+def shared_task(work: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """To be awaited under a shield. If all who waited have left, its exception is not logged as a fault."""
+    task = asyncio.create_task(work)
+    task.add_done_callback(lambda _: task.cancelled() or task.exception())
+    return task
+
+
 class Background:
     """Tasks that outlast whoever starts them. Unlike a `TaskGroup`, it raises a task's own exception."""
 

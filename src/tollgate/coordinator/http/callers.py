@@ -16,14 +16,13 @@ from tollgate.coordinator.signin.people import People, way_back
 from tollgate.coordinator.signin.sign_outs import SignOuts
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Caller, Right, Tokens, Unauthorized
-from tollgate.store.interface import Store
 
 _JWT = re.compile(r"Bearer ([\w-]+\.[\w-]+\.[\w-]*)", re.ASCII)
 
 
 class Callers:
-    def __init__(self, config: Config, tokens: Tokens, store: Store) -> None:
-        self._tokens, self._sign_outs = tokens, SignOuts(store)
+    def __init__(self, config: Config, tokens: Tokens, sign_outs: SignOuts) -> None:
+        self._tokens, self._sign_outs = tokens, sign_outs
         self._people = People(config, config.oidc, tokens) if config.oidc else None
 
     def add_routes(self, app: web.Application) -> None:
@@ -44,7 +43,7 @@ class Callers:
             if not (self._people and (token := _JWT.fullmatch(shown))):
                 raise
         person = await self._people.identify(token[1], *allowed)
-        await self._sign_outs.require_absent(token[1], only_reads=request.method == "GET")
+        await self._sign_outs.require_absent(token[1])
         return person
 
     def _require_people(self) -> People:

@@ -9,7 +9,7 @@ import aiohttp
 from aiohttp import web
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.http.shared_reads import Reply
+from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.runtime.lateness import AGE_HEADER, possible_age

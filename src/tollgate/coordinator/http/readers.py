@@ -10,12 +10,13 @@ from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.forwarding import Forwarder, OnLeader
 from tollgate.coordinator.http.read_budget import Budget
+from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.routes import Route, get_overview, get_status
-from tollgate.coordinator.http.shared_reads import Reply, SharedReads
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.service.overview import Overview
 from tollgate.dashboard.routes import CROWDED
+from tollgate.runtime.shared_reads import SharedReads
 
 # A standby's copy may come from the leader's, so an overview is at most twice as old.
 OVERVIEW_SECONDS = 0.5
@@ -30,7 +31,7 @@ HTTP_SECONDS = 0.0002
 class Readers:
     def __init__(self, config: Config, election: Election, forwarder: Forwarder) -> None:
         self._config, self._election, self._forwarder = config, election, forwarder
-        self._shared, self._count = SharedReads(), 0
+        self._shared, self._count = SharedReads[Reply](), 0
         # Searches have their own line, since one costs as much as a hundred reads of a change.
         self._http, self._summaries, self._items, self._lists = (
             Budget(share, self._is_crowded) for share in (0.2, 0.1, 0.15, 0.15)
@@ -77,9 +78,15 @@ class Readers:
         try:
             return await self._forwarder.dispatch(request, in_its_turn, patience)
         except Unavailable as error:
-            status = self._leaderless(why := str(error))
-            overview = Overview(status=status, queue=why, ended=why, machines=why, trends=why)
-            return Reply(200, msgspec.json.encode(status if route.answer is get_status else overview))
+            return self.without_leader(route, error)
+
+    def without_leader(self, route: Route, error: Unavailable) -> Reply:
+        """Raises `error`, unless the route is one that is always answered."""
+        if route.answer not in PATIENCE_SECONDS:
+            raise error
+        status = self._leaderless(why := str(error))
+        overview = Overview(status=status, queue=why, ended=why, machines=why, trends=why)
+        return Reply(200, msgspec.json.encode(status if route.answer is get_status else overview))
 
     def _leaderless(self, why: str) -> Status:
         config = self._config

@@ -15,21 +15,24 @@ from tollgate.coordinator.http.callers import Callers
 from tollgate.coordinator.http.forwarding import Forwarder
 from tollgate.coordinator.http.openapi import openapi
 from tollgate.coordinator.http.readers import Readers
+from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.routes import ROUTES, Created, Index, Route
-from tollgate.coordinator.http.shared_reads import Reply
 from tollgate.coordinator.leadership.connectivity import REACH_PATH, why_unfit
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.leadership.health import ask_health
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.merge_trial import MERGE_TRIAL_PATH, try_merge
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.restore.peer_sightings import SIGHTING_PATH
+from tollgate.coordinator.signin.sign_outs import SignOuts
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
 from tollgate.runtime.lateness import number_in, possible_age, watch_freezes
 from tollgate.runtime.net import has_hung_up, json_errors, json_response
+from tollgate.store.interface import StoreUnavailable
 
 MOST_BODY_BYTES = 2**16
 MOST_WEBHOOK_BYTES = 2**20
@@ -44,7 +47,8 @@ class Api:
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         watch_freezes(self.app)
-        self._callers = Callers(context.config, context.tokens, context.store)
+        sign_outs = SignOuts(context.store, lambda: bool(election.leader or election.other))
+        self._callers = Callers(context.config, context.tokens, sign_outs)
         self._callers.add_routes(self.app)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
@@ -61,7 +65,11 @@ class Api:
         add_routes(self.app, context.config.cluster.coordinators.values())
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
-        caller = await self._callers.identify(request, *route.rights)
+        try:
+            caller = await self._callers.identify(request, *route.rights)
+        except StoreUnavailable as error:
+            # The session is genuine, but may have been ended. It learns only that the store is down.
+            return self._readers.without_leader(route, error).to(request)
         if route.body is CheckReport:
             request = request.clone(client_max_size=MOST_REPORT_BYTES)
         try:
@@ -123,9 +131,16 @@ class Api:
 
     async def _push_trial(self, request: web.Request) -> web.Response:
         term = self._election.other
+
+        async def leader_answers() -> bool:
+            health = await ask_health(self._context.session, term.url) if term else None
+            return health is not None and health.role == "leader"
+
         await self._require_fit(request)
         await try_as_standby(
-            self._context.mirror, lambda: term == self._election.other and not has_hung_up(request)
+            self._context.mirror,
+            lambda: term == self._election.other and not has_hung_up(request),
+            leader_answers,
         )
         return json_response({})
 

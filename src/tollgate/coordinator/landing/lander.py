@@ -89,7 +89,7 @@ class Lander:
     @property
     def is_stuck(self) -> bool:
         """A cut that drops packets gives no error until git's long timeout."""
-        usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.gap_seconds
+        usual = self._repo.poll_seconds + PACED_TURNS * self._mirror.pace.turn_seconds
         return not self._is_asking_others and time.monotonic() - self._turn_began > usual + STUCK_SECONDS
 
     @property

@@ -283,7 +283,7 @@ class Outbox:
         self._lander_is_due.set()
         try:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(ENDING_SECONDS + PACED_TURNS * self._mirror.pace.gap_seconds):
+                async with asyncio.timeout(ENDING_SECONDS + PACED_TURNS * self._mirror.pace.turn_seconds):
                     while not is_saved():
                         await self._saved.wait()
                     return True

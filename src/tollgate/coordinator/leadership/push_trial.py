@@ -5,7 +5,7 @@ pushes, which change no branch. They use up turns of `pushes_per_minute`, so it 
 """
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from tollgate.base.errors import Unavailable
@@ -20,6 +20,7 @@ from tollgate.coordinator.leadership.making_way import (
 )
 from tollgate.coordinator.leadership.modes import mode_of
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.mirror.rate_limit import borrowed_turns
 from tollgate.runtime.tasks import race
 
 TRIAL_PATH = "/internal/push-trial"
@@ -28,6 +29,7 @@ PEERS_PASSES = 3
 PUSHES_A_TRIAL = 4
 REST_SECONDS = 60.0
 TURN_SECONDS = 0.1
+_TAKEN_BACK = "the leader no longer waits for this trial"
 
 
 async def make_way_for_pushes(context: CoordinatorContext, name: str, leader: Condition) -> NoReturn:
@@ -59,7 +61,7 @@ async def _peer_may_push(context: CoordinatorContext, url: str) -> bool:
         return False
     pace = context.mirror.pace
     async with pace.turn():
-        waits_seconds = PUSHES_A_TRIAL * pace.gap_seconds
+        waits_seconds = PUSHES_A_TRIAL * pace.turn_seconds
         passed = await race(
             peer_passes(context, url + TRIAL_PATH, "POST", waits_seconds=waits_seconds),
             _fail_once_silent(context, url),
@@ -75,13 +77,21 @@ async def _fail_once_silent(context: CoordinatorContext, url: str) -> bool:
             return False
 
 
-async def try_as_standby(mirror: Mirror, has_turn: Callable[[], bool]) -> None:
+async def try_as_standby(
+    mirror: Mirror, has_turn: Callable[[], bool], leader_answers: Callable[[], Awaitable[bool]]
+) -> None:
     """It stops once the leader that lent it the turn has taken that back, or has been replaced."""
 
     async def while_it_has_the_turn() -> None:
         while has_turn():
             await asyncio.sleep(TURN_SECONDS)
-        raise Unavailable("the leader no longer waits for this trial")
+        raise Unavailable(_TAKEN_BACK)
+
+    async def confirm_turn() -> None:
+        # Behind a cut, or just after a freeze, it has not seen the leader hang up.
+        if not (await leader_answers() and has_turn()):
+            raise Unavailable(_TAKEN_BACK)
 
     mirror.pace.note_other_pusher()
-    await race(while_it_has_the_turn(), mode_of(mirror.repo).origin(mirror).host.check_key())
+    with borrowed_turns(confirm_turn):
+        await race(while_it_has_the_turn(), mode_of(mirror.repo).origin(mirror).host.check_key())

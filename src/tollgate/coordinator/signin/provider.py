@@ -23,6 +23,7 @@ from tollgate.base.config import Oidc, Security
 from tollgate.base.errors import Unavailable
 from tollgate.forge.tls import forge_context
 from tollgate.runtime.net import proxy_for
+from tollgate.runtime.tasks import shared_task
 from tollgate.runtime.tokens import Tokens, Unauthorized
 
 log = structlog.get_logger()
@@ -91,7 +92,7 @@ class Provider:
     async def describe(self) -> _Description:
         """Reads its keys too. Callers share one read."""
         if self._reading is None or self._reading.done():
-            self._reading = asyncio.create_task(self._read())
+            self._reading = shared_task(self._read())
         return await asyncio.shield(self._reading)
 
     async def _read(self) -> _Description:

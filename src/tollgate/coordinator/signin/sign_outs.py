@@ -1,43 +1,39 @@
 """The sessions that were ended before their time. The store lists them for every coordinator and gate."""
 
 import asyncio
-import contextlib
 import hashlib
-import math
-import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
+from tollgate.runtime.shared_reads import SharedReads
 from tollgate.runtime.tokens import Unauthorized
 from tollgate.store.interface import Store, StoreUnavailable
 
-LOOK_SECONDS = 1.0
+LOOK_SECONDS = 5.0
+# With no leader there is nothing to wait for, and `status` must say so soon.
+LEADERLESS_LOOK_SECONDS = 1.0
 
 
 class SignOuts:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, has_leader: Callable[[], bool] = lambda: True) -> None:
+        self._store, self._has_leader = store, has_leader
         self._ended: Collection[str] = ()
-        self._look_at, self._looking = -math.inf, asyncio.Lock()
+        self._looks = SharedReads[Collection[str]]()
 
     async def add(self, token: str, expires_at: float) -> None:
         await self._store.sign_out(_id_of(token), expires_at)
-        self._look_at = -math.inf
 
-    async def require_absent(self, token: str, *, only_reads: bool) -> None:
-        """A read goes by the last look, since `status` must answer while the store does not."""
-        if not only_reads:
-            self._ended = await self._store.signed_out()
-        else:
-            await self._look_if_due()
-        if _id_of(token) in self._ended:
+    async def require_absent(self, token: str) -> None:
+        """Raises `StoreUnavailable` unless the list can be read anew."""
+        if (id := _id_of(token)) in self._ended or id in await self._looks.fresh("", self._look):
             raise Unauthorized("you have signed out: sign in again")
 
-    async def _look_if_due(self) -> None:
-        with contextlib.suppress(StoreUnavailable, TimeoutError):
-            async with asyncio.timeout(LOOK_SECONDS), self._looking:
-                if time.monotonic() >= self._look_at:
-                    self._look_at = time.monotonic() + LOOK_SECONDS
-                    self._ended = await self._store.signed_out()
+    async def _look(self) -> Collection[str]:
+        try:
+            async with asyncio.timeout(LOOK_SECONDS if self._has_leader() else LEADERLESS_LOOK_SECONDS):
+                self._ended = await self._store.signed_out()
+        except TimeoutError:
+            raise StoreUnavailable("the store does not answer") from None
+        return self._ended
 
 
 def _id_of(token: str) -> str:

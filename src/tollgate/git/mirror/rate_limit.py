@@ -4,14 +4,14 @@ import asyncio
 import contextlib
 import math
 import time
-from collections import deque
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from contextvars import ContextVar
 
-# A push takes a varying time to reach the host, which must still never count one too many.
+# The host's clock and another leader's differ from ours, and the host must still never count one too many.
 MARGIN = 1.03
-# A slow one can outlast that margin. So a push also waits out this many gaps from the end of an earlier one.
-WINDOW_PUSHES = 6
 LEASE_LOOK_SECONDS = 0.1
+
+_confirm_loan: ContextVar[Callable[[], Awaitable[None]]] = ContextVar("confirm_loan")
 
 
 class PushRateLimit:
@@ -23,7 +23,12 @@ class PushRateLimit:
         self._holder: object = None
         self._free_at = 0.0
         self._leads_until = math.inf
-        self._ends: deque[float] = deque(maxlen=min(WINDOW_PUSHES, int(pushes_per_minute or 1)))
+        self._began_at = self._push_seconds = 0.0
+
+    @property
+    def turn_seconds(self) -> float:
+        """From one push to the next, if they take as long as the last. One that hung counts as one gap."""
+        return self.gap_seconds + min(self._push_seconds, self.gap_seconds)
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
@@ -45,13 +50,15 @@ class PushRateLimit:
             await self.until_free()
             while self.gap_seconds and time.monotonic() > self._leads_until:
                 await asyncio.sleep(LEASE_LOOK_SECONDS)
-            self._free_at = time.monotonic() + self.gap_seconds
+            if self.gap_seconds and (confirm := _confirm_loan.get(None)):
+                await confirm()
+            self._began_at = time.monotonic()
+            self._free_at = self._began_at + self.gap_seconds
 
     def note_end(self) -> None:
-        """Call after each push, whatever became of it. The host counted it by then at the latest."""
-        self._ends.append(time.monotonic())
-        if len(self._ends) == self._ends.maxlen:
-            self._free_at = max(self._free_at, self._ends[0] + len(self._ends) * self.gap_seconds / MARGIN)
+        """Call after each push, whatever became of it. It may have reached the host only just now."""
+        self._push_seconds = time.monotonic() - self._began_at
+        self._free_at = max(self._free_at, time.monotonic() + self.gap_seconds / MARGIN)
 
     def note_lease(self, seconds: float = math.inf) -> None:
         """After so long the turns may be another leader's, as when this one wakes from a freeze."""
@@ -65,3 +72,13 @@ class PushRateLimit:
         """Or until so many seconds before that. It keeps no place in the line."""
         while (wait := self._free_at - sooner - time.monotonic()) > 0:
             await asyncio.sleep(wait)
+
+
+@contextlib.contextmanager
+def borrowed_turns(confirm: Callable[[], Awaitable[None]]) -> Iterator[None]:
+    """For pushes in another process's turns. `confirm` runs just before each, and raises to stop it."""
+    token = _confirm_loan.set(confirm)
+    try:
+        yield
+    finally:
+        _confirm_loan.reset(token)
