@@ -3,7 +3,6 @@
 import pytest
 
 from tests.coordinator.backups import lead_until_caught_up, restore_into, take_backup
-from tests.coordinator.rig import until
 
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a restart in an outage")
 
@@ -22,8 +21,7 @@ async def test_it_never_shows_the_backups_main(site, sign):
     await site.current.kill()
     await restore_into(site, backup, marked=sign == "mark")
     away = site.host.path.rename(site.folder / "away")
-    leader = await site.elect()
-    await until(lambda: leader.leader.engine.state.announced_pause == "origin")
+    await site.elect()
     meanwhile = await shown()
     await site.current.kill()
     away.rename(site.host.path)

@@ -97,4 +97,4 @@ def slot_range(slot: int) -> tuple[bytes, bytes]:
 
 
 def drained_in(*rows: bytes | None) -> frozenset[str]:
-    return frozenset(machine for row in rows if row for machine in msgspec.json.decode(row, type=list[str]))
+    return frozenset(machine for row in rows if row for machine in decode(row, type=list[str]))

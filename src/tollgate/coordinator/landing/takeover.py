@@ -3,6 +3,7 @@
 It runs at the start of a term, after a landing with no answer, and when the fence was deleted or set back.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
@@ -83,9 +84,8 @@ class Takeover:
         self._held = HeldOrders(store, term, engine)
         self.barred_ids = self._held.barred_ids
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
-        self._unfinished = UnfinishedTakeover(store, term, Start(last_epoch, self._began_at))
         self._branch, self._may_be_first, self._may_be_copy = BranchState.COMPARING, may_be_first, may_be_copy
-        self._changed = Notifier()
+        self._changed, self.loaded = Notifier(), asyncio.Event()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence, self._was_refused = True, False
         # By landing, for the last push of this leader that got no answer.
@@ -179,6 +179,7 @@ class Takeover:
             await self._identity.move_to(repository_of(self._repo.url), is_assumed=self._lineage.has_own_ids)
         self._looks_current = self._agrees_with_last_fetch() and not self._has_seen_more
         await self._held.load()
+        self.loaded.set()
 
     def _agrees_with_last_fetch(self) -> bool:
         """Only a fetch by this process counts, since its mirror may have gone back with the store."""

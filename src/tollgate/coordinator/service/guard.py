@@ -37,6 +37,10 @@ class AnswerGuard:
             raise Unavailable(self._engine.trouble)
         if caught_up and not self._takeover.may_answer:
             await self._until_caught_up(order)
+        if not self._takeover.loaded.is_set():
+            # Until then, even a marked backup looks current.
+            async with self._promptly("the store does not answer"):
+                await self._takeover.loaded.wait()
         refusal = None
         try:
             yield
