@@ -577,3 +577,14 @@ These await a second reader.
 | `tests/pool` dispatches with a real ticket in place of `None`. | The leader now reads it for old workers. No assertion changed. |
 | `test_however_the_job_takes_the_signal` must pass under root with isolation, and is expected to fail without isolation. Its case of another thread is a test of its own. | [168](bugs/168-status-0-after-a-signal.md) is fixed there. |
 | `test_a_script_that_may_read_a_new_variable_does_not_run_without_it` must pass. | It is fixed. |
+## Sign-in, the audit and the pace
+
+These are the author's notes, and await a second reader.
+
+| Change | Why |
+| --- | --- |
+| The expected failure `test_a_session_ends_once_the_provider_removes_the_person` is gone. | It demanded the opposite of [what the manual promises](bugs/new-removed-person-stays-signed-in.md). |
+| The expected failure `test_a_push_that_is_forced_off_during_the_audit_is_no_breach` became `test_what_is_forced_off_during_the_audit_is_no_breach`. | It demands "could not run" until the push is on record, and no breach afterwards, for a landing too. |
+| The expected failures of a second restore's drains, a stalled look at sign-outs and a new gate's refusal must now pass. | Their assertions are the same. That of sign-outs has a shorter timeout. |
+| `test_sign_outs.py` passes no `only_reads`, and a standby's trial in `test_pace.py` is given a leader that answers. | The signatures changed. |
+| `test_people_sign_in_act_under_their_names_and_outlast_the_provider` also demands that the first read after `logout` is refused. | Stricter. |

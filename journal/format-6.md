@@ -26,10 +26,10 @@ None of these was timed. They were weighed by what can go wrong.
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` (with `HeldWithdrawal.after_restore`) |
 | Old stores and hosts that go back | The rows `unfinished-takeover` and `barred-ids`, `Approved.pinned_at` and `Fence.putting_back` |
-| Several gates | `repository`, `is_repository_assumed`, `first_origins` and `named_since` in the row `identity`, `Fence.named_since`, and each gate's two rows `drains`, of which backups have one |
+| Several gates | `repository`, `is_repository_assumed`, `first_origins` and `named_since` in the row `identity`, `Fence.named_since`, and each gate's two rows `drains`, of which backups have one, and its row `replaced-drains` |
 | People | The rows `signed-out` and `signed-out-serial`, which all gates share and no backup has, and `also_by` in a pin |
-| Webhooks | `News.inherited` and `Item.is_inherited` |
 | Slow tests | `Thresholds.long_pass_seconds` and `ShardResult.job_shards` |
+| Webhooks | `News.inherited`, `Item.is_inherited` and `Item.is_dated` |
 | Urgent parents, owners and told pauses | `taken_along` in `promoted` and `Change`, `Approval.author_address`, `Change.also_by`, `PauseChanged.holding` and `State.announced_kinds` |
 | Objections on a forge | `earliest`, `by_id` and `lifting` in a pull request's row, and the row `progress/past` |
 

@@ -80,7 +80,7 @@ take about 200 refs at most. Gathering and dropping are fenced, like a landing. 
 goes with its last pin. Until then, a group still keeps the commits of its ended changes.
 
 An approval that arrives alone is taken at once. While several are in hand, batches begin 0.45 s apart.
-With `repo.pushes_per_minute`, pins and landings take turns, and each push holds all that waited for it. A large commit is fetched
+With `repo.pushes_per_minute`, pins and landings take turns, and each push holds all that waited for it. A gap [counts from the end of a push](bugs/226-pace-around-faults.md). A large commit is fetched
 and checked aside, so approvals that were sent later may be acknowledged first.
 
 ## The look at the fence after a pin

@@ -12,4 +12,4 @@
 
 **Cost.** One request for each restore on record, and one more.
 
-**Still open.** A forced push during an audit can read as the gate having overwritten main (`test_a_push_that_is_forced_off_during_the_audit_is_no_breach`).
+[A forced push during an audit](new-audit-of-a-fresh-forced-push.md) was a bug of the same kind.

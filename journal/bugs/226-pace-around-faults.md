@@ -14,4 +14,15 @@
 
 **A first attempt was not enough.** A run with faults then showed four pushes in a row outside the pace, which is as many as one trial makes. By the code, a standby went on with its trial after the leader had stopped waiting or had been replaced. It now stops (`test_a_standby_stops_its_trial_once_the_leader_has_taken_the_turn_back`).
 
-**Still open.** The same run still has two trial pushes 0.7 s apart, just after an outage of the origin. Eight more runs with outages, restores and lost replies did not repeat that. But a later run of an independent, model-run tester's `history_check.py` with seed 6108, on code with both fixes, showed "pushes 0.27 s apart". Neither has been traced, so no test shows them.
+**The remaining alarms.** An independent, model-run tester's `history_check.py` still showed pushes 0.27 and 0.7 s apart. We had guessed at a second process, and were wrong.
+A run with a log of each push's start and end (seed 6108, 30 pushes a minute, faults of leaders and the origin) had one such pair in 126 pushes, both from one leader. The first took 3.0 s to reach a stalled origin. Its gap of 2 s had counted from its start, so the next arrived 0.24 s later.
+Only every sixth push was spaced from an earlier one's end. The alarms had nothing to do with trials, except that trials follow an outage.
+
+**Second fix.** Each gap counts from the end of the last push, which replaces the window of six (`git/mirror/rate_limit.py`). The waits that allow for some turns count the last push's length too.
+By reading, a standby that is cut off or frozen does not see the leader take its turn back. Under a pace it now asks the leader's `/healthz` before each push of a trial.
+The tests are `test_a_push_keeps_its_distance_from_one_that_was_slow_to_reach_the_host` and `test_a_standby_that_is_cut_off_from_the_leader_pushes_no_more`.
+
+**Its cost.** A turn is longer by the length of a push, less 3% of the gap. In that run, with a local origin, the median turn went from 2.07 to 2.11 s. By calculation, at six pushes a minute, pushes of 2 s leave 5.0 a minute in place of 5.8.
+
+**What has no fix.** A push may be held up after its last check, in a frozen git or in the network, and reach the host at any later time. The gate can't tell that from a push that died, since the host shows nothing of either.
+To keep its distance from the first, it would have to wait for ever after the second. Each such fault adds one push. `test_a_push_keeps_its_distance_from_one_that_a_frozen_leader_had_begun` is an expected failure.

@@ -560,8 +560,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store
 - [new-seclusion-beside-idle-machine](new-seclusion-beside-idle-machine.md): A build waited for another gate's job beside an idle machine
 - [new-neighbours-pushes-cancel-runs](new-neighbours-pushes-cancel-runs.md): A good change fails if another gate's pushes make the CI cancel its runs
-- [new-signed-out-reads-in-a-stall](new-signed-out-reads-in-a-stall.md): A signed-out session can read while the store stalls
-- [new-drain-lost-at-second-restore](new-drain-lost-at-second-restore.md): A second restore loses a stopped gate's drain
+- [new-signed-out-reads-in-a-stall](new-signed-out-reads-in-a-stall.md): A signed-out session could read while the store stalled
+- [new-drain-lost-at-second-restore](new-drain-lost-at-second-restore.md): A second restore lost a stopped gate's drain
 - [new-hang-takes-eight-tries](new-hang-takes-eight-tries.md): On a sound CI, a change that hangs takes eight tries
 - [new-unseen-cancel-on-a-squash](new-unseen-cancel-on-a-squash.md): A top landed unasked after an outage had hidden a `/cancel` on its squashed bottom
 - [new-twin-cancel-lost-after-a-detour](new-twin-cancel-lost-after-a-detour.md): A twin's `/cancel` was missed if the twin came back or left the branch
@@ -578,3 +578,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-promotion-passes-a-parent](new-promotion-passes-a-parent.md): A promotion put a doomed urgent change ahead of its parent
 - [new-outvoted-tree-slows-the-leader](new-outvoted-tree-slows-the-leader.md): A tree that had passed, but failed more often, used up the leader's processor
 - [new-hung-controls-outlast-outage](new-hung-controls-outlast-outage.md): Controls that hung in an outage held the queue long after it
+- [new-audit-of-a-fresh-forced-push](new-audit-of-a-fresh-forced-push.md): An audit laid a forced push at the gate
+- [new-status-shows-backups-main](new-status-shows-backups-main.md): `status` showed the backup's main after a restore
+- [new-pause-from-another-home](new-pause-from-another-home.md): An unconfirmed `pause` that is repeated from another home makes a second pause
+- [new-lock-of-up-readable](new-lock-of-up-readable.md): Another account could hold the lock of `up`
+- [new-shared-read-logs-a-fault](new-shared-read-logs-a-fault.md): A read that all its readers had left was logged as a fault

@@ -12,4 +12,4 @@
 
 **Cost.** An empty file stays for each unconfirmed pause that nobody repeats. A repeat from another home folder is still a second pause.
 
-**Rejected.** The leader could hand an unconfirmed pause to the next request that is alike. Two admins would then share one pause again. So the repeat from another home has no fix: its request is the same in every field as that of a second admin who has the same token and words, and that one must get a pause of its own.
+**Rejected.** The leader could hand an unconfirmed pause to the next request that is alike. Two admins would then share one pause again. See [the repeat from another home](new-pause-from-another-home.md).
