@@ -583,3 +583,4 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-pause-from-another-home](new-pause-from-another-home.md): An unconfirmed `pause` that is repeated from another home makes a second pause
 - [new-lock-of-up-readable](new-lock-of-up-readable.md): Another account could hold the lock of `up`
 - [new-shared-read-logs-a-fault](new-shared-read-logs-a-fault.md): A read that all its readers had left was logged as a fault
+- [new-dashboard-request-held-back](new-dashboard-request-held-back.md): A request of the dashboard that a proxy held back undid a later order

@@ -132,3 +132,17 @@ def test_one_sign_in_serves_every_gate_even_if_the_default_one_is_stopped(gate, 
     page.goto(f"{url}/gates/v2/")
     act(page, "Resume")
     assert gate.json("status", "--gate", "v2")["pauses"] == []
+
+
+def test_a_retry_that_a_proxy_holds_back_undoes_no_later_withdrawal(gate, page):
+    api = gate.up("--workers", 1)
+    gate.hold()
+    change = api.approve(gate.project.branch("one"))
+    gate.cli("withdraw", change)
+    sent = []
+    page.on("request", lambda request: request.method == "POST" and sent.append(request))
+    page.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
+    act(page, "Retry")
+    gate.cli("withdraw", change + 1)
+    assert page.request.fetch(sent[-1]).status == 428
+    assert api.status()["queued"] == 0

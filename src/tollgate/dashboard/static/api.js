@@ -9,6 +9,7 @@ const SILENCE_MS = 2000;
 // The Date header has whole seconds, so a smaller difference between the clocks can't be told.
 const LEAST_SKEW_SECONDS = 3;
 const RELIEF_RETRY_MS = 60_000;
+const UNDATED = 428;
 
 let skewSeconds = 0;
 // A token from a link. It replaces the one that all tabs share only once the gate has taken it.
@@ -39,9 +40,10 @@ const printable = (text) => text.replace(/[^!-~]/g, "");
 
 // `status` is 0 if no answer came.
 export class ApiError extends Error {
-  constructor(status, message) {
+  constructor(status, message, index) {
     super(message);
     this.status = status;
+    this.index = index;
   }
 
   get lasting() {
@@ -66,7 +68,15 @@ export const get = (path, parameters = {}) => request(source, path, parameters);
 
 export async function send(method, path, body) {
   if (standIn() && !homeIsListed) throw new ApiError(403, `Nothing was done: from this address, the page may only read from ${source.name}. Open it there`);
-  return request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body) });
+  // The gate acts only on a request that names its last order, so a copy that a proxy holds back undoes no later one.
+  for (let seen = 0; ; ) {
+    try {
+      return await request(source, path, {}, SEND_TIMEOUT_MS, { method, body: JSON.stringify(body), headers: { "Tollgate-Seen": seen } });
+    } catch (error) {
+      if (error.status !== UNDATED || (error.index ?? seen) === seen) throw error;
+      seen = error.index;
+    }
+  }
 }
 
 // It takes the token before it first waits. A pasted one is no session, and is only forgotten.
@@ -124,7 +134,7 @@ async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS, sendin
   try {
     response = await fetch(`${url}v1/${path}${query(parameters)}`, {
       ...sending,
-      headers: { Authorization: `Bearer ${shown}`, ...(url === HOME.url && { "Tollgate-Own-Page": "1" }) },
+      headers: { ...sending.headers, Authorization: `Bearer ${shown}`, ...(url === HOME.url && { "Tollgate-Own-Page": "1" }) },
       signal: AbortSignal.timeout(timeoutMs),
       cache: "no-store",
     });
@@ -133,7 +143,7 @@ async function request({ url }, path, parameters, timeoutMs = TIMEOUT_MS, sendin
   }
   const body = await response.json().catch(() => null);
   if (!body) throw new ApiError(0, `The answer, with status ${response.status}, was not the gate's or was cut short`);
-  if (!response.ok) throw new ApiError(response.status, body.error ?? `The gate answered with status ${response.status}`);
+  if (!response.ok) throw new ApiError(response.status, body.error ?? `The gate answered with status ${response.status}`, body.index);
   if (offered && shown === offered) {
     token.set(shown);
     offered = null;
