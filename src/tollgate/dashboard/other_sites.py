@@ -9,8 +9,6 @@ from collections.abc import Collection
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from tollgate.api.headers import SEEN_HEADER
-
 # A browser lets no other site send this, since no preflight allows it. A proxy may have rewritten Host.
 OWN_PAGE = "Tollgate-Own-Page"
 
@@ -18,7 +16,7 @@ OWN_PAGE = "Tollgate-Own-Page"
 def limit_other_sites(app: web.Application, own_origins: Collection[str], exposed_header: str) -> None:
     allowed = {
         "Access-Control-Allow-Origin": "*",
-        "Access-Control-Allow-Headers": f"Authorization, {SEEN_HEADER}",
+        "Access-Control-Allow-Headers": "Authorization, Tollgate-Seen",
         "Access-Control-Expose-Headers": f"Date, {exposed_header}",
         "Access-Control-Max-Age": "7200",
     }

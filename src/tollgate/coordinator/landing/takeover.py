@@ -128,7 +128,7 @@ class Takeover:
     @property
     def is_known_to_be_behind(self) -> bool:
         if self._branch is BranchState.COMPARING:
-            return not self._looks_current and self._sighting.index > self._began_at
+            return not self._looks_current and self._has_seen_more
         return self._branch not in NOT_IN_DOUBT | ANSWERING
 
     @property
