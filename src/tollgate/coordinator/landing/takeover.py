@@ -84,6 +84,7 @@ class Takeover:
         self._held = HeldOrders(store, term, engine)
         self.barred_ids = self._held.barred_ids
         self._last_epoch, self._last_index = last_epoch, engine.stored_index
+        self._unfinished = UnfinishedTakeover(store, term, Start(last_epoch, self._began_at))
         self._branch, self._may_be_first, self._may_be_copy = BranchState.COMPARING, may_be_first, may_be_copy
         self._changed, self.loaded = Notifier(), asyncio.Event()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
