@@ -588,3 +588,4 @@ These are the author's notes, and await a second reader.
 | The expected failures of a second restore's drains, a stalled look at sign-outs and a new gate's refusal must now pass. | Their assertions are the same. That of sign-outs has a shorter timeout. |
 | `test_sign_outs.py` passes no `only_reads`, and a standby's trial in `test_pace.py` is given a leader that answers. | The signatures changed. |
 | `test_people_sign_in_act_under_their_names_and_outlast_the_provider` also demands that the first read after `logout` is refused. | Stricter. |
+| `test_routes.py` expects a preflight to allow `Tollgate-Seen` too. | A page sends it to a stand-in. The match is still exact, so `Tollgate-Own-Page` stays barred. |
