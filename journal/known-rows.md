@@ -34,7 +34,8 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A85, A86, A87 | Partly fixed | See bug [217](bugs/217-store-and-refs-go-back.md). |
 | B13 | Fixed | See bug [218](bugs/218-withdrawn-change-after-fail-back.md). |
 | A79 | Open | See bug [219](bugs/219-retry-after-unseen-forced-push.md). |
-| A80, A81, B16 | Partly fixed | See bug [220](bugs/220-reworded-squash-loses-deletion.md). |
+| A80, B16 | Partly fixed | See bug [220](bugs/220-reworded-squash-loses-deletion.md). |
+| A81 | Fixed | A restore [merges the squash again](bugs/new-copied-trailer-relinked.md). |
 | A92 | Partly fixed | See bug [221](bugs/221-backup-replaces-live-gate.md). |
 | A103 | Partly fixed | See bug [222](bugs/222-two-admins-share-a-pause.md). |
 | A27 | Partly fixed | See bug [223](bugs/223-refusal-names-innocent-change.md). |

@@ -19,3 +19,5 @@ from a deliberate new approval, so they are now noted when the change ends.
 
 **Cost.** An ending has one more field. The changes that are queued at a restore get wider diffs, until they have all ended. Neither was timed. An ending that an earlier release wrote has neither field. A branch that was approved anew on forced-off work then
 fails after a restore, and must be approved again, and a retry is not held to the earlier diff.
+
+**A lead that was no bug.** After a restore, a queued child's `covers` lacks the commits of a parent that has landed. That is deliberate, so that it can't bring them back if main has lost them. In a trial under both methods, the child landed whole.

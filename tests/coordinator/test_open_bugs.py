@@ -1,5 +1,6 @@
 """Known issues of a leader that have no fix yet. See docs/known-issues.md."""
 
+import contextlib
 from unittest import mock
 
 import pytest
@@ -13,7 +14,9 @@ from tests.coordinator.test_cut_off import (  # noqa: F401
     restored,
 )
 from tests.coordinator.test_diffs import abandoned, diff_of, jobs  # noqa: F401
+from tollgate.base.errors import TollgateError
 from tollgate.coordinator.restore import peer_sightings
+from tollgate.coordinator.service.late_requests import LateRequests
 from tollgate.local.ports import reserve_url
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
@@ -46,3 +49,10 @@ async def test_a_restored_copy_does_not_replace_a_successor_that_has_its_address
     with mock.patch.object(peer_sightings, "START_SECONDS", 0.1):
         await copy.elect()
         assert await is_refused(copy)
+
+
+def test_an_undated_resume_that_a_proxy_held_back_undoes_no_later_pause():
+    (requests := LateRequests(1)).note_request("/v1/pause")
+    with contextlib.suppress(TollgateError):
+        requests.require_timely("/v1/resume", possible_age=0, seen=None)
+        raise AssertionError("it was served")
