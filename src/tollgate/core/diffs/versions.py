@@ -13,7 +13,7 @@ from collections.abc import Collection, Iterable, Sequence
 from tollgate.core.model import Approval, Change, Span, Traits
 from tollgate.core.state import State
 
-# A fix comes on top of the commit that failed, so only the newest are looked for.
+# A fix comes on top of the commit that failed, so the archive keeps only the newest. The queue has them all.
 MOST_COMMITS = 50
 
 
@@ -37,23 +37,27 @@ def names(
     return [*found, f"pull {approval.pull}"] if approval.pull else found
 
 
-def _own_names(change: Change) -> list[str]:
+def _own_names(change: Change, lower: Iterable[str]) -> list[str]:
     """A lower commit has a name apart, so that it keeps what it owes as a change of its own."""
-    below = [f"below {commit}" for commit in commits_below(change.covers)]
+    below = [f"below {commit}" for commit in lower]
     found = names(change, change.traits, labels(change))
     return [*(name for name in found if name != f"below {change.commit}"), *below]
+
+
+def _stored_names(change: Change) -> list[str]:
+    return _own_names(change, commits_below(change.covers))
 
 
 def left_by(state: State, ended: Change) -> dict[str, tuple[Span, ...]]:
     """By name, what a later version owes from now on. A landing repays that for its own files."""
     if ended.state == "merged":
-        return dict.fromkeys(_own_names(ended), ()) if ended.inherits else {}
+        return dict.fromkeys(_stored_names(ended), ()) if ended.inherits else {}
     return leaving(ended, state.failed_with.get(ended.commit, ()))
 
 
 def leaving(change: Change, spans: tuple[Span, ...]) -> dict[str, tuple[Span, ...]]:
     """A bare label owes nothing. It says that its files are worth looking up."""
-    return dict.fromkeys(labels(change), ()) | dict.fromkeys(_own_names(change), spans) if spans else {}
+    return dict.fromkeys(labels(change), ()) | dict.fromkeys(_stored_names(change), spans) if spans else {}
 
 
 def queued_after(state: State, change: Change) -> list[Change]:
@@ -66,11 +70,11 @@ def queued_after(state: State, change: Change) -> list[Change]:
         or each.traits.titles_below
         or (each.pull and each.pull == change.pull)
     )
-    own, own_labels = set(_own_names(change)), set(labels(change))
+    own, own_labels = set(_own_names(change, change.covers[1:])), set(labels(change))
     return [
         each
         for each in alike
         for shared in [own_labels.intersection(labels(each, each.traits.titles_below))]
-        if own.intersection(names(each, each.traits, shared, commits_below(each.covers)))
+        if own.intersection(names(each, each.traits, shared, each.covers[1:]))
         and change.commit not in each.covers
     ]
