@@ -39,7 +39,7 @@ On a running gate, with the job's rule changed only in the base that it names:
 
 **What is left.** A package that really is red on main still pauses the gate when it stands in for a new one, or when a change owes its tests. Every build then gives what it would give in an outage, and a pause is the promised answer.
 A job that goes on judging `origin/main` pauses as before, and the pause names the remedy. So does a job that fails for a folder that the tree lacks.
-A control's true diff may be empty. If the job then does not start its linter, an outage of the linter can fail a good change, so the manual says to start it.
+A control's true diff may be empty. If the job then does not start its linter, an outage of the linter can fail a good change, so the manual said to start it. That [was not enough](bugs/new-true-base-hides-outage.md), and it now gives such a check the made base in builds of main.
 
 ## The declaration
 
