@@ -75,6 +75,15 @@ async def test_jobs_whose_ports_are_all_seen_still_run_together(tmp_path, port, 
             assert await job == Verdict(True), output
 
 
+async def test_so_does_a_program_of_any_name_that_has_libuv_built_in(tmp_path, port):
+    """As Julia and the standalone pnpm have."""
+    (program := tmp_path / "a tool").write_bytes(bytes(2**20 - 5) + b"UV_USE_IO_URING\0")
+    loads = f"import mmap; file = open('{program}'); kept = mmap.mmap(file.fileno(), 1, prot=5)\n"
+    async with neighbour(tmp_path, "", port):
+        job, output = start(tmp_path / "job", python(loads + MAKES_A_RING, port))
+        assert await job == Verdict(True), output
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only isolated jobs are watched")
 async def test_a_job_without_isolation_does_not_reach_a_neighbours_server(tmp_path, port):
     async with neighbour(tmp_path, f"server = {SERVER}", port):

@@ -3,14 +3,21 @@
 The reaper imports this module, which therefore needs only the standard library.
 """
 
+import contextlib
 import os
 import re
 from pathlib import Path
 
 ENGINE_PORTS = (2375, 2376)
 _ENGINE_SOCKET = re.compile(r"(docker|podman|containerd)[^/]*\.sock$")
-# Libuv makes a ring in every program that uses it, and gives it no address. These have it built in.
-_LIBUV = re.compile(rb"(?m)/(libuv\.so|libnode\.so|uvloop/|(node|nodejs|electron|cmake|ctest)$)")
+# Libuv makes a ring in every program that uses it, and gives it no address. Many have it built in, under any
+# name. It is known by the variable that it reads, and the commonest names spare the search.
+_LIBUV_NAMES = re.compile(rb"(?m)/(libuv\.so|libnode\.so|node$)")
+_LIBUV_VARIABLE = b"UV_USE_IO_URING"
+_CODE_FILES = re.compile(rb"(?m)^\S+ r-x[^/\n]+/(.+)")
+_READ_BYTES = 2**20
+_MOST_REMEMBERED_FILES = 4096
+_has_libuv: dict[tuple[int, ...], bool] = {}
 
 
 def is_engines_socket(thread: Path, path: str) -> bool:
@@ -19,4 +26,23 @@ def is_engines_socket(thread: Path, path: str) -> bool:
 
 
 def may_give_its_ring_addresses(thread: Path) -> bool:
-    return not _LIBUV.search((thread / "maps").read_bytes())
+    maps = (thread / "maps").read_bytes()
+    files = (thread / "root" / os.fsdecode(name) for name in _CODE_FILES.findall(maps))
+    return not (_LIBUV_NAMES.search(maps) or any(map(_holds_libuv, files)))
+
+
+def _holds_libuv(file: Path) -> bool:
+    with contextlib.suppress(OSError):
+        facts = file.stat()
+        if (version := (facts.st_dev, facts.st_ino, facts.st_ctime_ns)) not in _has_libuv:
+            if len(_has_libuv) >= _MOST_REMEMBERED_FILES:
+                _has_libuv.clear()
+            _has_libuv[version] = file.is_file() and _contains(file, _LIBUV_VARIABLE)
+        return _has_libuv[version]
+    return False
+
+
+def _contains(file: Path, word: bytes) -> bool:
+    with file.open("rb", 0) as content:
+        starts = range(0, file.stat().st_size, _READ_BYTES)
+        return any(word in os.pread(content.fileno(), _READ_BYTES + len(word), at) for at in starts)
