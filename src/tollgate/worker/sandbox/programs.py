@@ -35,13 +35,14 @@ def own_programs(bwrap: str) -> set[Path]:
 
 def unshare_own_files() -> None:
     """Uv installs hard links to the files of its cache, which jobs can write."""
-    inside = f"{sys.prefix}/"
     loaded = (getattr(module, "__file__", None) or "" for module in list(sys.modules.values()))
-    if sys.prefix == sys.base_prefix or not any(
-        _is_shared(each) for each in loaded if each.startswith(inside)
-    ):
+    signs = {
+        Path(each).resolve() for each in loaded if each.startswith(f"{sys.prefix}/") and _is_shared(each)
+    }
+    if sys.prefix == sys.base_prefix or not signs:
         return
-    for file in filter(_is_shared, Path(sys.prefix).rglob("*")):
+    # Those come last, so that the next worker still sees one if this one is killed.
+    for file in filter(_is_shared, sorted(Path(sys.prefix).resolve().rglob("*"), key=signs.__contains__)):
         # Workers in different containers may have the same process id.
         copy = file.with_name(f".{uuid.uuid4().hex}.copy")
         # An account that can't write there has not installed it.
