@@ -6,4 +6,8 @@
 
 **Cause.** Such a tree [needs more passes](147-lucky-pass-lands.md), and those of trees on top count. Each question whether it had passed searched all trees on top, with a thousand changes queued. One step asks that many times. Release 0.5.0 had no such rule.
 
-**Left to do.** The bug is open. In a trial, keeping the passes on top in an index until the next chain build passes ended that day in 192 s.
+**Fix.** The passes on top are kept in an index until the next chain build passes. No decision changes. The day now ends, in 192 s, with a p99 wait of 248 minutes.
+
+**Test.** `test_the_chain_above_an_outvoted_tree_is_searched_once_for_each_new_pass`.
+
+**Cost.** One list for each such tree, in memory.

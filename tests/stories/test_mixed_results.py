@@ -127,3 +127,21 @@ def test_a_change_that_passed_before_main_turned_red_is_shown_as_the_fix_once_it
     gate.until(lambda: any(each.state == "passed" and each.kind == "chain" for each in gate.builds("ZC")))
     gate.is_down = lambda build: build.kind == "main" or build.change != gate.ids["C"]
     gate.until(lambda: likely_fix(gate.world.state) is gate.change("C"), runs=4)
+
+
+def test_the_chain_above_an_outvoted_tree_is_searched_once_for_each_new_pass(monkeypatch):
+    gate = TimedStory(Idle)
+    gate.approve(*"ABC")
+    gate.is_down = lambda build: is_of_b(gate, build)
+    failed = [gate.starts("AB") for _ in range(3)]
+    gate.until(lambda: not any(each.live for each in failed))
+    state, tree, walks = gate.world.state, gate.tree("AB"), []
+    subtree = type(state).subtree
+    monkeypatch.setattr(type(state), "subtree", lambda self, top: walks.append(top) or subtree(self, top))
+    assert {state.passes_lacking(tree) for _ in range(10)} == {3}
+    assert len(walks) <= 1
+    on_top = gate.starts("ABC")
+    gate.until(lambda: not on_top.live)
+    assert state.passes_lacking(tree) == 2
+    gate.withdraw("C")
+    assert state.passes_lacking(tree) == 3

@@ -578,6 +578,8 @@ def _note_failure(state: State, build: Build, test: str | None) -> None:
 def _end_build(state: State, record: r.BuildEnded) -> None:
     build = state.builds[record.build]
     build.state, build.reason, build.note = record.state, record.reason, record.note
+    if (build.kind, build.state) == ("chain", "passed"):
+        state.indexes.passed_on_top.clear()
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     state.live_builds.discard(build.id)
     state.indexes.upset_builds.discard(build.id)

@@ -36,9 +36,11 @@ class Indexes:
         self.held: dict[int, IdSet] = {}
         self.rows: dict[int, tuple[int, Candidate]] = {}
         self.bound: dict[int, tuple[Base, Candidate]] = {}
+        # By candidate: the chain builds on top of it that had passed. Each new pass empties this.
+        self.passed_on_top: dict[int, list[int]] = {}
 
     def forget(self, candidate: int) -> None:
-        for found in (self.held, self.rows, self.bound):
+        for found in (self.held, self.rows, self.bound, self.passed_on_top):
             found.pop(candidate, None)
 
     def rebase(self, place: int, old: Base | None, new: Base | None) -> None:

@@ -370,10 +370,14 @@ class State(Struct, kw_only=True, dict=True):
 
     def passes_on_top(self, candidate: Candidate, most: int) -> int:
         """How many chain builds of later changes have passed with it, and with the tests that it owes."""
-        builds = (
-            build for each in islice(self.subtree(candidate), 1, None) for build in self.chain_builds(each)
-        )
-        passes = (each for each in builds if each.state == "passed")
+        if not most:
+            return 0
+        if (found := self.indexes.passed_on_top.get(candidate.id)) is None:
+            above = map(self.chain_builds, islice(self.subtree(candidate), 1, None))
+            found = [each.id for builds in above for each in builds if each.state == "passed"]
+            self.indexes.passed_on_top[candidate.id] = found
+        builds = filter(None, map(self.builds.get, found))
+        passes = (b for b in builds if b.state == "passed" and not self.candidates[b.candidate].void)
         return len([*islice((each for each in passes if self._selects_what_failed(each, candidate)), most)])
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
