@@ -1,6 +1,8 @@
+import time
+
 import pytest
 
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.runtime.tokens import Caller, Tokens, Unauthorized, create_tokens
 
 
@@ -56,3 +58,24 @@ def test_a_file_that_cannot_be_read_for_a_while_keeps_its_last_tokens(tmp_path):
     assert (tokens.own("cluster"), tokens.require(f"Bearer {token}", "cluster")) == (token, "cluster")
     with pytest.raises(TollgateError, match="can't read"):
         Tokens(tmp_path).own("cluster")
+
+
+def test_a_leaked_token_ends_though_its_new_file_stays_unreadable(tmp_path, monkeypatch):
+    create_tokens(tmp_path)
+    tokens = Tokens(tmp_path)
+    leaked = tokens.own("admin")
+    (tmp_path / "admin").unlink()
+    (tmp_path / "admin").mkdir()
+    monkeypatch.setattr(time, "monotonic", lambda: 0.0)
+    tokens.require(f"Bearer {leaked}", "admin")
+
+    monkeypatch.setattr(time, "monotonic", lambda: 61.0)
+    with pytest.raises(Unavailable, match=r"can't read .*admin"):
+        tokens.require(f"Bearer {leaked}", "admin")
+    assert tokens.own("admin") == leaked
+
+
+def test_an_unreadable_file_stops_no_other_token(tmp_path):
+    (tmp_path / "admin").mkdir()
+    (tmp_path / "approver").write_text("one\n")
+    assert Tokens(tmp_path).require("Bearer one", "admin", "approver") == "approver"

@@ -109,3 +109,11 @@ async def test_a_child_that_stays_ahead_of_its_parent_is_not_given_as_retried(pa
     answer = await retry(paused, parent, child, alone=True)
     assert [each.commit for each in answer.changes] == [parent.commit]
     assert f"as change {doomed.id}, which is bound to fail" in answer.skipped[0]
+
+
+async def test_a_child_is_queued_again_though_one_named_parent_was_queued_already(paused):
+    _, second = await requeued(paused, *(old := await stack(paused, "AB")))
+    await paused.approve(paused.host.change("C", second.commit))
+    await withdraw(paused, second)
+    assert not (await retry(paused, *old)).skipped
+    assert await landed(paused) == "ABC"

@@ -7,6 +7,7 @@ is rotated by adding the new one everywhere, moving it to the top, and deleting 
 import hmac
 import re
 import secrets
+import time
 from pathlib import Path
 from typing import Literal, NamedTuple, get_args
 
@@ -18,6 +19,8 @@ Right = Literal["viewer", "approver", "admin", "worker", "cluster", "ci"]
 WEBHOOK_SECRET = "webhook-secret"
 # In a user's folder of settings, for what `tollgate login` saves.
 SESSIONS_FOLDER = "tollgate-sessions"
+# A file may be unreadable for so long, while a tool replaces it and sets its owner.
+UNREADABLE_SECONDS = 60.0
 NAME = re.compile(r"\s*name\s*:\s*([^#]{1,100})", re.IGNORECASE)
 
 
@@ -56,6 +59,7 @@ class Tokens:
         self._folder = Path(folder)
         self._cache: dict[str, tuple[tuple[int, ...], dict[str, str]]] = {}
         self._own: dict[str, str] = {}
+        self._unreadable_since: dict[str, float] = {}
 
     def lines(self, name: str) -> list[str]:
         return list(self._named(name))
@@ -80,15 +84,22 @@ class Tokens:
             self._cache.pop(name, None)
             return {}
         except OSError as error:
-            # It may be unreadable for a moment, while a tool replaces it and sets its owner.
-            if name not in self._cache:
+            since = self._unreadable_since.setdefault(name, time.monotonic())
+            if name not in self._cache or time.monotonic() > since + UNREADABLE_SECONDS:
                 raise Unavailable(f"can't read {path}: {error.strerror}") from None
+        else:
+            self._unreadable_since.pop(name, None)
         return self._cache[name][1]
 
     def own(self, name: str) -> str:
-        # A file may be empty for a moment while an editor saves it.
-        if lines := self.lines(name):
-            self._own[name] = lines[0]
+        try:
+            # A file may be empty for a moment while an editor saves it.
+            if lines := self.lines(name):
+                self._own[name] = lines[0]
+        except Unavailable:
+            # Whether the last one is still good is for those who are shown it.
+            if name not in self._own:
+                raise
         if name not in self._own:
             raise TollgateError(f"{self._folder / name} is missing or empty: put the {name} token there")
         return self._own[name]
@@ -102,13 +113,18 @@ class Tokens:
 
     def identify(self, authorization: str | None, *allowed: Right) -> Caller:
         shown = (authorization or "").removeprefix("Bearer ").strip().encode(errors="replace")
+        refusal: TollgateError = Unauthorized("missing or wrong token: send `Authorization: Bearer TOKEN`")
         for right in (*allowed, *get_args(Right)):
-            for token, name in self._named(right).items():
+            try:
+                tokens = self._named(right)
+            except Unavailable as error:
+                refusal, tokens = error, {}
+            for token, name in tokens.items():
                 if hmac.compare_digest(shown, token.encode()):
                     if right not in allowed:
                         raise Forbidden(f"this needs the {allowed[0]} token, and yours is the {right} token")
                     return Caller(name or f"the {right} token", right)
-        raise Unauthorized("missing or wrong token: send `Authorization: Bearer TOKEN`")
+        raise refusal
 
 
 def _parse(line: str) -> tuple[str, str]:

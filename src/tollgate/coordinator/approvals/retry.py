@@ -10,7 +10,7 @@ from tollgate.api.schemas import MOST_RETRIED, ApprovalRequest, ChangeView, Retr
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.storage.archive import Archive
-from tollgate.core.model import Change, fell_with_parent
+from tollgate.core.model import REPLACED_BY_RETRY, Change, fell_with_parent
 from tollgate.core.requests import not_doomed
 from tollgate.core.state import State
 from tollgate.git.mirror.lost import Lost
@@ -219,7 +219,8 @@ class Retry:
             for child in await self._changes(ids):
                 latest = await self._latest(child)
                 orphaned = fell_with_parent(latest) and not await self._is_met(child)
-                is_meant = answered.isdisjoint(child.needs) and (orphaned or self._is_ours(latest))
+                fell_with_answer = child.note != REPLACED_BY_RETRY and not answered.isdisjoint(child.needs)
+                is_meant = not fell_with_answer and (orphaned or self._is_ours(latest))
                 if child.commit in self._chosen or not is_meant:
                     seen.add(child.id)
                 # One that has another failed parent would only fail again.
