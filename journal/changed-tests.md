@@ -468,12 +468,12 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 | L1 | The last control only had to reach the gate after the deciding failure. | Strict already | Its job must outlast that failure. `control_after` goes by the jobs' own times, with no allowance. |
 | L2 | A ladder may fail a change whose rung has passed. | Partly strict, and the rest was wrong (read) | A whole pass voids a ladder again. If one shard's pass did, a change that fails nine runs in ten would mostly land, as it did on 30 days of 40. |
 | L3 | Promise 3 admitted wrong verdicts under `runs_all_tests`. | Strict already | One order holds under every setting. The rule on diffs still does not apply there, since such a job ignores its diff. |
-| L4 | Six open bugs became limits. | Partly strict already | The late `/cancel`, the squash by hand, links across the home, unknown caches and a rule about the diff have strict expected failures. A request for changes that outlasts a merge stays a documented rule, which was not judged again. |
+| L4 | Six open bugs became limits. | Strict again, or wrong (read) | The late `/cancel`, the squash by hand, links across the home and unknown caches are open bugs with strict expected failures. A rule about the diff passes its test if it goes by the true base, and otherwise pauses the gate. That a request for changes outlasts a merge is a promise of 0.5.0: the gate can't tell that an unapproved push left the objection met. |
 | L5 | The limit on "fails alone too" was deleted. | Fixed already | See [bug 150](bugs/150-outage-says-fails-alone.md). |
 | L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. |
-| L7 | The independent check tells its user to expect `no_crawl`. | **Still looser** | Two trials with the slow change had 34 and 93 breaches, and one did not drain in time. One without it had a single breach. |
-| L8 | The selective live trial may end as an expected failure. | **Still looser** | It did so in 11 runs of 11. |
-| L9 | The live trial under squash ignores `no_crawl`. | **Still looser** | The failover trial, which heeds it, failed on it in 1 run of 11 on a loaded machine. |
+| L7 | The independent check tells its user to expect `no_crawl`. | **An open bug** | The check itself is not loosened, and `trial` exits 1 on the breach. The crawl is in the known issues, with a strict expected failure. Two trials with the slow change had 34 and 93 breaches, and one did not drain in time. One without it had a single breach. |
+| L8 | The selective live trial may end as an expected failure. | **Still looser** | It did so in 11 runs of 11, and later in 5 of 5, with 22 to 36 breaches of `no_crawl` on a loaded machine. No other check failed. A strict mark would fail the suite whenever chance spared a run. |
+| L9 | The live trial under squash ignores `no_crawl`. | **Still looser** | The strict form failed 7 runs of 8 on a loaded machine, with 1 to 16 breaches, and no other check failed. That fits the open bug of many broken changes whose job names no tests, but was not traced. |
 | L10 | `job_base` excuses made bases, and does not look inside. | Made strict | The true base of each must be a commit of main. A chain build's must be its own, and no path of that diff may be hidden. 372 such builds in two trials passed. Each chain build is now read as it starts, so 4 were unread across a restore, against 17 in a longer trial. Only the excuse for those remains, since nothing can tell what they held. |
 | L11 | `whole_diff` lets an undone file be missing under `runs_all_tests`. | The strict form was wrong (read) | That job is promised a real base, and no diff from it can show a file that is the same on both sides. |
 | L12 | `in_turn` and `controls` took rungs and witnesses. A failure may read as queued. | Strict already, and the rest was wrong (read) | Both take only whole builds. An ending may not show before the origin has it. The margins went with the witnesses. Only the referee and the audit check sentries. |
@@ -485,7 +485,7 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 | L18 | `bench` waited for builds of bare main before it counted leaks. | Made strict | An idle pool no longer builds main. It waits only for a partner's search. |
 | L19 | A death among a push's records could come after the storm. | Made strict | It must come in the storm and after it, under each policy. The hostile one reached it once in 50 seeds, so it may play up to 1,000. |
 | L20 | The new leader need not have planned the second failure. | Made strict | The assertion is back, and passed 22 runs under load. |
-| L21 | The oracles of merges allow more refusals, and a deleted line that comes back. | Not run again | They follow the rule that plain git must show that nothing is missing, and a refusal loses nothing. The line that comes back was not judged again. |
+| L21 | The oracles of merges allow more refusals, and a deleted line that comes back. | The strict form was wrong | It forbids refusals that the manual of 0.5.0 states: after an edit next to the parent's lines, a move, or a merge of main amid a stack. Both strict forms passed one run, but which histories they meet depends on the pace. A deleted line that comes back elsewhere has [no fix](bugs/220-reworded-squash-loses-deletion.md). |
 | L22 | People in the test of stacks answer the gate's questions. | The strict form was wrong (read) | The gate must ask where it could not see. The old form demanded a guess. |
 | L23 | A failover test ignored a tenth of the chain builds. | Made strict | It ignores none. The policy still need not know of every live scout, which decides nothing. |
 | L24 | Blame may be less sure. | The strict form was wrong | Both old bounds on blame fail. They pin a tuning, and a suspicion decides no verdict. The storm's 0.12 was not run. |
@@ -496,7 +496,7 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 | L29 | A story has 39 builds, and a large pool pauses after 13 controls. | The strict form was wrong (read) | It pinned a small pool's order of builds in a pool that has ladders. Both sizes play the pause. |
 | L30 | Five outside cases held only as copies. | Mended already | They were mended and reviewed outside this repository. |
 | L31 | A count of child processes went from four to five. | The strict form was wrong (read) | The fifth is the machine's link, and the count is still exact. |
-| L32 | The outside case of bug 133 held only as a copy. | **Not settled** | The case is not in this repository. One run of it gave no result within five minutes. |
+| L32 | The outside case of bug 133 held only as a copy. | Settled by a copy | The case waits for one query for each pull request, which is no promise. [A copy](bugs/131-github-limits.md) with the same limit fails on 0.4.0, and holds on 0.6.0. |
 
 ## Tests that were removed or loosened since 0.5.0
 
@@ -553,39 +553,45 @@ A reviewer who wrote none of these changes read each of them.
 | Two expected failures in `test_one_cause.py` and `test_hangs.py` must now pass. | Stricter. |
 | The selective trial in `test_live.py` passed over breaches of `no_crawl`. | Looser. They show as expected failures again. |
 
-## Restores and take-overs, awaiting a second reader
+## From 6a18adc0 to a69d2420
 
-- `test_slow_pushes.py` runs for a withdrawal too, and so queues more changes first.
-- `test_a_copied_lease_makes_no_standby` has one more assertion.
-- The mutations "a second key is pinned" and "a new leader moves the fence" follow new arguments.
-- Five expected failures must now pass: on a reused name, a bot's squash, a put-back, a held withdrawal and the time of an approval.
-## Pull requests and a team's CI, for 0.6.0
+A model-run reviewer, who wrote none of these changes, read the whole diff of the 52 files under `tests` that changed. No file was deleted. Nobody else has read the reviewer's own three edits.
 
-These await a second reader.
+### Made strict again
 
-| Change | Why |
+| Change | Now |
 | --- | --- |
-| `test_runs_that_another_gates_pushes_cancel_fail_no_good_change` leaves the neighbour's branch in place, queues one change, and demands a pause and then a merge. | The old expected failure deleted the branch before the error, so nothing showed the push. That stays an expected failure, as the case `another`. |
-| `test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody` replaces the expected failure `test_a_build_that_hangs_casts_no_doubt_on_the_ci`. | The old one pinned a flag of one design. The new one counts the tries. |
-| `test_a_cancel_that_was_lifted_stays_so_after_a_push` lets the gate read the request before the push, and dismisses the review at the push. | Only a request that the gate saw standing lifts a `/cancel` now. The assertion is the same. |
-| Two tests in `test_masking.py` set the limit on learnt secrets to 500. | That was its value, and it is now too large to reach in a quick test. |
+| The forge's world for stacks kept its log of requests between calls, where each call had read the store anew. | `test_a_cancel_that_was_lifted_stays_so_after_a_push` has a failover before it asks, and passes. |
+| The expected failure of a neighbour's unseen pushes demanded a pause that names another gate. No fix could have given that. | It demands only that the change merges, as it first did. |
 
-## Jobs and the pool, awaiting a second reader
+### Looser
 
-| Change | Why |
+| Change | Judgment |
 | --- | --- |
-| `tests/pool` dispatches with a real ticket in place of `None`. | The leader now reads it for old workers. No assertion changed. |
-| `test_however_the_job_takes_the_signal` must pass under root with isolation, and is expected to fail without isolation. Its case of another thread is a test of its own. | [168](bugs/168-status-0-after-a-signal.md) is fixed there. |
-| `test_a_script_that_may_read_a_new_variable_does_not_run_without_it` must pass. | It is fixed. |
-## Sign-in, the audit and the pace
+| `test_runs_that_another_gates_pushes_cancel_fail_no_good_change` queues one change, where it had three. | With three, the good change failed in 7 runs of 13. The first change's pass was heard after the next push, so the gate took the CI for one that runs two builds at once. See [the bug](bugs/new-neighbours-pushes-cancel-runs.md). |
+| `test_a_cancel_that_was_lifted_stays_so_after_a_push` lets the gate read the request before the push. | A request that it did not read lifts nothing now, so a good top is refused. That is the safe side, and [the cost of a fix](bugs/new-void-request-lifts-cancel.md). The manual now says so. |
 
-These are the author's notes, and await a second reader.
+### As strict
 
-| Change | Why |
+| Change | Judgment |
 | --- | --- |
-| The expected failure `test_a_session_ends_once_the_provider_removes_the_person` is gone. | It demanded the opposite of [what the manual promises](bugs/new-removed-person-stays-signed-in.md). |
-| The expected failure `test_a_push_that_is_forced_off_during_the_audit_is_no_breach` became `test_what_is_forced_off_during_the_audit_is_no_breach`. | It demands "could not run" until the push is on record, and no breach afterwards, for a landing too. |
-| The expected failures of a second restore's drains, a stalled look at sign-outs and a new gate's refusal must now pass. | Their assertions are the same. That of sign-outs has a shorter timeout. |
-| `test_sign_outs.py` passes no `only_reads`, and a standby's trial in `test_pace.py` is given a leader that answers. | The signatures changed. |
-| `test_people_sign_in_act_under_their_names_and_outlast_the_provider` also demands that the first read after `logout` is refused. | Stricter. |
-| `test_routes.py` expects a preflight to allow `Tollgate-Seen` too. | A page sends it to a stand-in. The match is still exact, so `Tollgate-Own-Page` stays barred. |
+| `test_slow_pushes.py` runs for a withdrawal too. `test_a_copied_lease_makes_no_standby` and the test of `logout` have one more assertion. | Stricter. |
+| Two mutations follow new arguments. | Both were run, and a test noticed each. |
+| Expected failures must now pass: a reused name, a bot's squash, a put-back, a held withdrawal, an approval's time, a moved submodule, a script's variable, a second restore's drains, a stalled look at sign-outs, and a new gate's refusal. | Stricter, with the same assertions. The look at sign-outs never answers, so its shorter timeout changes nothing. |
+| `test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody` replaces an expected failure. | It asks for the tries and the verdicts, where the old one asked for a flag. |
+| Two tests in `test_masking.py` set the limit to 500. | That was its value, and both still exceed it. |
+| `tests/pool` dispatches with a real ticket. `test_sign_outs.py` and `test_pace.py` follow new signatures. | No assertion changed. |
+| `test_however_the_job_takes_the_signal` needs root, and must pass under isolation. | Stricter under root, with two more cases. The one case that passed without root still runs without it. |
+| The audit may say that it could not run, while a forced push is not on record. | The old test forbade one kind of breach. The new one forbids all, and the next test keeps a lost landing a breach. |
+| `test_routes.py` allows `Tollgate-Seen`. | The match is still exact. |
+| The fake CI skips a neighbour's branches, and GitHub's stand-in has accounts' ids. | Only the tests make such branches, and no check changed. |
+| The expected failure for a removed person's session is gone. | It demanded the opposite of what 0.5.0 promised. |
+
+### The promises, against 0.5.0
+
+| Wording | Judgment |
+| --- | --- |
+| A removed person's sign-in is a limit, and no open bug. | Not weaker. 0.5.0 has the same sentence, and did not list it as a bug. |
+| A label that is removed after a merge by hand only withdraws what is queued. | Not weaker. 0.5.0 promised only that withdrawal, and let every such merge clear its commit. |
+| A check or question that outlasts `hold_seconds` counts as a request to withdraw. | Not weaker. Promise 2 of 0.5.0 linked to the section that says so, and the two can't both be read strictly. |
+| "No promise depends on clocks agreeing." | **Weaker, so 0.5.0's two sentences are back.** The order goes by the record's indexes, and a clock only adds a condition for the last control. That condition had two holes: a late report of a team's CI, and a second failover after a leader with a fast clock. |

@@ -17,3 +17,5 @@ The renewal of git's token, two calls in half an hour, has a client of its own a
 
 **The outside case** for query time waits for more queries than pull requests, which batched reads no longer make, so it can't tell. A copy that then measures all 400 s shows 108 s a minute at f361fab, and 29 s now.
 Only about 200 of its 300 pull requests had a status after five minutes: they come 65 at a time, about 100 s apart.
+
+A model-run reviewer, who did not write the fix, repeated that with a copy that waits 400 s, and demands over 30 queries. In one run each on a loaded machine, it gave 111 s a minute on 0.4.0 and 40 s on 0.6.0. By then 0.6.0 had posted 260 check runs for the 300 pull requests.

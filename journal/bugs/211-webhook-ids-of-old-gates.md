@@ -13,3 +13,5 @@ Another tester found that restoring the backup from before the upgrade then post
 **Test.** `test_gates_with_one_identity_name_only_their_older_events_alike` and `test_an_ending_keeps_its_id_when_a_backup_from_before_the_upgrade_is_restored`.
 
 **Cost.** An event that is sent again has a new id if the repository's address has changed meanwhile, or if a backup of an earlier release was restored while the origin had lost the gate's refs.
+
+**The outside case** lacks the `take-over` that a gate which ran alone now needs. A model-run reviewer, who did not write the fix, added that one step to a copy. It shows the bug on 0.5.0, and holds on 0.6.0, in one run each.

@@ -11,3 +11,6 @@
 **Test.** `tests/git/test_roll_back.py`, which also fails if an ending gains any other name that 0.4.0 lacks.
 
 **Cost.** After a roll-back, such a build reads as an ordinary one.
+
+**The outside case** can't tell, since no ladder's build decides its change any more. A model-run reviewer, who did not write the fix, made a copy in which 0.5.0 writes that ending. The gate is then upgraded, lands a change, and is rolled back as the runbook says. The copy shows the bug on 0.5.0, and holds on 0.6.0, in one run each.
+Ten broken changes under 0.6.0 did not give a ladder's build the verdict either. So only `test_roll_back.py` covers such an ending that 0.6.0 writes itself.

@@ -18,3 +18,6 @@
 Such a build starts a second and one push later. After a restore its change owes that diff even if the build had passed.
 
 **Checked later.** With these fixes taken out together, each of the four tests failed, in five of their six cases.
+
+**The outside case** of the widened failure can't tell, since that build no longer starts while pushes fail. A model-run reviewer, who did not write the fix, made a copy whose origin refuses pushes from the moment that the widened job begins. The change fails the test, the store is lost, and the check is the same.
+It shows the bug on 0.5.0, and holds on 0.6.0, in one run each. The coordinators' folders were kept, as in the original.

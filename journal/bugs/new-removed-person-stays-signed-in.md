@@ -9,6 +9,8 @@
 **Why it is a limit.** Sign-in came with 0.5.0, whose manual says: "A sign-in lasts `session_hours`, even if the provider removes the person." No release has promised more, and that sentence is unchanged.
 The ways to end a session that the manual does promise all hold: its expiry, signing out and a new `cluster` token.
 
+A model-run reviewer compared both manuals and the outside list of promises, and confirmed that.
+
 **Options.** Neither was built, and we don't claim that neither could be. Asking the provider with the sign-in's access token covers only that token's life, since an expired token is refused just as a revoked one is.
 A refresh token would cover the whole session, but is a new feature. It needs a new grant at the provider, and a place in the store for tokens that change at each use. A provider also refuses a refresh token that has merely idled, which would end sessions before the promised time.
 

@@ -135,6 +135,7 @@ def test_a_cancel_that_was_lifted_stays_so_after_a_push(world, how, is_cancelled
     events = tuple(replace(each, dismissed=each.kind == "approval") for each in bottom.pull.events)
     bottom.pull = replace(bottom.pull, events=events)
     bottom.merge(squash=True)
+    world.start()
     is_lifted = how in ("an approval", "/merge") and not is_cancelled_again
     assert top.ask() == "" if is_lifted else "never cleared" in top.ask()
 

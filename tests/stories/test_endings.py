@@ -127,7 +127,7 @@ def test_the_state_does_not_grow_while_main_is_red(begin, workers):
     gate.play()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the pool's seclusion prevents it")
 def test_machines_that_another_gates_change_takes_down_do_not_pause_this_gate():
     gate = Story()
     gate.approve("A")
