@@ -595,3 +595,17 @@ A model-run reviewer, who wrote none of these changes, read the whole diff of th
 | A label that is removed after a merge by hand only withdraws what is queued. | Not weaker. 0.5.0 promised only that withdrawal, and let every such merge clear its commit. |
 | A check or question that outlasts `hold_seconds` counts as a request to withdraw. | Not weaker. Promise 2 of 0.5.0 linked to the section that says so, and the two can't both be read strictly. |
 | "No promise depends on clocks agreeing." | **Weaker, so 0.5.0's two sentences are back.** The order goes by the record's indexes, and a clock only adds a condition for the last control. That condition had two holes: a late report of a team's CI, and a second failover after a leader with a fast clock. |
+| The expected failure `test_a_session_ends_once_the_provider_removes_the_person` is gone. | It demanded the opposite of [what the manual promises](bugs/new-removed-person-stays-signed-in.md). |
+| The expected failure `test_a_push_that_is_forced_off_during_the_audit_is_no_breach` became `test_what_is_forced_off_during_the_audit_is_no_breach`. | It demands "could not run" until the push is on record, and no breach afterwards, for a landing too. |
+| The expected failures of a second restore's drains, a stalled look at sign-outs and a new gate's refusal must now pass. | Their assertions are the same. That of sign-outs has a shorter timeout. |
+| `test_sign_outs.py` passes no `only_reads`, and a standby's trial in `test_pace.py` is given a leader that answers. | The signatures changed. |
+| `test_people_sign_in_act_under_their_names_and_outlast_the_provider` also demands that the first read after `logout` is refused. | Stricter. |
+| `test_routes.py` expects a preflight to allow `Tollgate-Seen` too. | A page sends it to a stand-in. The match is still exact, so `Tollgate-Own-Page` stays barred. |
+
+## An old worker's `TOLLGATE_RUN`
+
+This is the author's note, and awaits a second reader.
+
+| Change | Why |
+| --- | --- |
+| `test_an_old_worker_shares_its_builds_run_unless_the_shard_has_run_before` became `test_an_old_worker_that_starts_a_job_again_in_place_repeats_no_run`. | The shared id that it demanded [landed a broken change](bugs/new-old-worker-repeats-run.md). A rerun must still have an id of its own. |

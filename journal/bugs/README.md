@@ -573,6 +573,8 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-signed-out-session-reads](new-signed-out-session-reads.md): A signed-out session could still read
 - [new-slow-fix-cancelled](new-slow-fix-cancelled.md): On a red main, the build of a slow fix was cancelled again and again
 - [new-workers-damage-their-installation](new-workers-damage-their-installation.md): Workers that started together damaged their own installation
+- [new-old-worker-repeats-run](new-old-worker-repeats-run.md): An old worker started a job twice under one `TOLLGATE_RUN`
+- [new-own-signal-taken-for-outsiders](new-own-signal-taken-for-outsiders.md): A job's own signal lost every build
 - [new-killed-while-unsharing](new-killed-while-unsharing.md): A worker that was killed left its installation linked to a cache
 - [new-quiet-test-moves-shard](new-quiet-test-moves-shard.md): A good change that moved a quiet test to another shard failed as hung
 - [new-retry-leaves-child-doomed](new-retry-leaves-child-doomed.md): `retry` reported success, and left a queued child to fail

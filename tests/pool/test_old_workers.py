@@ -3,6 +3,7 @@
 import os
 import subprocess
 
+import pytest
 from msgspec.structs import replace
 
 from tollgate.base.config import Job
@@ -40,7 +41,8 @@ def test_a_script_finds_the_true_base_and_each_name_of_the_base(tmp_path):
     assert for_worker(order, OWN) is order
 
 
-def test_an_old_worker_shares_its_builds_run_unless_the_shard_has_run_before(tmp_path):
-    assert words(for_worker(ORDER, frozenset()).job.command, tmp_path) == [ORDER.run]
-    (again,) = words(for_worker(replace(ORDER, is_rerun=True), OWN - {RERUN}).job.command, tmp_path)
-    assert again != ORDER.run
+@pytest.mark.parametrize(("is_rerun", "abilities"), [(False, frozenset()), (True, OWN - {RERUN})])
+def test_an_old_worker_that_starts_a_job_again_in_place_repeats_no_run(tmp_path, is_rerun, abilities):
+    command = for_worker(replace(ORDER, is_rerun=is_rerun), abilities).job.command
+    (first,), (second,) = words(command, tmp_path), words(command, tmp_path)
+    assert len({ORDER.run, first, second}) == 3

@@ -1,6 +1,8 @@
 """A job that something outside told to end has not passed. Being traced for that changes nothing else."""
 
 import contextlib
+import ctypes
+import os
 import shlex
 import signal
 import sys
@@ -36,13 +38,13 @@ def python(code):
     return f"{sys.executable} -S -c {shlex.quote(PRELUDE + code)} $OUTSIDE"
 
 
-async def passes_when_signalled(folder, code, number, isolation, wrapper=""):
+async def passes_when_signalled(folder, code, number, isolation, wrapper="", send=os.kill):
     job, output = start(folder, f"{wrapper} {python(code)} && true", isolation)
     await until(lambda: output or job.done())
     for process in psutil.Process().children(recursive=True):
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(psutil.Error, ProcessLookupError):
             if process.cmdline()[-1:] == [str(folder)] and process.cmdline()[0] == sys.executable:
-                process.send_signal(number)
+                send(process.pid, number)
     try:
         assert await job == Verdict(True), output
     except (TreeFault, Disturbed) as fault:
@@ -82,6 +84,19 @@ async def test_however_the_job_takes_the_signal(tmp_path, code, is_isolated):
         assert await start(tmp_path, "true", isolation)[0] == Verdict(True)
 
 
+@needs_root
+@pytest.mark.parametrize(
+    "send",
+    [
+        lambda process, number: ctypes.CDLL(None).sigqueue(process, number, 0),
+        lambda process, number: ctypes.CDLL(None).tgkill(process, process, number),
+    ],
+    ids=["sigqueue", "tgkill"],
+)
+async def test_however_the_outsider_sends_it(tmp_path, send):
+    assert not await passes_when_signalled(tmp_path, UNTRACED["sigwait"], 15, Isolation(), send=send)
+
+
 @BOTH_WAYS
 async def test_a_signal_from_outside_counts_in_a_namespace_that_the_job_made(tmp_path, isolation):
     assert not await passes_when_signalled(tmp_path, WAITS, signal.SIGTERM, isolation, INNER_NAMESPACE)
@@ -104,6 +119,12 @@ async def test_a_process_whose_children_have_gone_is_traced_again(tmp_path):
 )
 async def test_a_job_passes_though_its_own_signal_has_no_known_sender(tmp_path, isolation, command):
     verdict, output = await run_to_the_end(shell_runner(tmp_path, command, isolation))
+    assert verdict == Verdict(True), output
+
+
+async def test_a_job_passes_though_it_signals_its_group_from_a_namespace_that_it_made(tmp_path):
+    command = """setsid -w sh -c 'trap : TERM; unshare -rpf sh -c "kill 0"; true'"""
+    verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
     assert verdict == Verdict(True), output
 
 
@@ -140,6 +161,12 @@ os.read(terminal, 9); os.write(terminal, b'\\x03'); assert os.waitpid(child, 0)[
     ),
     "ends with its parent": 'sh -c \'setpriv --pdeathsig TERM sh -c "touch up; exec sleep 600" &'
     " until test -e up; do sleep 0.02; done' | cat",
+    "sets a timer for SIGTERM": python(
+        """import struct
+libc, timer = ctypes.CDLL(None), ctypes.c_void_p()
+assert not libc.timer_create(1, struct.pack('Qi52x', 0, 15), ctypes.byref(timer))
+assert not libc.timer_settime(timer, 0, struct.pack('4q', 0, 0, 0, 10**8), None); time.sleep(600)"""
+    ),
     "signals itself": python("os.kill(os.getpid(), 15); time.sleep(600)"),
     "suspends a child": python(
         """child = subprocess.Popen(['sleep', '600']); child.send_signal(signal.SIGSTOP)

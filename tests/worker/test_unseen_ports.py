@@ -84,6 +84,14 @@ async def test_so_does_a_program_of_any_name_that_has_libuv_built_in(tmp_path, p
         assert await job == Verdict(True), output
 
 
+async def test_but_not_a_program_that_only_has_the_name_of_one(tmp_path, port):
+    (program := tmp_path / "node").write_bytes(b"x")
+    loads = f"import mmap; file = open('{program}'); kept = mmap.mmap(file.fileno(), 1, prot=5)\n"
+    async with neighbour(tmp_path, "", port):
+        with pytest.raises(Disturbed, match="io_uring"):
+            await start(tmp_path / "job", python(loads + MAKES_A_RING, port))[0]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only isolated jobs are watched")
 async def test_a_job_without_isolation_does_not_reach_a_neighbours_server(tmp_path, port):
     async with neighbour(tmp_path, f"server = {SERVER}", port):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tollgate.protocol.abilities import ALIASES, OFFER, RERUN, TRUE_BASE, Abilities
 from tollgate.protocol.messages import Start
 
+_RANDOM = "$(od -An -N8 -tx8 /dev/urandom | tr -d ' ')"
 # The job gets an origin of its own, since a fetch from the worker's would miss or prune the new refs.
 _IN_ORIGIN = "git --git-dir .git/origin.git"
 _MAKE_ORIGIN = (
@@ -26,10 +27,9 @@ def for_worker(order: Start, abilities: Abilities) -> Start:
 
 def _steps(order: Start, abilities: Abilities) -> Iterator[str]:
     ticket = order.ticket
-    if order.is_rerun and RERUN not in abilities:
-        yield f"export TOLLGATE_RUN={quote(order.run)}-again-{order.job_shard}"
-    elif OFFER not in abilities:
-        yield f"export TOLLGATE_RUN={quote(order.run)}"
+    if OFFER not in abilities or (order.is_rerun and RERUN not in abilities):
+        # Such a worker may start this command again, which must then find no queue of tests half empty.
+        yield f"export TOLLGATE_RUN={quote(order.run)}-{order.job_shard}-{_RANDOM}"
     if TRUE_BASE not in abilities:
         yield f"export TOLLGATE_TRUE_BASE={ticket.bases[-1]}"
         if real := ticket.true_base:

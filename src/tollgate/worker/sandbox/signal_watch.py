@@ -1,8 +1,10 @@
 """Has the kernel note that an outsider told a job's process to end. Only root may ask for that.
 
 Unlike the tracer, it disturbs no process, and sees a signal however it is read. Three BPF programs share a
-table of the threads that were signalled from outside the job's process namespace. If one of them ends inside
-it, the job was told. The reaper imports this module, which therefore needs only the standard library.
+table of the threads that were signalled from the worker's or the machine's process namespace. If one of them
+ends in the job's, the job was told.
+
+The reaper imports this module, which therefore needs only the standard library.
 """
 
 import contextlib
@@ -18,19 +20,25 @@ _NEW_TABLE, _READ_TABLE, _WRITE_TABLE, _LOAD_PROGRAM, _ATTACH = 0, 1, 2, 5, 17
 _ARRAY, _RECENT_KEYS, _RAW_TRACEPOINT = 2, 9, 17
 _MOST_THREADS = 8192
 _THE_TABLE, _ITS_ROW = 1, 2
-# Places in the job's row. The first two name its namespace.
-_DEVICE, _INODE, _WAS_TOLD = 0, 8, 16
+# Places in the job's row: the device of all namespaces, the inodes of three, and the answer.
+_DEVICE, _JOBS, _WORKERS, _MACHINES, _WAS_TOLD = 0, 8, 16, 24, 32
+_ROW_WORDS = 5
+# The kernel's first process namespace always has this one.
+_MACHINES_INODE = 0xEFFFFFFC
 # The kernel's helpers. Each takes its arguments from register 1 on, and leaves its result in register 0.
 _PUT, _DELETE, _IDS_IN_NAMESPACE = 2, 3, 120
 _SET, _COPY, _ADD, _LOAD, _STORE, _STORE_NUMBER, _SET_WIDE = 0xB7, 0xBF, 0x07, 0x79, 0x7B, 0x7A, 0x18
 _JUMP, _IF_EQUAL, _IF_NOT_EQUAL, _CALL, _EXIT = 0x05, 0x15, 0x55, 0x85, 0x95
+_IF_ABOVE_REGISTER, _IF_BELOW_REGISTER = 0x2D, 0xAD
 # The register that points to the stack, and the places there.
 _STACK, _KEY, _VALUE = 10, -8, -16
 # In place of a jump's length.
 _TO_THE_END = 2**15 - 1
 # Where `signal_generate` has its arguments.
 _NUMBER, _FACTS, _TARGET, _RESULT = 0, 8, 16, 32
-_FROM_THE_KERNEL = _IGNORED = 1
+_IGNORED = 1
+# Far more than a system call takes of the kernel's stack on its way to a tracepoint.
+_CALL_BYTES = 8192
 _libc = ctypes.CDLL(None, use_errno=True)
 
 # An operation, its target and source registers, an offset and a number.
@@ -50,9 +58,9 @@ class SignalWatch:
             if not self._has_tried:
                 self._has_tried = True
                 self._job = _attach_programs()
-            namespace = Path(f"/proc/{shell}/ns/pid").stat()
+            namespace, own = (Path(f"/proc/{each}/ns/pid").stat() for each in (shell, "self"))
             device = os.major(namespace.st_dev) << 20 | os.minor(namespace.st_dev)
-            self._exchange(_WRITE_TABLE, device, namespace.st_ino)
+            self._exchange(_WRITE_TABLE, device, namespace.st_ino, own.st_ino, _MACHINES_INODE)
 
     def end(self) -> bool:
         """Returns whether the job was told to end. No process of it may be left."""
@@ -60,8 +68,8 @@ class SignalWatch:
         self._exchange(_WRITE_TABLE)
         return was_told
 
-    def _exchange(self, command: int, *namespace: int) -> bool:
-        key, row = ctypes.c_uint32(), (ctypes.c_uint64 * 3)(*namespace)
+    def _exchange(self, command: int, *namespaces: int) -> bool:
+        key, row = ctypes.c_uint32(), (ctypes.c_uint64 * _ROW_WORDS)(*namespaces)
         if self._job is not None:
             _bpf(command, struct.pack("IQQ", self._job, *map(ctypes.addressof, (key, row))))
         return bool(row[_WAS_TOLD // 8])
@@ -70,16 +78,22 @@ class SignalWatch:
 def _attach_programs() -> int:
     """Returns the table whose one row is the job's."""
     told = _bpf(_NEW_TABLE, struct.pack("4I", _RECENT_KEYS, 8, 8, _MOST_THREADS))
-    job = _bpf(_NEW_TABLE, struct.pack("4I", _ARRAY, 4, 24, 1))
-    end_unless_0, end_if_0 = (_IF_NOT_EQUAL, 0, 0, _TO_THE_END, 0), (_IF_EQUAL, 0, 0, _TO_THE_END, 0)
+    job = _bpf(_NEW_TABLE, struct.pack("4I", _ARRAY, 4, 8 * _ROW_WORDS, 1))
+    end_unless_0 = (_IF_NOT_EQUAL, 0, 0, _TO_THE_END, 0)
     forget = [*_key_from(0), *_with_key(told), (_CALL, 0, 0, 0, _DELETE)]
     say_yes = [*_refer(1, _ITS_ROW, job), (_STORE_NUMBER, 1, 0, _WAS_TOLD, 1)]
     # A new thread may get the address of one that was signalled after its end.
     _attach(b"task_newtask", forget)
-    _attach(b"sched_process_exit", [*forget, end_unless_0, *_is_inside(job), end_unless_0, *say_yes])
-    _attach(
-        b"signal_generate", [*_if_request(), *_key_from(_TARGET), *_is_inside(job), end_if_0, *_put(told)]
-    )
+    _attach(b"sched_process_exit", [*forget, end_unless_0, *_is_in(job, _JOBS), end_unless_0, *say_yes])
+    # Any other namespace may be one that the job has made.
+    else_machine = _is_in(job, _MACHINES)
+    if_outsider = [
+        *_is_in(job, _WORKERS),
+        (_IF_EQUAL, 0, 0, len(else_machine), 0),
+        *else_machine,
+        end_unless_0,
+    ]
+    _attach(b"signal_generate", [*_if_request(), *_key_from(_TARGET), *if_outsider, *_put(told)])
     return job
 
 
@@ -103,15 +117,19 @@ def _if_request() -> _Code:
         *((_IF_EQUAL, 2, 0, count - at, number) for at, number in enumerate(REQUESTS_TO_END)),
         (_JUMP, 0, 0, _TO_THE_END, 0),
         (_LOAD, 2, 1, _FACTS, 0),
-        (_IF_EQUAL, 2, 0, _TO_THE_END, _FROM_THE_KERNEL),
+        # A timer fires amid any process. A sender's facts, if any, are on the stack like these arguments.
+        (_IF_EQUAL, 2, 0, 3, 0),
+        (_IF_BELOW_REGISTER, 2, 1, _TO_THE_END, 0),
+        (_ADD, 2, 0, 0, -_CALL_BYTES),
+        (_IF_ABOVE_REGISTER, 2, 1, _TO_THE_END, 0),
         (_LOAD, 2, 1, _RESULT, 0),
         (_IF_EQUAL, 2, 0, _TO_THE_END, _IGNORED),
     ]
 
 
-def _is_inside(job: int) -> _Code:
-    """Gives 0 if the running thread is."""
-    namespace = [*_refer(1, _ITS_ROW, job), (_LOAD, 2, 1, _INODE, 0), (_LOAD, 1, 1, _DEVICE, 0)]
+def _is_in(job: int, place: int) -> _Code:
+    """Gives 0 if the running thread is in the namespace at that place of the row."""
+    namespace = [*_refer(1, _ITS_ROW, job), (_LOAD, 2, 1, place, 0), (_LOAD, 1, 1, _DEVICE, 0)]
     return [*namespace, *_point(3, _VALUE), (_SET, 4, 0, 0, 8), (_CALL, 0, 0, 0, _IDS_IN_NAMESPACE)]
 
 

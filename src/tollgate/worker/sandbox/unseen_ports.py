@@ -11,8 +11,7 @@ from pathlib import Path
 ENGINE_PORTS = (2375, 2376)
 _ENGINE_SOCKET = re.compile(r"(docker|podman|containerd)[^/]*\.sock$")
 # Libuv makes a ring in every program that uses it, and gives it no address. Many have it built in, under any
-# name. It is known by the variable that it reads, and the commonest names spare the search.
-_LIBUV_NAMES = re.compile(rb"(?m)/(libuv\.so|libnode\.so|node$)")
+# name. There it is known by a variable that it reads.
 _LIBUV_VARIABLE = b"UV_USE_IO_URING"
 _CODE_FILES = re.compile(rb"(?m)^\S+ r-x[^/\n]+/(.+)")
 _READ_BYTES = 2**20
@@ -28,7 +27,7 @@ def is_engines_socket(thread: Path, path: str) -> bool:
 def may_give_its_ring_addresses(thread: Path) -> bool:
     maps = (thread / "maps").read_bytes()
     files = (thread / "root" / os.fsdecode(name) for name in _CODE_FILES.findall(maps))
-    return not (_LIBUV_NAMES.search(maps) or any(map(_holds_libuv, files)))
+    return not (b"/libuv.so" in maps or any(map(_holds_libuv, files)))
 
 
 def _holds_libuv(file: Path) -> bool:
