@@ -593,3 +593,4 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-copying-links-cut-short](new-copying-links-cut-short.md): A killed worker never finishes copying its linked files
 - [new-retry-drops-replaced-child](new-retry-drops-replaced-child.md): `retry` withdrew a queued child, and never approved it again
 - [new-unreadable-file-keeps-tokens](new-unreadable-file-keeps-tokens.md): A token stayed valid for good if its new file could not be read
+- [new-pins-go-one-by-one](new-pins-go-one-by-one.md): After a few refused pushes, missing pins went one to a push

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_file_that_cannot_be_read_for_a_while_keeps_its_last_tokens`.
 
-**Cost.** A token that is revoked in a file which the node can't read stays valid until the node can.
+**Cost.** A token that is revoked in a file which the node can't read stayed valid until the node could. [That now ends after a minute](new-unreadable-file-keeps-tokens.md).

@@ -443,3 +443,27 @@ async def test_a_push_of_lost_pins_that_gets_no_answer_is_made_smaller(site, mon
     site.was_standby = True
     await elect_with_the_last_mirror(site)
     await until(lambda: site.pins == 4)
+
+
+async def test_pushes_of_lost_pins_grow_again_once_the_host_takes_them(site, monkeypatch):
+    site.farm.held = True
+    await site.elect()
+    await site.ask(lambda service: service.changes())
+    copy, push, sizes = snapshot(site.host), Mirror.push, []
+    for name in "ABCDEFG":
+        await site.approve(site.host.change(name))
+    await site.current.kill()
+    fail_over(site.host, copy)
+
+    async def time_out_twice(mirror, *arguments):
+        if size := sum(mirror.pins_folder in each for each in arguments):
+            sizes.append(size)
+            if len(sizes) <= 2:
+                raise OriginDown("no answer")
+        await push(mirror, *arguments)
+
+    monkeypatch.setattr(Mirror, "push", time_out_twice)
+    site.was_standby = True
+    await elect_with_the_last_mirror(site)
+    await until(lambda: site.pins == 7)
+    assert sizes[:5] == [7, 3, 1, 2, 4]

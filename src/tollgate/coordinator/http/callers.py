@@ -10,7 +10,7 @@ from yarl import URL
 
 from tollgate.api.schemas import SIGN_IN_PATH, Me, SessionRequest, SignInRequest, SignInWays
 from tollgate.base.config import Config
-from tollgate.base.errors import NotFound
+from tollgate.base.errors import NotFound, Unavailable
 from tollgate.coordinator.http.routes import READ
 from tollgate.coordinator.signin.people import People, way_back
 from tollgate.coordinator.signin.sign_outs import SignOuts
@@ -39,7 +39,7 @@ class Callers:
         shown = request.headers.get("Authorization", "")
         try:
             return self._tokens.identify(shown, *allowed)
-        except Unauthorized:
+        except (Unauthorized, Unavailable):
             if not (self._people and (token := _JWT.fullmatch(shown))):
                 raise
         person = await self._people.identify(token[1], *allowed)

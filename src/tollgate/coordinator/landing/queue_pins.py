@@ -109,7 +109,7 @@ class QueuePins:
             # Unless it succeeds, the next is smaller. The host may have lost these commits too.
             mark, self._pins_a_push = self._engine.mark, max(1, len(step) // 2)
             await self._origin.pin(mark.epoch, mark.index, approvals, other_keys)
-            missing, self._pins_a_push = missing[len(step) :], len(step)
+            missing, self._pins_a_push = missing[len(step) :], 2 * len(step)
         self._pins_a_push = None
 
     def _is_queued(self, pin: Pin) -> bool:
