@@ -18,7 +18,7 @@ Since 0.6.0, `sendmsg` and `sendmmsg` are watched too. The filter can't see whet
 
 **Libuv was first known by a list of names.** Our own review ran real programs beside a neighbour. Node 20 and 26, npm, Neovim, CMake and uvloop went on. Julia, the standalone pnpm and a Node under another name were stopped, and would have run one to a machine. Now the program's files are searched for the variable that libuv reads, once for each reaper, and all of these go on. That took 38 ms for pnpm, in one run. `test_so_does_a_program_of_any_name_that_has_libuv_built_in` shows it. A tester also landed a broken change through a program that was merely named `node`, so no program's name counts now. A program that makes a ring only for files, without libuv, still runs alone.
 
-**Left.** Jobs without isolation are not watched, which has a strict xfail. Watching those of a root worker is left to try. Workers of different accounts or temporary folders share no file of claims. An engine behind a socket with an unusual name is missed, and so is a second ring in a program that has libuv.
+**Left.** Jobs without isolation are not watched, which has a strict xfail. Watching those of a root worker is left to try. Workers of different accounts or temporary folders share no file of claims. An engine behind a socket with an unusual name is missed, and so is a second ring in a program that has libuv. `test_a_ring_beside_libuvs_reaches_no_neighbours_server` is the expected failure of that. Left to try: tell libuv's rings by the code that makes them.
 
 **What the first fix broke.** An independent, model-run tester of the fix found that a signal can end a watched `connect` before the reaper takes it. Python takes that for a connection in progress, and good changes failed.
 The kernel offers no way to prevent it, but it numbers the calls, so the reaper sees the gap. A job that fails after one runs again with its clients unwatched, and with every address to itself.

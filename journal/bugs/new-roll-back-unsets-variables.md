@@ -14,4 +14,4 @@
 
 **Old workers under a new leader** had the same gap if a script, and not the command, read such a variable or ref. Giving them no builds would break the promise that two releases share a pool. So the leader now puts shell steps before the command, for whatever that worker lacks (`pool/old_workers.py`). That costs about ten short processes on a gate whose branch is not `main`. The first draft copied the worker's stand-in origin, which in 0.4.0 is the checkout itself, and a pruning fetch lost the refs. `tests/pool/test_old_workers.py` and `test_a_script_that_may_read_a_new_variable_does_not_run_without_it` show it. Real workers of 0.4.0 and 0.5.0 were run, and earlier ones were not.
 
-**Still open, with no fix.** After a roll-back no code of this release runs, so only the procedure protects a script.
+**Still open, with no fix.** After a roll-back no code of this release runs, so only the procedure protects a script. On a real gate of 0.4.0, a script that diffs from `$TOLLGATE_TRUE_BASE` landed a broken change, which this release failed. `test_a_script_finds_the_true_base_after_a_roll_back` is the expected failure. The suite has no old release, so it only replays that one's variables in a shell.

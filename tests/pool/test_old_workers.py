@@ -46,3 +46,12 @@ def test_an_old_worker_that_starts_a_job_again_in_place_repeats_no_run(tmp_path,
     command = for_worker(replace(ORDER, is_rerun=is_rerun), abilities).job.command
     (first,), (second,) = words(command, tmp_path), words(command, tmp_path)
     assert len({ORDER.run, first, second}) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader of 0.4.0 adds no steps")
+def test_a_script_finds_the_true_base_after_a_roll_back(tmp_path):
+    """No old release runs here. These are the variables about the tree that a real 0.4.0 gave a job."""
+    real, _ = words(SET_UP, tmp_path)
+    given = f"TOLLGATE_BASE={real} TOLLGATE_KIND=chain TOLLGATE_TREE=t"
+    script = "git diff --name-only $TOLLGATE_TRUE_BASE...HEAD"
+    assert words(f"{given} sh -c '{script}'", tmp_path / "origin") == ["made"]

@@ -136,6 +136,10 @@ async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(
         (b"ok  \ta\t0.01s\nok  \ta\t(cached)\n", set()),
         (b"> Task :a:test FROM-CACHE\n", {"gradle"}),
         (b"> Task :a:test\n> Task :a:classes UP-TO-DATE\n", set()),
+        (b"> Task :test\n\nT > a STANDARD_OUT\n    > Task :fixture FROM-CACHE\n", set()),
+        (b"> Task :a:test\n    > Task :fixture FROM-CACHE\n> Task :b:test FROM-CACHE\n", {"gradle"}),
+        (b"    > Task :classes\n    > Task :test FROM-CACHE\n", {"gradle"}),
+        (b"> Task :classes\napp-1 | > Task :test FROM-CACHE\n", {"gradle"}),
     ],
 )
 def test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end(printed, tools):
@@ -150,6 +154,20 @@ def test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end(printed
 async def test_a_line_like_gradles_has_only_main_run_again_and_fails_nothing(tmp_path, home, kind, options):
     passed, output = await build(tmp_path, 'echo "> Task :test FROM-CACHE <$GRADLE_OPTS>"', Isolation(), kind)
     assert (passed, re.findall("<(.*)>", output)) == (True, options)
+
+
+async def test_a_test_of_go_may_print_a_line_like_gos(tmp_path, module):
+    line = 'os.Stdout.WriteString("ok  \\tfixture\\t(cached)\\n")'
+    (module / "a_test.go").write_text(GO_TEST.replace('t.Log("the test runs")', line))
+    passed, output = await build(tmp_path, "cd a; go test -v ./...", Isolation(), "main")
+    assert passed and "(cached)" in output, output
+
+
+async def test_one_go_that_may_replay_is_enough_to_fail_main(tmp_path, home, module):
+    (home / ".cache/go-build").rename(tmp_path / "elsewhere")
+    script = "cd a; export GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere; go test -run None . >/dev/null"
+    (tmp_path / "outside.sh").write_text(f"{script}; GODEBUG=own=1 go test .")
+    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation(), REMEDY)
 
 
 @pytest.fixture

@@ -99,3 +99,13 @@ async def test_a_job_without_isolation_does_not_reach_a_neighbours_server(tmp_pa
             assert not (
                 await start(tmp_path / "job", python(CLIENT, port), Isolation(enabled=False))[0]
             ).passed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every ring of such a program is exempt")
+async def test_a_ring_beside_libuvs_reaches_no_neighbours_server(tmp_path, port):
+    (library := tmp_path / "libuv.so.1").write_bytes(b"x")
+    loads = f"import mmap; file = open('{library}'); kept = mmap.mmap(file.fileno(), 1, prot=5)\n"
+    command = python(loads + MAKES_A_RING + CONNECTS_THROUGH_IT, port)
+    async with neighbour(tmp_path, f"server = {SERVER}", port):
+        with contextlib.suppress(Disturbed):
+            assert not (await start(tmp_path / "job", command)[0]).passed

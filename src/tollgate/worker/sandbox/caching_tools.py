@@ -13,6 +13,8 @@ GO, GRADLE = "go", "gradle"
 MOVED = " moved"
 # In place of a name: the job may have started programs out of sight.
 UNSEEN = "unseen"
+# Go ignores a word of GODEBUG that it does not know, but makes it part of each result's key.
+OWN_KEY = "tollgate="
 _SOURCES = {GO: (".go", "go.mod"), GRADLE: (".gradle", ".gradle.kts", "gradlew")}
 _PLACES = {GO: ("GOCACHE", "XDG_CACHE_HOME", "HOME", "GOENV"), GRADLE: ("GRADLE_USER_HOME",)}
 # They start programs where no tracer follows.
@@ -20,7 +22,7 @@ _CLIENTS = ("docker", "docker-compose", "podman", "nerdctl", "kubectl", "ssh")
 
 
 class CachingTools:
-    """Calls `report` once with each tool that has run, and once more if it was `MOVED`."""
+    """Calls `report` once with each tool that may have replayed, and once more if it was `MOVED`."""
 
     def __init__(self, environment: Mapping[str, str], report: Callable[[str], object]) -> None:
         self._given, self._report = environment, report
@@ -42,8 +44,10 @@ class CachingTools:
         self._tell(UNSEEN)
 
     def _found(self, tool: str, process: int) -> None:
-        self._tell(tool)
         variables = dict(each.partition("=")[::2] for each in _listed(process, "environ"))
+        if tool == GO and OWN_KEY in variables.get("GODEBUG", ""):
+            return
+        self._tell(tool)
         if any(variables.get(name) not in (None, self._given.get(name)) for name in _PLACES[tool]):
             self._tell(tool + MOVED)
 

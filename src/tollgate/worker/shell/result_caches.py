@@ -14,7 +14,7 @@ import time
 from collections.abc import Collection, Iterator, Mapping
 from pathlib import Path
 
-from tollgate.worker.sandbox.caching_tools import GO, GRADLE
+from tollgate.worker.sandbox.caching_tools import GO, GRADLE, OWN_KEY
 from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell.failures import LONGEST_LINE_BYTES
 from tollgate.worker.shell.job_scripts import lines_with
@@ -56,7 +56,9 @@ _MOVES_GRADLE = re.compile(r"GRADLE_USER_HOME *\W?[:=]|gradle.user.home")
 _READS_GO_FLAGS = re.compile(r"\benv +GOFLAGS\b(?!=)")
 # A package's pass, also under `go test -json`.
 _GO_PASS = re.compile(rb"ok  (?:\t|\\t)(?P<package>[^\s\\]++)(?:\t|\\t)(?P<cached>\(cached\))?")
-_GRADLE_REPLAY = re.compile(rb"> Task :\S++ FROM-CACHE")
+_GRADLE_TASK = re.compile(rb"(?m)(?:^(?P<indent> *+))?> Task :\S++(?P<cached> FROM-CACHE)?")
+# Gradle indents what a test prints. A wrapper that indents would do so with every task.
+_TEST_INDENT = b" " * 4
 
 
 class Replays:
@@ -67,6 +69,7 @@ class Replays:
         self.has_short_run = self.insists_on_cache = False
         self._tested: set[bytes] = set()
         self._partial = b""
+        self._has_task_at_margin = False
 
     def feed(self, data: bytes) -> None:
         lines, _, partial = (self._partial + data).rpartition(b"\n")
@@ -78,8 +81,11 @@ class Replays:
                 self.tools.add(GO)
             elif len(self._tested) < MOST_PACKAGES:
                 self._tested.add(package)
-        if _GRADLE_REPLAY.search(lines):
-            self.tools.add(GRADLE)
+        for task in _GRADLE_TASK.finditer(lines) if b"> Task :" in lines else ():
+            self._has_task_at_margin |= task["indent"] == b""
+            is_quoted = self._has_task_at_margin and (task["indent"] or b"").startswith(_TEST_INDENT)
+            if task["cached"] and not is_quoted:
+                self.tools.add(GRADLE)
 
 
 def switches(files: ToolFiles, command: str, replayed: Collection[str], *, is_short: bool) -> str:
@@ -89,8 +95,7 @@ def switches(files: ToolFiles, command: str, replayed: Collection[str], *, is_sh
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE, _TURBO_KEEPS_NOTHING if is_short else "export TURBO_FORCE=true"]
     if _MOVES_GO.search(said) or GO in replayed:
-        # Go ignores a word that it does not know, but makes it part of each result's key.
-        variables += _extend("GODEBUG", ",", f"tollgate={time.time_ns()}", said)
+        variables += _extend("GODEBUG", ",", f"{OWN_KEY}{time.time_ns()}", said)
     if _MOVES_GRADLE.search(said) or GRADLE in replayed:
         variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
     return edits + "\n".join([*variables, ""])
