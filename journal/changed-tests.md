@@ -609,3 +609,11 @@ This is the author's note, and awaits a second reader.
 | Change | Why |
 | --- | --- |
 | `test_an_old_worker_shares_its_builds_run_unless_the_shard_has_run_before` became `test_an_old_worker_that_starts_a_job_again_in_place_repeats_no_run`. | The shared id that it demanded [landed a broken change](bugs/new-old-worker-repeats-run.md). A rerun must still have an id of its own. |
+
+## A CI that another gate shares
+
+This is the author's note, and awaits a second reader.
+
+| Change | Why |
+| --- | --- |
+| `test_a_ci_that_has_run_two_gates_builds_at_once_still_fails_what_it_cannot_run` became `test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci`, which demands a pause. | A [good change on a cancelling CI](bugs/new-neighbours-pushes-cancel-runs.md) gives the gate the same reports. The test after it still demands `unbuildable` where no neighbour's push explains the errors. |

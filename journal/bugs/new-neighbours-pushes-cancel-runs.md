@@ -7,11 +7,14 @@
 **Cause.** `note_push` in `ci/follower.py` knows only its own gate's pushes, so these losses look like those of a tree that the CI can't run.
 
 **Fix.** Before it judges an error, the gate lists the origin's branches under `tollgate-ci/`. If another gate has a new one, the error counts as a cancel. Builds go on, and six such losses beside a passing main end in a pause that gives the remedy.
-That caution ends for the term once a build has outlived a push of either gate. Having the gates take turns was dropped on paper, since it needs a lock between installations.
+Having the gates take turns was dropped on paper, since it needs a lock between installations.
 
-**Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change`, and the one after it.
+**A shortcut that was deleted.** That caution at first ended for the term once a build had outlived a push of either gate. A model-run reviewer showed that a quick run, heard only after the next push, ends it too: the slow change failed in 7 of 13 runs.
+The gate knows when it hears of a pass, and not when the run ended. A longer margin would not do, since an outage can hold a report up for hours.
 
-**Cost.** Until then each error takes a listing of the origin. On a sound CI that a busy neighbour shares, an unbuildable change can then pause a quiet gate where it would have failed.
+**Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change`, and the two after it.
+
+**Cost.** Each error takes a listing of the origin. On a sound CI, a change whose runs end in an error pauses the gate, which names it, if a neighbour pushes during six of them. It would have failed.
 
 **What has no fix.** The push may be to another repository, or its branch may be gone before the error is heard. Or the CI may cancel in silence, which on a shared CI is just what a hang looks like.
 The gate then sees a tree that gets no verdict six times while main passes, as it does for a tree that the CI can't run. The case `another` of that test is an expected failure.

@@ -86,18 +86,42 @@ async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, c
     assert await ci.finish(1) == ["merged"]
 
 
-async def test_a_ci_that_has_run_two_gates_builds_at_once_still_fails_what_it_cannot_run(site, ci):
-    def neighbour_pushes(build):
-        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{build}-{'0' * 12}", site.host.first)
+async def test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci(site, ci):
+    builds = itertools.count()
+
+    def neighbour_pushes():
+        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{next(builds)}-{'0' * 12}", site.host.first)
 
     pushed, leader = await ci.begin(), site.current.leader
-    followed, builds = leader.pool._follower.builds[pushed.build], itertools.count()
-    await until(lambda: neighbour_pushes(next(builds)) or followed.overtaken_at < math.inf)
+    followed, state = leader.pool._follower.builds[pushed.build], leader.engine.state
+    await until(lambda: followed.pushed_at < math.inf)
+    for _ in range(2):
+        neighbour_pushes()
+        await leader.pool._list_branches()
     leader.engine.now._offset += 600
     await ci.report(pushed, "passed")
-    ci.judge = lambda pushed, files: neighbour_pushes(next(builds)) or honest(pushed, files)
+    ci.judge = lambda _, files: neighbour_pushes() or ("error" if "slow" in files else "passed")
+    await site.approve(site.host.change("slow"))
+    async with ci.serving():
+        await until(lambda: state.pauses or not state.queue)
+    assert state.queue and "another gate" in await site.paused()
+    ci.judge = honest
+    await site.ask(lambda service: service.resume(every=True))
+    assert await ci.finish(1, 2) == ["merged", "merged"]
+
+
+async def test_a_neighbour_that_pushes_only_at_times_spares_no_change_that_the_ci_cannot_run(site, ci):
+    builds = itertools.count()
+
+    def judge(pushed, files):
+        if (build := next(builds)) < 3:
+            site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{build}-{'0' * 12}", site.host.first)
+        return honest(pushed, files)
+
+    ci.judge = judge
+    await site.elect()
     await site.approve(site.host.change("unrunnable"))
-    assert await ci.finish(1, 2) == ["merged", "unbuildable"]
+    assert await ci.finish(1) == ["unbuildable"]
 
 
 @pytest.mark.parametrize("silence", ["a hang", "a cancel"])

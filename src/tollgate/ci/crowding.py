@@ -14,8 +14,6 @@ class Crowding:
     def __init__(self) -> None:
         self._lost_trees = set[str]()
         self._is_suspected = False
-        # At any time in this term.
-        self.has_run_two_at_once = False
         # So many more results are had one at a time, of so many. Then several builds are tried again.
         self._lone_results = self._spell = 0
 
@@ -32,7 +30,6 @@ class Crowding:
         # A build of main comes between two tries at a tree.
         self._lone_results = max(0, self._lone_results - (not is_of_main))
         if has_outlived_a_push:
-            self.has_run_two_at_once = True
             self._lost_trees.clear()
             self._is_suspected, self._lone_results, self._spell = False, 0, 0
 

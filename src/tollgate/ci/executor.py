@@ -77,7 +77,7 @@ class CiExecutor:
         self._to_repeat: dict[int, Prepared] = {}
         self._woken = asyncio.Event()
         self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
-        self._listing, self._listed_at = asyncio.Lock(), 0.0
+        self._listing = asyncio.Lock()
         self._trouble: str | None = None
 
     def read_from(self, forge: ForgeChecks) -> None:
@@ -201,11 +201,10 @@ class CiExecutor:
 
     async def _list_branches(self) -> dict[str, str]:
         async with self._listing:
-            known, began = self._branches.neighbours, self._listener.now()
+            known = self._branches.neighbours
             on_origin = await self._branches.on_origin()
             if self._branches.neighbours - known:
-                self._follower.note_neighbours_push(after=self._listed_at)
-            self._listed_at = began
+                self._follower.note_neighbours_push()
         return on_origin
 
     async def _sweep(self) -> None:

@@ -118,16 +118,13 @@ class Follower:
 
     async def look_for_neighbours(self) -> None:
         """Before an error is judged, since another gate's push may have caused it."""
-        if not self.crowding.has_run_two_at_once:
-            with contextlib.suppress(TollgateError, TimeoutError):
-                async with asyncio.timeout(LISTING_SECONDS):
-                    await self._list_branches()
+        with contextlib.suppress(TollgateError, TimeoutError):
+            async with asyncio.timeout(LISTING_SECONDS):
+                await self._list_branches()
 
-    def note_neighbours_push(self, after: float) -> None:
+    def note_neighbours_push(self) -> None:
         for followed in self.builds.values():
             followed.has_neighbours = True
-            if followed.pushed_at < after:
-                followed.overtaken_at = min(followed.overtaken_at, self._listener.now())
 
     def watch(self, followed: Followed, pushed_at: float) -> None:
         for other in self.builds.values():
@@ -250,7 +247,8 @@ class Follower:
             self._lose(followed, strays)
 
     def _lose(self, followed: Followed, strays: list[str]) -> None:
-        if followed.has_neighbours and followed.run.was_tried and not self.crowding.has_run_two_at_once:
+        # No pass shows that the CI runs two builds at once, since its run may have ended long before.
+        if followed.has_neighbours and followed.run.was_tried:
             for each in followed.run.having("error"):
                 self._listener.check_reported(followed.build.id, replace(each, said=DISPLACED))
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
