@@ -2,7 +2,7 @@
 
 An outside review drew two overlapping lists from this project's own records: A1 to A112 from the bugs and the manual, and B1 to B53 from the design journal. The lists and their ids are not ours. The results are model-labelled.
 
-A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 22 rows are unsettled.
+A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 13 rows are unsettled.
 
 | Rows | Result | Why |
 | --- | --- | --- |
@@ -63,7 +63,16 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A91, B25, A59 | Limit, by reading | They lie in the code of old releases. |
 | B20 | Fixed | See [its entry](bugs/new-roll-back-unsets-variables.md). |
 | B28 | Limit, by reading | It concerns later edits of the rules. Each term records the thresholds that it went by. |
+| A12, B48 | Fixed | Short ladders and witnesses are gone, and a proof counts no gaps in time. Within a term the leader's clock is monotonic. Stories move it by a day amid a ladder, and pass. For the one comparison of times that is left, see B12. |
+| B12 | Partly fixed | A late report [made a last control count](changed-tests.md#the-promises-against-050). The other half is a limit, by reading: a slower change must also lose both of its whole tries, with passes of other trees between them, so one outage can't do it. |
+| A61 | Fixed | On processes, a token whose file had become unreadable still queued a change. It [now gets 503](bugs/new-unreadable-token-file.md), as a second run showed after 65 s. |
+| A72 | Does not show | On the stand-in for GitHub, a reader's 250 comments on one pull request cost about 40 points of a quota of 200, and the next approval landed. Comments on many pull requests were not tried. |
+| B49 | Limit, run | With every cell frozen, the pause showed after 10.6, 9.7 and 10.5 s. The cut that took 14 s was not repeated. No promise names a time, and no result can arrive meanwhile. |
+| B50 | Does not show | An idle pool no longer builds main. One small day of `bench` with `runs_all_tests` leaked none of 240 workers. The large days were not played again. |
+| B51 | Limit, run | A job that fails if `importlib.metadata` lists the plugin paused the gate, and no change failed. Without the preset the change merged. The manual says what the preset adds. |
+| A107 | Limit, by reading | A longer wait and a slower first clock give the same record. Counters are each coordinator's own. Neither decides anything, and the manual states both. |
 | A68, A109, A111 | Unsettled | They need GitHub, a hosted provider, Slack or systemd, which we had no access to. |
-| A16, B39, A52, A74, B43, A96, B27, B38, B50 | Unsettled | These untraced leads were not run again. |
-| A12, B48 | Unsettled | Short ladders and witnesses are gone. A jump of the clock amid a ladder was not tried. |
-| A61, A72, A90, A107, B12, B49, B51, B53 | Unsettled | They were not run for this table. |
+| B27, A96 | Unsettled | `store_torture random` with the new seed 64 lost none of 6,802 writes in 20 rounds. That traces nothing, and the large pool and the long run were not tried. |
+| A90 | Unsettled | Two live machines behind one member's name were not tried. [The rest was](bugs/k03-k48-restores-and-the-store.md). |
+| A16, B39, B38, B53 | Unsettled | They need long runs at great load, which were not made. The manual says that those days and a large pool's wrong verdicts were not measured again. |
+| A52, A74, B43 | Unsettled | Each was seen once, with no known cause, and was not run again. |
