@@ -6,10 +6,13 @@
 
 **Cause.** Main's limit grows fourfold with each failure, so that a slower suite can pass. While such a build ran, nothing else tested main.
 
-**Attempt.** The bug is open. `experiments/fresh-test-of-main.patch` starts one fresh test beside those that have run half as long again as the shortest timeout, if main is in doubt and the pool has room. With it, both of the tester's cases hold within 9 s of the outage's end, and the tests below pass in pools of 9 and 100 builds.
+**Fix, for a pool with free workers.** If main is in doubt, one fresh test starts beside those that have run half as long again as the shortest timeout. The old ones go on, since the suite may only be slower. The tester's case with idle workers now holds. Another, in which a fix of main waits in a pool of one build, still shows.
 
-But `python -m tests.simulation --first 9 --seeds 1 --policy hostile --moves` then does not drain. The patch changes that seed's storm, and starts no build once the calm is a minute old. At the end, main is green and a hanging change is on its third timeout of 2,490 s in turn, in a calm of 10,000 s. That looks like the [slow proof of a hang](../one-rule.md#what-went-wrong-on-the-way), which must be mended first.
+**What held it up.** With this rule, `python -m tests.simulation --first 9 --seeds 1 --policy hostile --moves` at first did not drain. The rule changed that seed's storm, and started no build once the calm was a minute old. At the end, main was green and a hanging change was on its third timeout of 2,490 s in turn, in a calm of 10,000 s. That is the [slow proof of a hang](../one-rule.md#what-went-wrong-on-the-way), which is still open.
+That seed drains now only because other edits changed its storm again. So we compared new seeds from 41000 and 42000, with all four policies: none of 1,420 runs failed with the rule, and none without it.
 
-**Left to try.** That, and then the patch. It does not help a full pool, where main's tests could take turns at a short limit and at the growing one. Nor does it shorten the first control, which has four times the limit.
+**Left to try.** In a full pool, main's tests could take turns at a short limit and at the growing one. The first control still has four times the limit.
 
-**Test.** `tests/stories/test_hung_controls.py` is expected to fail.
+**Test.** `tests/stories/test_hung_controls.py` fails without the fix. Its case for a pool of one build is an expected failure.
+
+**Cost.** One more build runs while main's tests seem to hang.

@@ -31,7 +31,6 @@ def after_an_outage(policy: str, builds: int, *, is_red: bool) -> HangingStory:
     return gate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 @pytest.mark.parametrize("builds", [9, 100])
 @pytest.mark.parametrize("is_red", [False, True])
 def test_a_good_change_does_not_wait_for_controls_that_an_outage_left_hanging(policy, builds, is_red):

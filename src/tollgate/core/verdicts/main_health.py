@@ -19,6 +19,7 @@ OUTLASTS_FACTOR, OUTLASTS_SECONDS = 1.3, 1.0
 CHECKS_SHARE = 0.25
 # The search for a fix goes through the whole queue, so it rests a second for each so many changes.
 CHANGES_A_SECOND = 500
+FRESH_TEST = "main's other tests may hang only because of an outage that is over"
 
 
 def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
@@ -26,6 +27,11 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
 
     It makes sure of a verdict under any policy. Returns when to call it again.
     """
+    wakes = _watch(state, planner, pauses), _test_beside_hung_controls(state, planner)
+    return min(filter(None, wakes), default=None)
+
+
+def _watch(state: State, planner: Planner, pauses: Pauses) -> float | None:
     head = state.front
     if state.health == "red":
         wakes = _check_passes(state, planner), _retest_red_main(state, planner)
@@ -44,6 +50,28 @@ def watch_main(state: State, planner: Planner, pauses: Pauses) -> float | None:
             if build.subject is None and build.priority == FIRST:
                 planner.cancel(build, "main is no longer in doubt")
     return wake_at
+
+
+def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
+    """Main's limit grows with each failure, so a call that hung in an outage may stay hung for days.
+
+    Those builds go on, as the suite may only be slower. One fresh test at a time runs beside them.
+    """
+    if not state.doubt.failing:
+        return None
+    live = [each for each in _retests(state) if each.live]
+    ended = (*_tests_of_main(state), *(state.builds_of(state.head) if state.head else ()))
+    limit = min((each.seconds for each in ended if each.reason == "timeout"), default=0)
+    if not (limit and live) or any(each.began_at is None for each in live):
+        return None
+    if planner.now < (due := max(each.began_at or 0 for each in live) + controls.LONGER_LIMIT_FROM * limit):
+        return due
+    for build in live[1:]:
+        if build.why == FRESH_TEST:
+            planner.cancel(build, "it seems to hang too")
+    if planner.room > 0:
+        planner.controls.test_main(_whose_tests(state), FRESH_TEST)
+    return None
 
 
 def _make_up_passes(state: State, planner: Planner, head: Candidate) -> None:
