@@ -617,3 +617,11 @@ This is the author's note, and awaits a second reader.
 | Change | Why |
 | --- | --- |
 | `test_a_ci_that_has_run_two_gates_builds_at_once_still_fails_what_it_cannot_run` became `test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci`, which demands a pause. | A [good change on a cancelling CI](bugs/new-neighbours-pushes-cancel-runs.md) gives the gate the same reports. The test after it still demands `unbuildable` where no neighbour's push explains the errors. |
+
+## A silent want of room
+
+This is the author's note, and awaits a second reader.
+
+| Change | Why |
+| --- | --- |
+| The expected failure `test_a_silent_want_of_room_fails_no_change` now runs without isolation, and accepts a lost build. | The isolated case [is fixed](bugs/new-short-temporary-folder.md), and has a test that must pass. The old form demanded a pass from a job that can't fit. |

@@ -13,6 +13,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.pool.rig import until
+from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.machine import Machine, next_second
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
 from tollgate.packs.ticket import Supply
@@ -23,6 +24,7 @@ from tollgate.worker.runner import PATIENT_ATTEMPTS, Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 from tollgate.worker.shell import room
 
+SILENT_WANT_OF_ROOM = "fallocate -l 2G large 2>&-; status=$?; rm large; exit $status"
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.
 UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-fowner"]
@@ -201,6 +203,14 @@ async def test_a_job_that_runs_out_of_room_alone_has_not_failed_its_tests(machin
         with pytest.raises(TreeFault, match="disk full"):
             await small.run("cat /dev/zero > scratch; rm scratch; exit 1")
         assert (await small.run("exit 1"))[0] == Verdict(False)
+
+
+@needs_root
+async def test_nor_has_one_that_runs_out_for_an_instant_and_says_nothing(tmp_path):
+    with small_disk(tmp_path / "disk") as disk:
+        with pytest.raises((TreeFault, DiskFull), match="disk full"):
+            await run_to_the_end(shell_runner(disk, SILENT_WANT_OF_ROOM))
+        assert (await run_to_the_end(shell_runner(disk, "exit 1")))[0] == Verdict(False)
 
 
 @needs_root

@@ -1,17 +1,20 @@
 """Known issues of jobs that have no fix yet. See docs/known-issues.md."""
 
 import asyncio
+import contextlib
 
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
-from tests.worker.test_leftovers import needs_root, small_disk
+from tests.worker.test_leftovers import SILENT_WANT_OF_ROOM, needs_root, small_disk
+from tollgate.packs.faults import DiskFull, TreeFault
+from tollgate.worker.sandbox.sandbox import Isolation
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
-async def passes(folder, command, kind="chain"):
-    return (await run_to_the_end(shell_runner(folder, command, kind=kind)))[0].passed
+async def passes(folder, command, kind="chain", **options):
+    return (await run_to_the_end(shell_runner(folder, command, kind=kind, **options)))[0].passed
 
 
 async def test_a_second_build_skips_no_test_of_a_queue_that_is_named_after_the_tree(tmp_path):
@@ -42,5 +45,5 @@ async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, m
 
 @needs_root
 async def test_a_silent_want_of_room_fails_no_change(tmp_path):
-    with small_disk(tmp_path / "disk") as disk:
-        assert await passes(disk, "fallocate -l 2G large 2>&-; status=$?; rm large; exit $status")
+    with small_disk(tmp_path / "disk") as disk, contextlib.suppress(TreeFault, DiskFull):
+        assert await passes(disk, SILENT_WANT_OF_ROOM, isolation=Isolation(enabled=False))
