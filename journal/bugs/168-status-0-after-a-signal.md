@@ -25,7 +25,7 @@ Repeating every such result was weighed, and not built. The short write would st
 | Have the filter show `rt_sigreturn` | A second signal could cut that call short, and crash the process. It names no sender. |
 | Where tracing is impossible, have a job pass twice | Make, Go and Node all catch SIGTERM, so nearly every such job would take twice as long. |
 
-**Root asks the kernel.** That only a tracer is told was wrong for root, who may attach BPF programs to the kernel's tracepoints (`sandbox/signal_watch.py`). They note each thread that gets such a signal from outside the job's process namespace, and whether it then ends inside. They stop no process, so they cover Python parents, `sigwait` and `signalfd`. A first draft took a signal with no `siginfo` for the kernel's own, and missed plain `kill`. Attaching took 5 to 134 ms on a busy machine, so each reaper does it once. Every new thread, exit and signal on the machine then runs a few instructions for each reaper, which was not timed. ARM64 and older kernels were not run.
+**Root asks the kernel.** That only a tracer is told was wrong for root, who may attach BPF programs to the kernel's tracepoints (`sandbox/kernel_watch.py`). They note each thread that gets such a signal from outside the job's process namespace, and whether it then ends inside. They stop no process, so they cover Python parents, `sigwait` and `signalfd`. A first draft took a signal with no `siginfo` for the kernel's own, and missed plain `kill`. Attaching took 5 to 134 ms on a busy machine, so each reaper does it once. Every new thread, exit and signal on the machine then runs a few instructions for each reaper, which was not timed. ARM64 and older kernels were not run.
 
 **Test.** `tests/worker/test_signals.py`, and `test_a_job_that_alone_is_signalled_and_exits_with_0_has_not_passed`.
 
@@ -33,4 +33,14 @@ Repeating every such result was weighed, and not built. The short write would st
 
 **Left.** The tracer is all that an ordinary account has, or a worker without isolation or BPF, or a process in a namespace of the job's making. It misses a runner that has children and no handler for SIGCHLD, and a signal that is read by `sigwait` or `signalfd`. These have strict xfails. A container engine's processes are not the job's. Without isolation the filter needs `CAP_SYS_ADMIN`, since it would otherwise break `sudo`, and so an ordinary account's job is not traced.
 
-Left to try: stop such a parent at each system call, and block SIGCHLD for as long as the call lasts.
+**Stopping such a parent at each system call was tried, and not kept** (`experiments/stepped-parents.patch`). It blocks SIGCHLD for as long as a call lasts. Both expected failures of a parent then passed, and no write was cut short. But each call makes two trips through the reaper, about 150 µs. These are medians of three runs, in a Python process that catches SIGTERM and has had a child, at a load of about 30:
+
+| Work | Without | With |
+| --- | --- | --- |
+| Import pytest and aiohttp | 0.23 s | 1.4 s |
+| 10,000 requests to a child | 0.39 s | 4.4 s |
+| 50,000 reads | 0.022 s | 7.8 s |
+
+A correct job then failed its own limit of 3 s, which is over a hundred times its usual length. So the cost is wrong verdicts, for every such suite and with no signal from anyone. It also misses a parent that has a second thread when it forks, since stopping that thread would cut its call short.
+
+Left to try: stop only at the calls that can be cut short, from native code and not from Python.

@@ -38,10 +38,18 @@ All but the last were new. The first has no repair short of seeing every write: 
 | --- | --- |
 | An overlay for each job, merged once its tree has landed | A `flock` in the cache would keep nobody out, though the manual sends locks there. Two merged copies of an index or a database are neither's, and a lower layer may not change under running jobs. A file that a landed change later deletes stays too. |
 | Delete what was written during a job that did not pass | A neighbour's files look the same, and half a module in Go's or Maven's cache fails good changes. Jobs beside it see the files meanwhile. |
-| Share only the folders of tools that go by content | It is safe, but takes the promised cache from every tool that is not on the list. It is the one to try next. |
 
-That last design would also stop a `flock` in `~/.cache` from excluding anyone, so such jobs would have to run alone.
+**Sharing only listed caches was built, and failed** (`experiments/listed-caches.patch`). Eight tools' folders in `~/.cache` stayed shared, and the rest became the job's own. The bug's test passed. But a folder that was not on the list did not last, and a job took a `flock` in `~/.cache` that a process outside held. The manual sends locks there, so that gives wrong verdicts to jobs that follow it. Both pass without the patch. Eight of 230 existing tests of the sandbox failed too.
+
+**A `TMPDIR` for each job, with claimed names, was built, and failed** (`experiments/claimed-tmpdir.patch`). The filter shows each call that makes a name there, and the job claims that name as it does a port. The bug's tests passed, and two jobs took turns at a `mkdir` lock and at a `flock`, which repairs the first fix's worst fault. These correct jobs failed with it, and pass without it:
+
+| Job | What happened |
+| --- | --- |
+| It takes a `flock` in `$TMPDIR` that a service holds. | It got the lock at once. |
+| Two shards meet in a folder there. | They ran in turn, and timed out. |
+| Two runs of pytest wait for each other elsewhere. | They no longer overlapped. Any two that use `tmp_path` claim `pytest-of-USER`. |
+| It mounts its own temporary folder, as the recipe for a container does. | `mktemp` failed. |
 
 **No fix leaves every correct job alone.** A job makes `$TMPDIR/x` and writes a file in it. In one history that is output, which must end with the job. In another it is a lock or a spool that a service reads. The job's calls are the same, so any fix changes what `TMPDIR` means, and needs an upgrade step.
 
-**Left to try** for the temporary folder: give each job its own, and claim each name that it makes there as a port is claimed, so that two jobs with one lock take turns. That would repair the first fix's worst fault. It would still break a lock that is shared with a service, and shards that meet there.
+**Nothing is left to try** that keeps these folders' documented uses. The expected failures stay.
