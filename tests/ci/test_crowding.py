@@ -75,7 +75,8 @@ async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, c
         return "error"
 
     ci.judge, state = judge, (await site.elect()).leader.engine.state
-    await site.approve(site.host.change("slow"))
+    for name in ("a", "slow", "c"):
+        await site.approve(site.host.change(name))
     async with ci.serving():
         await until(lambda: state.pauses or not state.queue)
     if where == "the same repository":
@@ -83,7 +84,7 @@ async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, c
     ci.judge = honest
     if state.pauses:
         await site.ask(lambda service: service.resume(every=True))
-    assert await ci.finish(1) == ["merged"]
+    assert await ci.finish(1, 2, 3) == ["merged"] * 3
 
 
 async def test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci(site, ci):
