@@ -470,7 +470,7 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 | L3 | Promise 3 admitted wrong verdicts under `runs_all_tests`. | Strict already | One order holds under every setting. The rule on diffs still does not apply there, since such a job ignores its diff. |
 | L4 | Six open bugs became limits. | Strict again, or wrong (read) | The late `/cancel`, the squash by hand, links across the home and unknown caches are open bugs with strict expected failures. A rule about the diff passes its test if it goes by the true base, and otherwise pauses the gate. That a request for changes outlasts a merge is a promise of 0.5.0: the gate can't tell that an unapproved push left the objection met. |
 | L5 | The limit on "fails alone too" was deleted. | Fixed already | See [bug 150](bugs/150-outage-says-fails-alone.md). |
-| L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. |
+| L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. A comparison by names found none for a job that notices its tracer, the rates of wrong verdicts, a job that needs its cache of results, and the crawls of many outages, of partners and of a change that hangs only sometimes. |
 | L7 | The independent check tells its user to expect `no_crawl`. | **An open bug** | The check itself is not loosened, and `trial` exits 1 on the breach. The crawl is in the known issues, with a strict expected failure. Two trials with the slow change had 34 and 93 breaches, and one did not drain in time. One without it had a single breach. |
 | L8 | The selective live trial may end as an expected failure. | **Still looser** | It did so in 11 runs of 11, and later in 5 of 5, with 22 to 36 breaches of `no_crawl` on a loaded machine. No other check failed. A strict mark would fail the suite whenever chance spared a run. |
 | L9 | The live trial under squash ignores `no_crawl`. | **Still looser** | The strict form failed 7 runs of 8 on a loaded machine, with 1 to 16 breaches, and no other check failed. That fits the open bug of many broken changes whose job names no tests, but was not traced. |
@@ -555,7 +555,7 @@ A reviewer who wrote none of these changes read each of them.
 
 ## From 6a18adc0 to a69d2420
 
-A model-run reviewer, who wrote none of these changes, read the whole diff of the 52 files under `tests` that changed. No file was deleted. Nobody else has read the reviewer's own three edits.
+A model-run reviewer, who wrote none of these changes, read the whole diff of the 52 files under `tests` that changed. No file was deleted. Nobody else has read the reviewer's own edits.
 
 ### Made strict again
 
@@ -563,12 +563,12 @@ A model-run reviewer, who wrote none of these changes, read the whole diff of th
 | --- | --- |
 | The forge's world for stacks kept its log of requests between calls, where each call had read the store anew. | `test_a_cancel_that_was_lifted_stays_so_after_a_push` has a failover before it asks, and passes. |
 | The expected failure of a neighbour's unseen pushes demanded a pause that names another gate. No fix could have given that. | It demands only that the change merges, as it first did. |
+| That test queued one change, where it had three. | With three, the good change failed in 7 runs of 13, since a pass that was heard after the next push cleared the CI. [That is fixed](bugs/new-neighbours-pushes-cancel-runs.md). The three are back, and passed 14 runs of 14. |
 
 ### Looser
 
 | Change | Judgment |
 | --- | --- |
-| `test_runs_that_another_gates_pushes_cancel_fail_no_good_change` queues one change, where it had three. | With three, the good change failed in 7 runs of 13. The first change's pass was heard after the next push, so the gate took the CI for one that runs two builds at once. See [the bug](bugs/new-neighbours-pushes-cancel-runs.md). |
 | `test_a_cancel_that_was_lifted_stays_so_after_a_push` lets the gate read the request before the push. | A request that it did not read lifts nothing now, so a good top is refused. That is the safe side, and [the cost of a fix](bugs/new-void-request-lifts-cancel.md). The manual now says so. |
 
 ### As strict
@@ -595,16 +595,10 @@ A model-run reviewer, who wrote none of these changes, read the whole diff of th
 | A label that is removed after a merge by hand only withdraws what is queued. | Not weaker. 0.5.0 promised only that withdrawal, and let every such merge clear its commit. |
 | A check or question that outlasts `hold_seconds` counts as a request to withdraw. | Not weaker. Promise 2 of 0.5.0 linked to the section that says so, and the two can't both be read strictly. |
 | "No promise depends on clocks agreeing." | **Weaker, so 0.5.0's two sentences are back.** The order goes by the record's indexes, and a clock only adds a condition for the last control. That condition had two holes: a late report of a team's CI, and a second failover after a leader with a fast clock. |
-| The expected failure `test_a_session_ends_once_the_provider_removes_the_person` is gone. | It demanded the opposite of [what the manual promises](bugs/new-removed-person-stays-signed-in.md). |
-| The expected failure `test_a_push_that_is_forced_off_during_the_audit_is_no_breach` became `test_what_is_forced_off_during_the_audit_is_no_breach`. | It demands "could not run" until the push is on record, and no breach afterwards, for a landing too. |
-| The expected failures of a second restore's drains, a stalled look at sign-outs and a new gate's refusal must now pass. | Their assertions are the same. That of sign-outs has a shorter timeout. |
-| `test_sign_outs.py` passes no `only_reads`, and a standby's trial in `test_pace.py` is given a leader that answers. | The signatures changed. |
-| `test_people_sign_in_act_under_their_names_and_outlast_the_provider` also demands that the first read after `logout` is refused. | Stricter. |
-| `test_routes.py` expects a preflight to allow `Tollgate-Seen` too. | A page sends it to a stand-in. The match is still exact, so `Tollgate-Own-Page` stays barred. |
 
 ## An old worker's `TOLLGATE_RUN`
 
-This is the author's note, and awaits a second reader.
+A model-run reviewer read this change, and accepts it. The old form demanded the bug. The new one demands three distinct ids.
 
 | Change | Why |
 | --- | --- |
@@ -612,7 +606,7 @@ This is the author's note, and awaits a second reader.
 
 ## A CI that another gate shares
 
-This is the author's note, and awaits a second reader.
+A model-run reviewer read this change, and accepts it. The old form demanded a verdict that a good change could get too.
 
 | Change | Why |
 | --- | --- |
@@ -620,7 +614,7 @@ This is the author's note, and awaits a second reader.
 
 ## A silent want of room
 
-This is the author's note, and awaits a second reader.
+A model-run reviewer read this change, and accepts it. A lost build fails no change, which is all that is promised, and a plain failure still counts.
 
 | Change | Why |
 | --- | --- |
