@@ -57,3 +57,20 @@ def test_an_outage_of_a_hook_fails_nobody(gate, project, tmp_path, recipe):
     tool.chmod(0o755)
     gate.job = recipe.replace("./run-tests", "true").replace("pre-commit", str(tool))
     check_that_it_outlasts_an_outage(gate.up(), project, tmp_path / "down", {"db/test.sh": ": edited\n"})
+
+
+def test_nor_does_one_in_which_a_package_destroys_its_run(gate, project, tmp_path):
+    """As it would by filling the disk. An isolated job can't reach its parent."""
+    gate.job = f'git diff --quiet "$TOLLGATE_BASE" -- db || test ! -e {tmp_path}/down || kill -9 $PPID'
+    api = gate.up("--workers", 4, "--no-isolation")
+    check_that_it_outlasts_an_outage(api, project, tmp_path / "down", {"db/test.sh": ": edited\n"})
+
+
+@pytest.mark.parametrize("path", ["db/test.sh", "new/data.bin"])
+def test_the_control_of_a_change_that_cannot_be_built_gets_none_of_its_content(gate, project, path):
+    """That content may be what no worker can fetch."""
+    gate.job = 'if git grep -q poison HEAD "$TOLLGATE_BASE"; then kill -9 $PPID; fi'
+    api = gate.up("--workers", 4, "--no-isolation")
+    bad = api.approve(project.branch("bad", {path: "poison\n"}))
+    until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
+    assert api.change(bad)["reason"] == "unbuildable"

@@ -434,3 +434,15 @@ def test_a_queue_that_was_taken_over_can_be_described_before_main_is_read(gate):
     assert stalls.stall(adopted, gate.world.gate.pauses, gate.world.now) is None
     assert not stalls.front_is_losing_builds(adopted)
     gate.play()
+
+
+@pytest.mark.parametrize("workers", [2, 60])
+def test_an_unbuildable_change_behind_others_fails_only_after_a_control_of_its_own(begin, policy, workers):
+    gate = begin(policy, workers=workers, machines=2)
+    gate.approve("A")
+    gate.approve("U", effect="aborts")
+    gate.play(rounds=60)
+    gate.expect(merged="A", failed="U")
+    builds, change = gate.world.state.builds, gate.change("U")
+    controls = [each for each in builds.values() if each.subject == change.id and each.state == "passed"]
+    assert any(each.ended_index < builds[change.build].started_index for each in controls)

@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from tollgate.core.model import ALL_FILES, Build, Candidate, Debt, Probe, Span
 from tollgate.core.state import State
+from tollgate.core.verdicts import lost_builds
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge import selection
 from tollgate.git.merge.conflicts import MOST_LANDINGS, first_parent_steps
@@ -83,14 +84,17 @@ class JobBases:
         self._tidy()
         objects, subject = self._mirror.objects, self._state.changes.get(build.subject or 0)
         base = self._true_base(build)
+        suspect = self._state.candidates.get(self._state.suspect_of(build)) if subject else None
+        # The suspect's content may be what no worker can fetch.
+        copies = bool(suspect and lost_builds.last_abort(self._state, suspect))
         made, widest_on = await self._showing(build, base, tree, await self._held(build, tree, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
-            written, widely = self._written, build.purpose != "fix_search" and not widest_on
-            if (key := (made, tree, subject.commit, fork, widely)) not in written.controls:
+            written, widely = self._written, build.purpose != "fix_search" and not widest_on and not copies
+            if (key := (made, tree, subject.commit, fork, widely, copies)) not in written.controls:
                 written.edits += 1
                 written.controls[key] = await selection.write_base(
-                    objects, self._moves, made, tree, subject.commit, fork, at, widely=widely
+                    objects, self._moves, made, tree, subject.commit, fork, at, widely=widely, copies=copies
                 )
             made = self._made[build.id] = written.controls[key]
         if widest_on:

@@ -12,7 +12,7 @@ from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Chang
 from tollgate.core.pauses import Pauses
 from tollgate.core.records import Planned
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
+from tollgate.core.verdicts import controls, lost_builds
 from tollgate.core.verdicts.controls import Width
 
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
@@ -93,6 +93,8 @@ class ControlPlanner:
         if suspect := state.child(state.root, change.id):
             base = bases.required(state, suspect, max_carry=1)
             also = debts.to_blame(state, suspect, base.depth)
+            if aborted := lost_builds.last_abort(state, suspect):
+                base, also = min(base, Base.of(aborted)), aborted.also
         failures = state.doubt.failing.get(change.id, 0)
         widths = _widths(state, state.root, change) if failures else [Width.NOTHING]
         if state.health == "red":

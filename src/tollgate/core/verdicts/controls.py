@@ -124,7 +124,7 @@ def is_needed(state: State, control: Build) -> bool:
         return False
     if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
         return True
-    return any(each.live or each.binds for each in state.chain_builds(suspect))
+    return any(each.live or each.binds or each.aborted_on for each in state.chain_builds(suspect))
 
 
 def may_decide(state: State, control: Build) -> bool:

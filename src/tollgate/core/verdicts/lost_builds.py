@@ -1,7 +1,8 @@
 """Lost builds blame nobody, but not for ever. These are the two ways in which retrying them ends.
 
 A build is *aborted* if its worker could not check the tree out, or the job destroyed its own run. A tree is
-unbuildable if several machines abort it, those machines then pass another tree, and it is aborted once more.
+unbuildable if several machines abort it, those machines then pass another tree, a control passes, and it is
+then aborted once more.
 A tree is *deadly* if machines keep going away under its builds with no notice, sooner or more often than the
 pool's own rate of loss explains. That pauses the gate.
 """
@@ -14,8 +15,9 @@ from tollgate.core.id_lists import listed
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
 from tollgate.core.state import State
-from tollgate.core.verdicts import ci_losses
+from tollgate.core.verdicts import ci_losses, controls
 from tollgate.core.verdicts.loss_rate import seconds_unharmed
+from tollgate.core.verdicts.order import begins_after
 
 UNBUILDABLE_ABORTS = 3
 # Retries avoid the machine of the last try. So after this many, the pool has no other to offer.
@@ -54,12 +56,12 @@ def proven_machines(state: State, aborted: Sequence[Build]) -> set[str]:
 
 def _unproven(state: State, aborted: Sequence[Build]) -> set[str]:
     """The machines that may yet prove themselves."""
-    controls = [
+    of_main = [
         build.id
         for build in state.builds_of(state.root)
         if build.kind == "main" and build.state in ("passed", "failed", "lost")
     ]
-    recent = (build for build in aborted if sum(id > build.id for id in controls) < CONTROL_BUILDS)
+    recent = (build for build in aborted if sum(id > build.id for id in of_main) < CONTROL_BUILDS)
     return {build.aborted_on for build in recent if build.aborted_on} - proven_machines(state, aborted)
 
 
@@ -71,16 +73,36 @@ def fails_as_unbuildable(state: State, build: Build, machine: str, machines: int
     return tries >= UNBUILDABLE_ABORTS and _are_several(len(found), tries, machines)
 
 
+def last_abort(state: State, suspect: Candidate) -> Build | None:
+    """The build that a control must match, if the last one that showed anything was aborted on a worker."""
+    telling = [each for each in state.chain_builds(suspect) if each.aborted_on or each.results]
+    last = max(telling, key=lambda each: each.ended_index, default=None)
+    return last if last and last.aborted_on and not last.ci else None
+
+
+def _passed_controls(state: State, aborted: Build) -> list[Build]:
+    """Those that ran what it did, after an abort. Any other pass may have skipped what an outage breaks."""
+    suspect = state.candidates[aborted.candidate]
+    earlier = aborts(state, suspect, "chain")
+    return [
+        control
+        for control in controls.of(state, suspect)
+        if control.state == "passed" and selects_all_of(state, control, aborted)
+        if any(begins_after(control, each) for each in earlier)
+    ]
+
+
 def is_confirmed(state: State, build: Build, machines: int) -> bool:
-    """Whether it was aborted after enough machines had proven themselves, so that no outage explains it."""
+    """Whether it was aborted after a control and enough machines had passed, so no outage explains it."""
     if build.ci:
         return ci_losses.is_confirmed(state, state.candidates[build.candidate])
     tries = len(aborts(state, state.candidates[build.candidate], "chain"))
-    return _are_several(build.proven_machines, tries, machines)
+    follows_control = any(begins_after(build, each) for each in _passed_controls(state, build))
+    return follows_control and _are_several(build.proven_machines, tries, machines)
 
 
 def stands(state: State, build: Build, machines: int) -> bool:
-    """Whether a failure as unbuildable counts: it is confirmed, or its machines are still being tried.
+    """Whether a failure as unbuildable counts: it is confirmed, or main or its machines are being tried.
 
     Otherwise the policy sees no failure and builds again, which confirms it or finds a better machine.
     """
@@ -88,9 +110,13 @@ def stands(state: State, build: Build, machines: int) -> bool:
         return ci_losses.stands(state, state.candidates[build.candidate])
     if is_confirmed(state, build, machines):
         return True
-    aborted = aborts(state, state.candidates[build.candidate], "chain")
+    suspect = state.candidates[build.candidate]
+    aborted, last = aborts(state, suspect, "chain"), last_abort(state, suspect)
     proven, unproven = len(proven_machines(state, aborted)), len(_unproven(state, aborted))
     enough = partial(_are_several, tries=len(aborted), machines=machines)
+    if last and enough(build.proven_machines) and not _passed_controls(state, last):
+        # It lacks only a control, which it gets once it is first.
+        return True
     return enough(proven + unproven) and not enough(proven)
 
 

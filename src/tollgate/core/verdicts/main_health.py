@@ -9,7 +9,7 @@ from tollgate.core.pauses import Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
+from tollgate.core.verdicts import controls, lost_builds
 from tollgate.core.verdicts.controls import Width
 
 MAX_RETEST_SECONDS = 60.0
@@ -96,7 +96,8 @@ def _why_test_main(state: State, planner: Planner, head: Candidate | None, machi
 
 def _whose_tests(state: State) -> Change | None:
     """Only a pass of tests that have failed ends the doubt. Any change's tests can replace main's own."""
-    return controls.first_failing(state) or (state.head if state.doubt.failing else None)
+    is_aborted = state.front and lost_builds.last_abort(state, state.front)
+    return controls.first_failing(state) or (state.head if state.doubt.failing or is_aborted else None)
 
 
 def _retest_red_main(state: State, planner: Planner) -> float | None:

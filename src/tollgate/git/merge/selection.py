@@ -34,7 +34,7 @@ class Written:
     commits: dict[tuple[str, frozenset[tuple[bytes, Entry]]], str] = field(default_factory=dict)
     folders: EditedFolders = field(default_factory=dict)
     # By all that `write_base` depends on. A ladder has dozens of controls that are alike.
-    controls: dict[tuple[str, str, str, str, bool], str] = field(default_factory=dict)
+    controls: dict[tuple[str, str, str, str, bool, bool], str] = field(default_factory=dict)
     edits: int = 0
 
 
@@ -193,11 +193,13 @@ async def write_base(
     at: float,
     *,
     widely: bool = True,
+    copies: bool = False,
 ) -> str:
     """A child of `base` that differs from `tree` where `base` does, and where the commit `change` edits.
 
     `fork` is from `Merger.fork_of`. Unless `widely`, no stand-in comes from another package.
     The diff looks like the change undone, so a job that selects by status or by lines selects the same.
+    With `copies`, the base gets near copies of the tree's files in place of the change's versions.
     """
     tested, edits = Folders(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
     stand_ins, standing, turns = StandIns(objects, tested), set[frozenset[bytes]](), Turns()
@@ -206,7 +208,7 @@ async def write_base(
         path, new = changed.path, ABSENT if is_folder(changed.new) else changed.new
         present = tested.entry(path)
         if present.id and not is_folder(present):
-            edits[path] = _undone(present, changed)
+            edits[path] = _near_copy(objects, present, changed) if copies else _undone(present, changed)
             if not stand_ins.is_stub(path, present):
                 continue
         chosen = stand_ins.of(path) if widely else stand_ins.beside(path)
