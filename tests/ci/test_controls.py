@@ -3,6 +3,7 @@
 import pytest
 
 from tests.coordinator.rig import until
+from tollgate.core.verdicts.order import Order, begins_after
 
 
 async def outlasts_the_outage(site, ci, commit):
@@ -72,3 +73,27 @@ async def test_a_new_leader_tells_a_controls_two_runs_apart(site, ci, late, endi
     assert not (await ci.report(first, late)).counted
     assert (await ci.report(second, "passed")).counted == (ending == "passed")
     assert (await ci.ended(second)).state == ending
+
+
+async def test_a_last_control_does_not_count_for_being_reported_late(site, ci):
+    site.configure("ci", max_builds=4)
+    state, held = (await site.elect()).leader.engine.state, {}
+
+    def judge(pushed, _):
+        passed = [each for each in state.builds.values() if each.subject and each.state == "passed"]
+        is_late = passed and begins_after(state.builds[pushed.build], passed[0])
+        if is_late and (pushed.is_repeat or pushed.kind == "chain"):
+            held.setdefault(pushed.kind, pushed)
+            return None
+        return "failed" if pushed.kind == "chain" else "passed"
+
+    ci.judge = judge
+    await site.approve(site.host.change("a"))
+    async with ci.serving():
+        await until(lambda: len(held) == 2)
+    # The control's run is over by now.
+    await ci.report(held["chain"], "failed")
+    site.current.leader.engine.now._offset += 60
+    await ci.report(held["main"], "passed")
+    deciding = state.builds[held["chain"].build]
+    assert not Order(state, state.candidates[deciding.candidate]).last_control(deciding)

@@ -132,6 +132,25 @@ def test_a_last_control_must_have_run_past_the_failure_however_late_its_report(g
     assert is_in_order(gate, "AB") == counts
 
 
+@pytest.mark.parametrize("ahead", [0, 60])
+def test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast(gate, ahead):
+    ends(gate, start(gate, "AB"), "failed")
+    ends(gate, control(gate, "AB"))
+    deciding, world = start(gate, "AB"), gate.world
+    world.clock_offset += ahead
+    gate.settle()
+    last = control(gate, "AB")
+    world.clock_offset -= ahead
+    gate.fail_over()
+    gate.wait(10)
+    ends(gate, deciding, "failed")
+    gate.fail_over()
+    run = gate.workers.history[last.id][0]
+    for shard in run.unfinished:
+        world.report_result(run, run.end(shard, "passed", 1, None))
+    assert not is_in_order(gate, "AB")
+
+
 def test_it_takes_eight_failures(gate):
     ends(gate, start(gate, "AB"), "failed")
     assert failures_to_convict(gate, "AB") == 8

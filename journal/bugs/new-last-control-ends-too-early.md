@@ -1,0 +1,13 @@
+# A last control counted though it had ended before the deciding failure
+
+**Found by** a model-run reviewer of the rule for verdicts, in tests only. The rule is new in 0.6.0.
+
+**How it showed.** In two ways, a control whose job had ended before the deciding build failed was taken for the last control. A second outage could then have failed a good change.
+
+**Cause.** `Order._ended_after` adds a control's run time to the time at which it was planned. On a team's CI that run time lasts until the report, however late that comes. And it compared two leaders' clocks if a third had been elected since.
+
+**Fix.** That sum counts only for a control on workers that the present leader started. Any other must begin after the failure.
+
+**Cost.** Not timed. On a CI, and after a failover, a verdict may take one more control.
+
+**Test.** `test_a_last_control_does_not_count_for_being_reported_late` in `tests/ci/test_controls.py`, and `test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast` in `tests/stories/test_control_rules.py`. Both failed without the fix.
