@@ -13,7 +13,8 @@ MANUAL = Path(__file__).parents[2] / "docs/jobs.md"
 
 @pytest.fixture
 def project(tmp_path):
-    return Project(tmp_path, {"db/test.sh": "true\n", "web/test.sh": "true\n", "old/test.sh": "true\n"})
+    files = ("db/test.sh", "web/test.sh", "web/build.mk", "old/test.sh", "README")
+    return Project(tmp_path, dict.fromkeys(files, "true\n"))
 
 
 @pytest.fixture
@@ -23,11 +24,13 @@ def gate(tmp_path, project):
     gate.down()
 
 
-def check_that_it_outlasts_an_outage(api, project, down, files):
+def check_that_it_outlasts_an_outage(api, project, down, files, deleted=()):
     """The outage lasts while the file `down` exists."""
     warm = project.branch("warm", {"web/page": ""})
     assert api.endings(api.approve(warm)) == ["merged"]
     down.touch()
+    for path in deleted:
+        (project.clone / path).unlink()
     good = api.approve(project.branch("good", files, on=warm))
     until(lambda: api.status()["main_health"] == "red" or api.change(good)["state"] != "queued")
     assert api.change(good)["state"] == "queued"
@@ -74,3 +77,36 @@ def test_the_control_of_a_change_that_cannot_be_built_gets_none_of_its_content(g
     bad = api.approve(project.branch("bad", {path: "poison\n"}))
     until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
     assert api.change(bad)["reason"] == "unbuildable"
+
+
+TOPS = 'git diff --name-only "$TOLLGATE_BASE"...HEAD | cut -d/ -f1 | sort -u'
+# Both run every package for a diff that they can't place.
+IF_NONE_EXISTS = f"packages=$(for p in $({TOPS}); do test ! -d $p || echo $p; done)"
+IF_ONE_IS_UNKNOWN = f"packages=$({TOPS} | grep -qvx -e db -e web -e old || {TOPS})"
+
+
+@pytest.mark.parametrize("name", ["db/test.sh::test_db", pytest.param("TestDb", marks=OPEN)])
+@pytest.mark.parametrize(
+    ("selection", "files", "deleted"),
+    [
+        pytest.param(IF_NONE_EXISTS, {"README": "edited\n"}, [], id="edits no package"),
+        pytest.param(IF_NONE_EXISTS, {"README": "edited\n"}, ["old/test.sh"], id="deletes one"),
+        pytest.param(IF_ONE_IS_UNKNOWN, {"tools/release.mk": "true\n"}, [], id="adds a folder"),
+    ],
+)
+def test_nor_one_that_fails_a_test_which_only_the_suspects_own_diff_selects(
+    gate, project, tmp_path, selection, files, deleted, name
+):
+    gate.job = (
+        f"{selection}; for p in ${{packages:-db web}}; do "
+        f"if [ $p = db ] && [ -e {tmp_path}/down ]; then echo not ok {name}; exit 1; fi; done"
+    )
+    api = gate.up(settings="[[jobs]]\nname = 'unit'\ntest_pattern = '^not ok (?P<test>.+)'")
+    check_that_it_outlasts_an_outage(api, project, tmp_path / "down", files, deleted)
+
+
+@pytest.mark.parametrize("is_asked_on_main", [True, pytest.param(False, marks=OPEN)])
+def test_nor_an_outage_of_the_cache_of_results(gate, project, tmp_path, is_asked_on_main):
+    ask = f"test ! -e {tmp_path}/down"
+    gate.job = ask if is_asked_on_main else f'test "$TOLLGATE_KIND" = main || {ask}'
+    check_that_it_outlasts_an_outage(gate.up(), project, tmp_path / "down", {"db/test.sh": ": edited\n"})

@@ -4,9 +4,9 @@ import functools
 from collections.abc import Awaitable, Callable, Container, Hashable
 from typing import NamedTuple
 
-from tollgate.core.model import ALL_FILES, Build, Candidate, Debt, Probe, Span
+from tollgate.core.model import ALL_FILES, Build, Candidate, Change, Debt, Probe, Span
 from tollgate.core.state import State
-from tollgate.core.verdicts import lost_builds
+from tollgate.core.verdicts import controls, lost_builds
 from tollgate.git.commits import parse_landed
 from tollgate.git.merge import selection
 from tollgate.git.merge.conflicts import MOST_LANDINGS, first_parent_steps
@@ -87,6 +87,7 @@ class JobBases:
         suspect = self._state.candidates.get(self._state.suspect_of(build)) if subject else None
         # The suspect's content may be what no worker can fetch.
         copies = bool(suspect and lost_builds.last_abort(self._state, suspect))
+        failed = controls.files_of_failed_tests(self._state, build, suspect) if suspect else []
         made, widest_on = await self._showing(build, base, tree, await self._held(build, tree, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
@@ -106,6 +107,9 @@ class JobBases:
             made = self._made[build.id] = await selection.write_showing(
                 objects, self._moves, made, tree, landed, [], at
             )
+        if subject and failed and (build.with_landed or await self._adds_or_deletes(subject, main)):
+            # A job may run less for this diff than for the suspect's, even if it shows more.
+            made = self._made[build.id] = await selection.write_showing_files(objects, made, tree, failed, at)
         if subject and ALL_FILES in build.also:
             # The suspect's own build lacks these, and the job may want one, such as a news file. So it gets
             # every file only if main passes without them. After a failure, a moved file's tests must run.
@@ -114,6 +118,11 @@ class JobBases:
                 objects, self._moves, made, tree, subject.commit, fork, at, and_moves=not has_failed_so
             )
         return made
+
+    async def _adds_or_deletes(self, change: Change, main: Main) -> bool:
+        key = _Work(change.id, change.commit, change.times_reached)
+        touched = await self._remembered(key, self._since_fork, change.commit, main.history) or ()
+        return not all(edit.old.id and edit.new.id for each in touched for edit in each.files.values())
 
     def with_true_base(self, build: Build, base: str) -> tuple[str, ...]:
         """As `Ticket.bases`. A base that was made, in however many steps, becomes one commit."""

@@ -6,8 +6,10 @@ differs in the suspect's paths.
 `order` says which of them a verdict needs, `trial` when they start, and `rules` demands them.
 """
 
+import re
 from enum import IntEnum
 
+from tollgate.core.diffs.bases import selects_all_of
 from tollgate.core.model import EVERYTHING, Build, Candidate, Change
 from tollgate.core.state import State
 
@@ -52,6 +54,14 @@ def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build
         and build.purpose == "control"
         and (build.state == "waiting" or build.started_index > since)
     ]
+
+
+def files_of_failed_tests(state: State, control: Build, suspect: Candidate) -> list[bytes]:
+    """How the tests that it must run begin their names, as in `db/test_db.py::test_it`. Not all are paths."""
+    if control.purpose == "fix_search":
+        return []
+    covered = (each for each in state.chain_builds(suspect) if selects_all_of(state, control, each))
+    return sorted({re.split(r"::|\s", test)[0].encode() for each in covered for test in each.named_at})
 
 
 def of_main(state: State) -> list[Build]:

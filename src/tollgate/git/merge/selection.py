@@ -9,7 +9,7 @@ tree, and a job may choke on a path that is missing. Its neighbours in the tree 
 
 import asyncio
 import stat
-from collections.abc import AsyncIterator, Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -229,6 +229,19 @@ async def write_base(
     return await write_widest(objects, base, made, tree, at, folders) if folders else made
 
 
+async def write_showing_files(
+    objects: Objects, base: str, tree: str, paths: Iterable[bytes], at: float
+) -> str:
+    """`base`, or a child of it, that differs from `tree` in those of these paths which are files there."""
+    start, tested = (Folders(objects, bytes.fromhex(each)) for each in (objects.tree_of(base), tree))
+    edits = {
+        path: _near_copy_of_file(objects, entry)
+        for path in paths
+        if stat.S_ISREG((entry := tested.entry(path)).mode) and entry == start.entry(path)
+    }
+    return await _write_child(objects, base, edits, "files that failed", at) if edits else base
+
+
 async def write_hiding_deletions(
     objects: Objects,
     moves: Moves,
@@ -251,9 +264,11 @@ async def write_hiding_deletions(
 
 
 def _near_copy(objects: Objects, entry: Entry, changed: Difference) -> Entry:
+    return _near_copy_of_file(objects, entry) if stat.S_ISREG(entry.mode) else _undone(entry, changed)
+
+
+def _near_copy_of_file(objects: Objects, entry: Entry) -> Entry:
     """The file but for its last line break. A job that reads the patch sees that, and no check minds it."""
-    if not stat.S_ISREG(entry.mode):
-        return _undone(entry, changed)
     content = objects.read(entry.id) if objects.size_of(entry.id) <= MOST_COPIED_BYTES else b"\n"
     return Entry(entry.mode, objects.write_blob(content[:-1] if content.endswith(b"\n") else content + b"\n"))
 
