@@ -6,8 +6,10 @@
 
 **Cause.** `Order._ended_after` adds a control's run time to the time at which it was planned. On a team's CI that run time lasts until the report, however late that comes. And it compared two leaders' clocks if a third had been elected since.
 
-**Fix.** That sum counts only for a control on workers that the present leader started. Any other must begin after the failure.
+**Fix.** On a CI, the last control must begin after the failure.
 
-**Cost.** Not timed. On a CI, and after a failover, a verdict may take one more control.
+**Still open** for the clocks. Counting only a control that the present leader started closes it, but then each failover puts a ladder's verdict off by a run, and all 12 cases of `test_no_failover_restarts_a_ladder_or_puts_its_verdict_off` fail. Left to try: keep the indexes of earlier elections in the state.
 
-**Test.** `test_a_last_control_does_not_count_for_being_reported_late` in `tests/ci/test_controls.py`, and `test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast` in `tests/stories/test_control_rules.py`. Both failed without the fix.
+**Cost.** Not timed. On a CI, a verdict may take one more control.
+
+**Test.** `test_a_last_control_does_not_count_for_being_reported_late` in `tests/ci/test_controls.py`, and `test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast` in `tests/stories/test_control_rules.py`. The first failed without the fix, and the second is an expected failure.

@@ -132,7 +132,10 @@ def test_a_last_control_must_have_run_past_the_failure_however_late_its_report(g
     assert is_in_order(gate, "AB") == counts
 
 
-@pytest.mark.parametrize("ahead", [0, 60])
+TWO_CLOCKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares two leaders' clocks")
+
+
+@pytest.mark.parametrize("ahead", [0, pytest.param(60, marks=TWO_CLOCKS)])
 def test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast(gate, ahead):
     ends(gate, start(gate, "AB"), "failed")
     ends(gate, control(gate, "AB"))

@@ -74,7 +74,7 @@ class Order:
         """A pass may be reported late. But its job began after it was planned, and says how long it ran."""
         if begins_after(control, failed):
             return True
-        is_one_clock = self.state.trend.elected_index < control.started_index
+        is_one_clock = not control.started_index < self.state.trend.elected_index < failed.ended_index
         # A CI's run is timed to its report.
         has_outlasted = not control.ci and control.planned_at + control.seconds >= (failed.ended_at or 0)
         return control.ended_index > failed.ended_index and is_one_clock and has_outlasted
