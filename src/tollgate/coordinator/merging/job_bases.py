@@ -119,9 +119,9 @@ class JobBases:
             )
         return made
 
-    async def _adds_or_deletes(self, change: Change, main: Main) -> bool:
-        key = _Work(change.id, change.commit, change.times_reached)
-        touched = await self._remembered(key, self._since_fork, change.commit, main.history) or ()
+    async def _adds_or_deletes(self, subject: Change, main: Main) -> bool:
+        key = _Work(subject.id, subject.commit, subject.times_reached)
+        touched = await self._remembered(key, self._since_fork, subject.commit, main.history) or ()
         return not all(edit.old.id and edit.new.id for each in touched for edit in each.files.values())
 
     def with_true_base(self, build: Build, base: str) -> tuple[str, ...]:
