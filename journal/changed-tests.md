@@ -470,7 +470,7 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 | L3 | Promise 3 admitted wrong verdicts under `runs_all_tests`. | Strict already | One order holds under every setting. The rule on diffs still does not apply there, since such a job ignores its diff. |
 | L4 | Six open bugs became limits. | Strict again, or wrong (read) | The late `/cancel`, the squash by hand, links across the home and unknown caches are open bugs with strict expected failures. A rule about the diff passes its test if it goes by the true base, and otherwise pauses the gate. That a request for changes outlasts a merge is a promise of 0.5.0: the gate can't tell that an unapproved push left the objection met. |
 | L5 | The limit on "fails alone too" was deleted. | Fixed already | See [bug 150](bugs/150-outage-says-fails-alone.md). |
-| L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. A comparison by names found none for a job that notices its tracer, the rates of wrong verdicts, a job that needs its cache of results, and the crawls of many outages, of partners and of a change that hangs only sometimes. |
+| L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. A comparison by names found none for a job that notices its tracer, the rates of wrong verdicts, and the crawls of many outages, of partners and of a change that hangs only sometimes. |
 | L7 | The independent check tells its user to expect `no_crawl`. | **An open bug** | The check itself is not loosened, and `trial` exits 1 on the breach. The crawl is in the known issues, with a strict expected failure. Two trials with the slow change had 34 and 93 breaches, and one did not drain in time. One without it had a single breach. |
 | L8 | The selective live trial may end as an expected failure. | **Still looser** | It did so in 11 runs of 11, and later in 5 of 5, with 22 to 36 breaches of `no_crawl` on a loaded machine. No other check failed. A strict mark would fail the suite whenever chance spared a run. |
 | L9 | The live trial under squash ignores `no_crawl`. | **Still looser** | The strict form failed 7 runs of 8 on a loaded machine, with 1 to 16 breaches, and no other check failed. That fits the open bug of many broken changes whose job names no tests, but was not traced. |
@@ -594,7 +594,7 @@ A model-run reviewer, who wrote none of these changes, read the whole diff of th
 | A removed person's sign-in is a limit, and no open bug. | Not weaker. 0.5.0 has the same sentence, and did not list it as a bug. |
 | A label that is removed after a merge by hand only withdraws what is queued. | Not weaker. 0.5.0 promised only that withdrawal, and let every such merge clear its commit. |
 | A check or question that outlasts `hold_seconds` counts as a request to withdraw. | Not weaker. Promise 2 of 0.5.0 linked to the section that says so, and the two can't both be read strictly. |
-| "No promise depends on clocks agreeing." | **Weaker, so 0.5.0's two sentences are back.** The order goes by the record's indexes, and a clock only adds a condition for the last control. That condition had two holes: a late report of a team's CI, and a second failover after a leader with a fast clock. |
+| "No promise depends on clocks agreeing." | **Weaker, so 0.5.0's two sentences are back.** The order goes by the record's indexes, and a clock only adds a condition for the last control. That condition had [two holes](bugs/new-last-control-ends-too-early.md). A late report of a team's CI is fixed. A second failover after a leader with a fast clock is an open bug, with a strict expected failure. |
 
 ## An old worker's `TOLLGATE_RUN`
 

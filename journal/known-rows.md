@@ -63,8 +63,8 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A91, B25, A59 | Limit, by reading | They lie in the code of old releases. |
 | B20 | Fixed | See [its entry](bugs/new-roll-back-unsets-variables.md). |
 | B28 | Limit, by reading | It concerns later edits of the rules. Each term records the thresholds that it went by. |
-| A12, B48 | Fixed | Short ladders and witnesses are gone, and a proof counts no gaps in time. Within a term the leader's clock is monotonic. Stories move it by a day amid a ladder, and pass. For the one comparison of times that is left, see B12. |
-| B12 | Partly fixed | A late report [made a last control count](changed-tests.md#the-promises-against-050). The other half is a limit, by reading: a slower change must also lose both of its whole tries, with passes of other trees between them, so one outage can't do it. |
+| A12, B48 | Partly fixed | Short ladders and witnesses are gone, and a proof counts no gaps in time. Within a term the leader's clock is monotonic. Stories move it by a day amid a ladder, and pass. The one comparison of times that is left has [an open bug](bugs/new-last-control-ends-too-early.md). |
+| B12 | Partly fixed | A late report [made a last control count](bugs/new-last-control-ends-too-early.md), which is fixed. The other half is a limit, by reading: a slower change must also lose both of its whole tries, with passes of other trees between them, so one outage can't do it. |
 | A61 | Fixed | On processes, a token whose file had become unreadable still queued a change. It [now gets 503](bugs/new-unreadable-token-file.md), as a second run showed after 65 s. |
 | A72 | Does not show | On the stand-in for GitHub, a reader's 250 comments on one pull request cost about 40 points of a quota of 200, and the next approval landed. Comments on many pull requests were not tried. |
 | B49 | Limit, run | With every cell frozen, the pause showed after 10.6, 9.7 and 10.5 s. The cut that took 14 s was not repeated. No promise names a time, and no result can arrive meanwhile. |
