@@ -17,6 +17,10 @@ Now a push counts from its start, and clears the CI only if it came in the first
 | Only excusing the losses | With long runs, no build would ever end. |
 | Building alone each tree that was lost twice | After an outage every queued tree has been, so a sound CI would run them all in turn. |
 
+**Passes that are heard late still cleared the CI.** We found that while mending [the same mistake for other gates](new-neighbours-pushes-cancel-runs.md). With a stream of quick changes whose passes came after later pushes, a slow good change failed in three of four runs.
+No report shows when a run ended, so the verdict no longer rests on that guess. Once a tree has three of the four rounds of a loss and a pass, each further try runs alone (`ci_losses.may_be_last_try`). That is worked out from the record, so it outlasts a failover. An outage has no passes, and so makes no tree run alone.
+
 **Test.** `tests/ci/test_crowding.py`.
 
 **Cost.** An outage of a sound CI looks the same at first, so the first build after it may run alone. A CI that reports a cancelled run as a failure is still believed.
+Before a change fails as `unbuildable`, the running builds must end and its last try must run. No other build starts for that long.

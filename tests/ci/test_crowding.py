@@ -125,6 +125,29 @@ async def test_a_neighbour_that_pushes_only_at_times_spares_no_change_that_the_c
     assert await ci.finish(1) == ["unbuildable"]
 
 
+@pytest.mark.parametrize(("first", "ending"), [("slow", "merged"), ("unrunnable", "unbuildable")])
+async def test_the_try_that_could_fail_a_change_runs_alone(site, ci, monkeypatch, first, ending):
+    # As when quick passes, heard after later pushes, keep clearing the CI.
+    monkeypatch.setattr(Crowding, "excuses_loss", lambda *_, **__: False)
+    site.configure("ci", max_builds=40)
+    leader, names = (await site.elect()).leader, itertools.count()
+    state, pool, ended, were_crowded = leader.engine.state, leader.pool, set(), []
+    await site.approve(site.host.change(first))
+    while 1 in state.queue:
+        await until(lambda: 1 not in state.queue or set(ci.branches()) - ended)
+        for pushed in sorted(set(ci.branches()) - ended, key=lambda each: each.build):
+            ended.add(pushed)
+            files = ci.host.git("ls-tree", "-r", "--name-only", pushed.commit)
+            followed, is_cancelled = pool._follower.builds.get(pushed.build), "slow" in files
+            if followed and followed.build.change == 1:
+                await site.approve(site.host.change(f"quick{next(names)}"))
+                await until(lambda followed=followed: followed.is_crowded or pool._room <= 0)
+                were_crowded.append(followed.is_crowded)
+                is_cancelled &= followed.is_crowded
+            await ci.report(pushed, "error" if is_cancelled else honest(pushed, files))
+    assert (await ci.finish(1), were_crowded) == ([ending], [*[True] * 5, False])
+
+
 @pytest.mark.parametrize("silence", ["a hang", "a cancel"])
 async def test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody(site, ci, silence):
     site.configure("ci", max_builds=4)

@@ -75,6 +75,8 @@ class CiExecutor:
         self._queued: dict[int, Prepared] = {}
         # Each keeps the room that its first run had.
         self._to_repeat: dict[int, Prepared] = {}
+        # The CI gets these alone, so that no push of this gate can cause the loss that fails a change.
+        self._last_tries = set[int]()
         self._woken = asyncio.Event()
         self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
         self._listing = asyncio.Lock()
@@ -90,7 +92,8 @@ class CiExecutor:
 
     @property
     def _room(self) -> int:
-        most = min(self.live, 1) if self._follower.crowding.takes_only_one else self.live
+        takes_only_one = self._last_tries or self._follower.crowding.takes_only_one
+        most = min(self.live, 1) if takes_only_one else self.live
         return 0 if self._listener.now() < self._follower.rest_until else most - self.busy
 
     @property
@@ -110,6 +113,11 @@ class CiExecutor:
         for build in builds if self.live else ():
             if build.ci and (tree := self._state.candidates[build.candidate].tree):
                 self._follow(build, tree).is_adopted = True
+                self._note_last_try(build)
+
+    def _note_last_try(self, build: Build) -> None:
+        if ci_losses.may_be_last_try(self._state, build):
+            self._last_tries.add(build.id)
 
     def _follow(self, build: Build, tree: str) -> Followed:
         followed = Followed(build, tree, hang_seconds=ci_losses.hang_seconds(self._state, build))
@@ -119,6 +127,7 @@ class CiExecutor:
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
         for each in builds:
             if each.build.state == "waiting" and each.build.id not in self._preparing:
+                self._note_last_try(each.build)
                 self._prepare(self._queued, each.build, each.dispatch.tree, each.bases[0])
         self._woken.set()
 
@@ -139,6 +148,7 @@ class CiExecutor:
             preparing.cancel()
         self._queued.pop(build, None)
         self._to_repeat.pop(build, None)
+        self._last_tries.discard(build)
         # Otherwise its push, or a sweep, has yet to tell whether there is a branch.
         if (followed := self._follower.drop(build)) and followed.pushed_at < math.inf:
             self._retire(followed.run)
@@ -260,7 +270,8 @@ class CiExecutor:
     def _next_batch(self) -> list[Followed]:
         due = [self._to_repeat.pop(id) for id in [*self._to_repeat][: self._branches.room]]
         room = min(self._room, self._branches.room - len(due))
-        first = heapq.nsmallest(room, self._queued, lambda id: (self._queued[id].build.priority, id))
+        wanted = self._last_tries & self._queued.keys() or self._queued
+        first = heapq.nsmallest(room, wanted, lambda id: (self._queued[id].build.priority, id))
         return [*filter(None, map(self._put_on_record, [*due, *map(self._queued.pop, first)]))]
 
     def _put_on_record(self, ready: Prepared) -> Followed | None:

@@ -56,11 +56,15 @@ def _losses(state: State, candidate: Candidate) -> list[Build]:
 
 
 def _is_no_outage(state: State, candidate: Candidate, tries: list[Build]) -> bool:
-    if len(tries) < LEAST_LOSSES or not _is_beyond_chance(state, len(tries)):
-        return False
+    is_often = len(tries) >= LEAST_LOSSES and _is_beyond_chance(state, len(tries))
+    return is_often and _has_rounds(state, candidate, tries, ROUNDS)
+
+
+def _has_rounds(state: State, candidate: Candidate, tries: list[Build], rounds: int) -> bool:
+    """Whether so many of those losses were each followed by a pass before the next began."""
     losses = [each for each in _losses(state, candidate) if each in tries]
     passes, index = [each for each in state.builds.values() if each.state == "passed"], 0
-    for builds in (losses, passes) * ROUNDS:
+    for builds in (losses, passes) * rounds:
         if not (ends := [each.ended_index for each in builds if each.started_index > index]):
             return False
         index = min(ends)
@@ -91,6 +95,13 @@ def has_lost_a_run(state: State, change: Change) -> bool:
 
 def is_confirmed(state: State, candidate: Candidate) -> bool:
     return _is_no_outage(state, candidate, [*filter(_was_tried, _tries(state, candidate))])
+
+
+def may_be_last_try(state: State, build: Build) -> bool:
+    """Whether its loss could make up the last round against its tree."""
+    candidate = state.candidates[build.candidate]
+    tries = [*filter(_was_tried, _tries(state, candidate))] if build.kind == "chain" else []
+    return len(tries) >= ROUNDS - 1 and _has_rounds(state, candidate, tries, ROUNDS - 1)
 
 
 def pause_if_ignored(state: State, build: Build, now: float) -> Paused | None:
