@@ -20,3 +20,6 @@ These are the checks that workers make, and what stands for each on a CI.
 **Test.** `tests/ci/test_content.py`.
 
 **Cost.** Three git processes for each chain build and landing. An edit of `.gitattributes`, `.lfsconfig` or `.gitmodules` makes the leader read every small file of both trees. Each coordinator that leads downloads the LFS objects that queued changes add, which is all of them if `.lfsconfig` names a new server. None of this was measured.
+
+**What the check of hashes broke.** An independent, model-run tester showed that one change's slow download held a passed change ahead of it, since each server's downloads shared a lock. Now only those who lack the same object wait for each other.
+The test is `test_a_slow_download_holds_no_change_ahead_of_it`.

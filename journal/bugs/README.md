@@ -568,6 +568,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-masks-stop-learning](new-masks-stop-learning.md): The masks stopped learning, and missed three forms of trace
 - [new-late-failure-after-a-restore](new-late-failure-after-a-restore.md): After a restore or a take-over, a CI's late failure caused no pause
 - [new-cancel-before-twinship](new-cancel-before-twinship.md): A `/cancel` on a top withdrew its good bottom
+- [new-writer-lifts-cancel](new-writer-lifts-cancel.md): A writer who may not merge lifted a `/cancel`
 - [new-void-request-lifts-cancel](new-void-request-lifts-cancel.md): A request that never counted lifted a `/cancel`
 - [new-drain-lost-in-new-store](new-drain-lost-in-new-store.md): A restore into a new store lost a stopped gate's drain
 - [new-signed-out-session-reads](new-signed-out-session-reads.md): A signed-out session could still read

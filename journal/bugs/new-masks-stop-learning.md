@@ -13,3 +13,5 @@ Forgetting the oldest was dropped on paper: a job's real token usually comes fir
 **Test.** `test_a_traced_file_is_learnt_whatever_else_the_trace_shows`.
 
 **Cost.** After 100,000 traced secrets, the mask takes about 50 MB and handles 2 to 6 MB of output a second.
+
+**What that fix broke.** The next tester showed that it hid the rest of lines such as `:authorization:test FAILED`. With no space, the word now needs its capital, or `Bearer`, `Basic` or `token` after it. The cases are in `test_a_credential_is_masked_wherever_the_chunks_end`.

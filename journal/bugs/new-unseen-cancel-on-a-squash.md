@@ -10,4 +10,7 @@
 
 **Test.** `test_a_cancel_that_an_outage_may_hide_after_the_squash_takes_a_new_request`.
 
-**Cost.** Any comment on that bottom during an outage withdraws the top.
+**That fix withdrew good tops.** The next tester showed that a "Thanks" on the bottom during a restart was enough. A queued top now keeps its place and is asked at its landing, as for a change of its own.
+The test is `test_a_top_keeps_its_place_and_is_asked_if_its_squashed_bottom_changes_unseen`.
+
+**Cost.** After any comment on that bottom during an outage, the top holds the landing until someone answers, for up to `hold_seconds`.

@@ -1,11 +1,14 @@
 """A CI fetches no LFS content or submodules by itself, so the leader asks for what each change adds."""
 
+import asyncio
+
 import pytest
 
 from tests.coordinator.rig import until
 from tests.git.rig import Host
 from tests.worker.content_server import LFS_ATTRIBUTES, content_server, pointer
 from tests.worker.sources import with_submodule
+from tollgate.packs.disk import LfsReceipts
 from tollgate.packs.publish import added_content, blame, supplier
 
 
@@ -64,6 +67,28 @@ async def test_a_new_leader_asks_again_before_the_landing(site, ci, server):
     await site.elect()
     await site.ask(lambda service: service.resume())
     assert await ci.finish(1) == ["unbuildable"]
+
+
+async def test_a_slow_download_holds_no_change_ahead_of_it(site, ci, server, monkeypatch):
+    put, has_begun = LfsReceipts.put, asyncio.Event()
+
+    async def put_slowly(store, pointer, chunks):
+        if pointer.size == len(b"slow"):
+            has_begun.set()
+            await asyncio.Event().wait()
+        await put(store, pointer, chunks)
+
+    monkeypatch.setattr(LfsReceipts, "put", put_slowly)
+    await site.elect()
+    await site.approve(site.host.commit(site.host.main, {"a.bin": server.upload("lfs.git", b"a")}))
+    first = await ci.next()
+    await site.approve(site.host.commit(site.host.main, {"b.bin": server.upload("lfs.git", b"slow")}))
+    await until(has_begun.is_set)
+    await ci.report(first, "passed")
+    assert (await site.verdict(1)).state == "merged"
+    await site.ask(lambda service: service.withdraw(2, "too slow"))
+    await site.approve(site.host.commit(site.host.main, {"c.bin": server.upload("lfs.git", b"c")}))
+    assert await ci.finish(3) == ["merged"]
 
 
 async def test_a_short_outage_of_the_server_fails_nobody(site, ci, server):

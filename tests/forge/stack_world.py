@@ -237,6 +237,13 @@ class World:
     async def may_write(self, login):
         return login != "eve"
 
+    async def pull(self, number):
+        return self.proposals[number].pull
+
+    async def ruling(self, pull, people):
+        """Sue may write, and may not merge."""
+        return Ruling(mergers=frozenset(people - {"eve", "sue"}))
+
     async def ruling_if_asked_for(self, number):
         is_asked_for = self.proposals[number].asked_at
         return Ruling(pending="a check runs" * (number in self.pending)) if is_asked_for else None

@@ -2,6 +2,7 @@
 
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -473,6 +474,22 @@ def test_the_last_look_finds_that_a_comment_went_while_the_gate_could_not_see(wo
     spoken.pull = replace(spoken.pull, comments={})
     world.now += 3600
     assert not world.may_land(pull.changes[0])
+
+
+def test_a_top_keeps_its_place_and_is_asked_if_its_squashed_bottom_changes_unseen(world, monkeypatch):
+    monkeypatch.setattr(world, "has_work_of", AsyncMock(return_value=True), raising=False)
+    top = world.open(world.commit((bottom := world.open()).head))
+    bottom.act("close", changes={"state": "merged", "merged_by": "owner"})
+    top.review()
+    world.runner.run(world._bridge._claims.spells.note_changes({bottom.number: world.now}))
+    world.tick()
+    for _ in range(2):
+        assert not world.may_land(top.changes[0])
+        world.runner.run(world._bridge._ticker._tell(top.changes[0], None))
+        world.tick()
+    assert top.states == ["queued"] and sum("**Please ask again.**" in each for each in top.comments) == 1
+    top.say("/merge")
+    assert world.may_land(top.changes[0])
 
 
 @pytest.mark.parametrize("ask_again", [lambda pull: pull.say("/merge"), lambda pull: pull.review()])

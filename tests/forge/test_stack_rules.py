@@ -105,6 +105,17 @@ def test_a_cancel_that_an_outage_may_hide_after_the_squash_takes_a_new_request(w
     assert top.ask() == ""
 
 
+@pytest.mark.parametrize(("by", "is_lifted"), [("rob", True), ("sue", False)])
+def test_only_one_who_may_merge_lifts_a_cancel_just_before_the_squash(world, by, is_lifted):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.say("/cancel")
+    with world.down():
+        bottom.approve(by=by)
+        bottom.merge(squash=True)
+    assert ("never cleared" in top.ask()) != is_lifted
+
+
 @pytest.mark.parametrize("how", ["a refused /merge", "the label"])
 def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
     bottom = world.open(world.commit())

@@ -191,6 +191,8 @@ class Clearance:
             beneath = await self._stacks.beneath(finding.pull, asked_at, change.id)
             if beneath.merges and (why := await self._rewinds.known_obstacle(beneath.merges, int(asked_at))):
                 return Finding(why)
+            if beneath.unseen_at:
+                return await self._eligibility.unless_unanswered(change, finding, beneath.unseen_at)
             if why := beneath.obstacle:
                 return Finding(pending=why) if beneath.is_pending else Finding(why)
         return finding

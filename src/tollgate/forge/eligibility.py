@@ -106,8 +106,14 @@ class Eligibility:
         judged = await self._requests.recall(Judged(await self._requests.with_objections(merged), Ruling()))
         # People tidy the label off what is merged.
         timeline = self._terms.timeline(without_its_merge(judged.pull, "unlabel"))
-        speakers = filter(None, timeline.speakers)
-        return timeline.is_taken_back({each for each in speakers if await self._forge.may_write(each)})
+        writers = {each for each in timeline.speakers if each and await self._forge.may_write(each)}
+        if timeline.is_taken_back(writers):
+            return True
+        if not timeline.lifting_request(writers):
+            return False
+        # A rule may let only some writers merge.
+        ruling = await self._forge.ruling(await self._forge.pull(merged.number), writers)
+        return timeline.is_taken_back(ruling.mergers)
 
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""
@@ -148,12 +154,26 @@ class Eligibility:
             for twin in await self.judge(self._twins(judged.pull.number, change.commit)):
                 if self._is_asked_for(twin) and twin.pull.head == change.commit and not twin.ruling.blocker:
                     return await self._finding(change, twin, "")
-            said = comments_by(self._forge.standing.account, judged.pull)
-            is_told = any(each.at >= at and each.text.startswith(PLEASE_ASK) for each in said)
-            self._claims.spells.unconfirmed.setdefault(change.id, 0 if is_told else judged.pull.number)
-            return Finding(pending=ASK_AGAIN, pull=judged.pull)
+            return self._ask_again(change, judged.pull, at)
         self._claims.spells.unconfirmed.pop(change.id, None)
         return Finding(refusal, judged.ruling.pending or judged.ruling.unsettled, judged.pull)
+
+    async def unless_unanswered(self, change: Approved, finding: Finding, changed_at: float) -> Finding:
+        """For one that is built on a pull request which changed unseen at that time."""
+        assert finding.pull
+        number = finding.pull.number
+        own, *twins = await self.judge([number, *self._twins(number, change.commit)])
+        for judged in (each for each in (own, *twins) if each.pull.head == change.commit):
+            signals = self._requests.current_signals(judged)
+            if any(not each.void and each.event.at >= changed_at for each in signals):
+                return finding
+        return self._ask_again(change, own.pull, changed_at)
+
+    def _ask_again(self, change: Approved, pull: Pull, changed_at: float) -> Finding:
+        said = comments_by(self._forge.standing.account, pull)
+        is_told = any(each.at >= changed_at and each.text.startswith(PLEASE_ASK) for each in said)
+        self._claims.spells.unconfirmed.setdefault(change.id, 0 if is_told else pull.number)
+        return Finding(pending=ASK_AGAIN, pull=pull)
 
     def _twins(self, number: int, commit: str) -> list[int]:
         return [each for each, head in self._forge.heads.items() if head == commit and each != number]

@@ -85,8 +85,9 @@ class Messages:
 
     def unconfirmed(self, change: ChangeView) -> CommitStatus:
         detail = (
-            f"{PLEASE_ASK} This pull request changed while the gate could not see it, and a `/cancel`"
-            f" may have been deleted. If it is still to land, comment `/merge`. Meanwhile {self.name(change)}"
+            f"{PLEASE_ASK} This pull request, or one that it is built on, changed while the gate could not"
+            " see it, and a `/cancel` may have been deleted. If it is still to land, comment `/merge`."
+            f" Meanwhile {self.name(change)}"
             " keeps its place. Without an answer, it is withdrawn soon after the first one that was asked has"
             " had its turn."
         )

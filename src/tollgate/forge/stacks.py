@@ -27,6 +27,8 @@ class Beneath(Struct, frozen=True):
     covers: tuple[str, ...] = ()
     # The squashes by hand that have cleared some of them, or the one that has failed to.
     merges: tuple[str, ...] = ()
+    # If only a request is lacking: when one that was squashed by hand last changed unseen.
+    unseen_at: float = 0
 
 
 class Other(Struct, frozen=True):
@@ -105,12 +107,12 @@ def decide(seen: Snapshot) -> Beneath:
                 return Beneath(obstacle=obstacle, number=number, is_pending=other.is_pending, merges=in_vain)
             if other.has_gone and (is_merged or not (was_head or other.is_ready)):
                 return Beneath(obstacle=_ask_again(number))
-    for number in (each.theirs.number for each in merged_here):
-        if seen.others[number].unseen_at > seen.asked_at:
-            return Beneath(
-                obstacle=_ask_again(number, "may have been cancelled while the gate could not see")
-            )
     merges = tuple(filter(None, (each.theirs.merged_as for each in merged_here)))
+    changes = ((seen.others[each.theirs.number].unseen_at, each.theirs.number) for each in merged_here)
+    unseen_at, number = max(changes, default=(0, 0))
+    if unseen_at > seen.asked_at:
+        why = _ask_again(number, "may have been cancelled while the gate could not see")
+        return Beneath(obstacle=why, merges=merges, unseen_at=unseen_at)
     return Beneath(tuple(sorted(set(seen.bringers.values()))), covers=tuple(seen.covers), merges=merges)
 
 

@@ -2,10 +2,10 @@
 
 import asyncio
 import contextlib
-from collections import defaultdict
 from collections.abc import AsyncIterator, Iterator
 from functools import partial
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 import msgspec
 import structlog
@@ -66,7 +66,8 @@ class Supplier:
         self._tokens = tokens
         self._checkout = checkout
         self._clones: dict[Path, Clone] = {}
-        self._locks: defaultdict[Path, asyncio.Lock] = defaultdict(asyncio.Lock)
+        # For each store, or for each object where only receipts are kept.
+        self._locks = WeakValueDictionary[tuple[Path, Pointer | None], asyncio.Lock]()
         self._tag_lists: dict[str, bytes] = {}
         self._main = MainSources(mirror, self._clone_of_mains)
         self.blame = Blame(tokens, self._main_needs)
@@ -250,7 +251,11 @@ class Supplier:
         server = await self._lfs_server(question.via, question.url)
         git_dir = folder_for(self._folder, str(server.address), bool(question.url), "lfs")
         store = kind(git_dir)
-        async with self._locks[git_dir]:
+        # A landing must not wait for the objects of a change behind it.
+        wanted = sorted({each for each in question.pointers if fresh or not store.has(each)})
+        async with contextlib.AsyncExitStack() as stack:
+            for pointer in wanted if kind is LfsReceipts else [None]:
+                await stack.enter_async_context(self._locks.setdefault((git_dir, pointer), asyncio.Lock()))
             make_folder(store.folder)
             git_dir.touch()
             if missing := [pointer for pointer in question.pointers if fresh or not store.has(pointer)]:
