@@ -15,3 +15,7 @@ Forgetting the oldest was dropped on paper: a job's real token usually comes fir
 **Cost.** After 100,000 traced secrets, the mask takes about 50 MB and handles 2 to 6 MB of output a second.
 
 **What that fix broke.** The next tester showed that it hid the rest of lines such as `:authorization:test FAILED`. With no space, the word now needs its capital, or `Bearer`, `Basic` or `token` after it. The cases are in `test_a_credential_is_masked_wherever_the_chunks_end`.
+
+**Three more forms** came from that tester: a named file that the job fills later, a file in a traced `SECRETS_DIR`, and a file's variable after a secret on one line. The mask now remembers what such variables name, and learns it at a traced `cat`.
+The test of the first is `test_a_named_file_is_learnt_though_the_job_fetches_it_later`. A variable that is set before `set -x` leaves the same trace as `cat VERSION`, so it [has no fix](195-secret-from-a-file.md).
+A traced `CACHE_KEY_FILE` looks like an `SSH_KEY_FILE`, so its file's lines are masked too.

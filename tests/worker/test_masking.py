@@ -273,14 +273,37 @@ def test_the_workers_own_secrets_leave_room_for_traced_ones(tmp_path, most_forms
         "+ cat my token",
         "+ export NPM_TOKEN_FILE=npm\n+ cat npm",
         "+ NPM_TOKEN_FILE='{}/npm' A=b publish",
+        "+ export API_KEY=abcdefgh NPM_TOKEN_FILE=npm\n+ cat npm",
+        "+ export SECRETS_DIR={0}\n+ cat {0}/npm",
     ],
-    ids=["keys", "a loop", "two files", "quoted", "a space", "exported", "for one command"],
+    ids=[
+        "keys",
+        "a loop",
+        "two files",
+        "quoted",
+        "a space",
+        "exported",
+        "for one command",
+        "second",
+        "a folder",
+    ],
 )
 def test_a_traced_file_is_learnt_whatever_else_the_trace_shows(tmp_path, trace):
     (tmp_path / "a.key").write_bytes(base64.encodebytes(os.urandom(6000)))
     (tmp_path / next(name for name in ("my token", "npm", "token") if name in trace)).write_text("hidden")
     printed = f"{trace.format(tmp_path)}\n+ true --login hidden\n"
     assert masked([printed.encode()], start=tmp_path).endswith(b"--login ***\n")
+
+
+@pytest.mark.parametrize("is_traced", [False, True])
+def test_a_named_file_is_learnt_though_the_job_fetches_it_later(tmp_path, is_traced):
+    mask, file = Mask(start=tmp_path), tmp_path / "npm"
+    mask.cover(Job(command="true"), {} if is_traced else {"NPM_TOKEN_FILE": str(file)})
+    mask.feed(f"+ NPM_TOKEN_FILE={file}\n".encode() * is_traced + b"+ fetch\ndone\n")
+    file.write_text("hidden")
+    (tmp_path / "VERSION").write_text("release-1")
+    shown = mask.feed(b"+ cat npm\n+ cat VERSION\n+ true --login hidden release-1\n") + mask.end()
+    assert shown.endswith(b"--login *** release-1\n")
 
 
 def test_many_secrets_that_begin_alike_are_found_wherever_the_chunks_end():

@@ -10,7 +10,7 @@ from tollgate.base.redaction import SIGNED_LINK
 from tollgate.runtime.logins import SHORTEST_TOKEN
 from tollgate.worker.known_secrets import KnownSecrets
 from tollgate.worker.printed_secrets import MASK, PrintedSecrets
-from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, secrets_among, secrets_set_by
+from tollgate.worker.sandbox.job_secrets import SHORTEST_SECRET, assignments_in, secrets_among, secrets_set_by
 from tollgate.worker.sandbox.secret_files import TracedFiles, secrets_in_files
 from tollgate.worker.wrapped_secrets import WrappedSecrets
 
@@ -51,6 +51,7 @@ class Mask:
         self._printed.listed = job.secrets
         self._learn([*secrets_among(variables, job.secrets), *secrets_set_by(job.command, job.secrets)])
         self._learn(secrets_in_files(job, variables))
+        self._files.note([*variables.items(), *assignments_in(job.command)])
         self._most = len(self._secrets) + MOST_FORMS
 
     def feed(self, chunk: bytes) -> bytes:
@@ -82,6 +83,8 @@ class Mask:
         self._secrets.add(map(os.fsencode, secrets))
 
     def _learn_traced(self, name: str, value: str) -> None:
+        # Dash does not show where a value ends, so the mask may hide the next assignment too.
+        self._files.note(assignments_in(value))
         if len(self._secrets) < self._most:
             self._learn(secrets_among({name: value}, self._printed.listed))
 

@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import os
 import re
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
 
 from tollgate.base.config import Job
@@ -14,7 +14,7 @@ from tollgate.worker.sandbox.named_files import files_named_in
 
 # Each of its lines is kept in several forms.
 LARGEST_FILE_BYTES = 2**14
-MOST_ENTRIES = 1000
+MOST_ENTRIES, MOST_NAMED = 1000, 10_000
 RECENT_FOLDERS, LONGEST_FOLDER = 4, 500
 # Unlike `token.txt`, a `token.py` is no secret.
 _SUFFIXES_OF_SECRETS = ("", ".txt", ".pem", ".json", ".env", ".yaml", ".yml", ".toml", ".ini")
@@ -43,6 +43,22 @@ class TracedFiles:
         self._start, self._entered = folder, collections.deque([folder], RECENT_FOLDERS)
         self._last: list[str] = []
         self._texts: set[int] = set()
+        # Files that a variable has named, and folders of secrets. The job may fill them later.
+        self._named_files, self._named_folders = set[Path](), set[Path]()
+
+    def note(self, variables: Iterable[tuple[str, str]]) -> None:
+        for name, value in variables:
+            named = self._named_folders if _FOLDER_OF_SECRETS.search(name) else self._named_files
+            if speaks_of_a_secret(name) and 0 < len(value) < LONGEST_FOLDER and len(named) < MOST_NAMED:
+                named.update(self._places(value))
+
+    def _places(self, name: str) -> set[Path]:
+        return {folder / name for folder in (self._start, *self._entered)}
+
+    def _is_of_secrets(self, name: str) -> bool:
+        return _has_a_secrets_name(Path(name)) or any(
+            each in self._named_files or each.parent in self._named_folders for each in self._places(name)
+        )
 
     def secrets_after(self, output: bytes) -> Iterator[Iterator[str]]:
         """Those of each new file. In `output`, the values of secret variables are masked already."""
@@ -60,11 +76,11 @@ class TracedFiles:
             # Dash quotes nothing, so these may be one path or several.
             read = [path, *map("".join, _WORD.findall(paths))] if paths and not line["cd"] else []
             earlier, self._last = self._last, read
-            names = earlier if line["secret"] else [each for each in read if _has_a_secrets_name(Path(each))]
+            names = earlier if line["secret"] else [*filter(self._is_of_secrets, read)]
             if b"=" in line["rest"]:
-                assigned = assignments_in(os.fsdecode(line["rest"]))
+                self.note(assigned := assignments_in(os.fsdecode(line["rest"])))
                 names = [*names, *(value for name, value in assigned if speaks_of_a_secret(name))]
-            yield from (folder / name for name in names for folder in {self._start, *self._entered})
+            yield from (place for name in names for place in self._places(name))
 
 
 def _secrets_in(text: str) -> Iterator[str]:
