@@ -619,3 +619,11 @@ A model-run reviewer read this change, and accepts it. A lost build fails no cha
 | Change | Why |
 | --- | --- |
 | The expected failure `test_a_silent_want_of_room_fails_no_change` now runs without isolation, and accepts a lost build. | The isolated case [is fixed](bugs/new-short-temporary-folder.md), and has a test that must pass. The old form demanded a pass from a job that can't fit. |
+## A run's id on Gitea
+
+This is the author's note, and awaits a second reader.
+
+| Change | Why |
+| --- | --- |
+| The expected failure of `test_a_matrix_that_excludes_a_leg_passes_with_no_webhook` must now pass, and a case with no search takes its mark. | The gate [finds the run's id](bugs/188-actions-need-first-coordinator.md). |
+| `test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook` makes its old assertion with the search off, and then demands `running` with it on. | The search shows the second leg. |

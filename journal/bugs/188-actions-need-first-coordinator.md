@@ -17,5 +17,9 @@ Counting legs exactly was dropped, since any slip in the rules for `include` and
 
 **Cost.** Such a reading pages through all tasks since the build began.
 
-**What is left.** If the gate can work out neither the names nor the number of legs, as with a function in the name and an `exclude`, it still needs the webhook.
-It is left to try evaluating such names, or finding the run's id by counting up from the last one known.
+**Where neither the names nor the number of legs can be worked out**, as with a function in the name and an `exclude`, the gate now looks for the run's id (`forge/gitea/run_ids.py`). Its account may read each run of its repository by id.
+An id grows at least as fast as the run's number, so each run that is found, or that a webhook tells of, lets the search leap. The jobs then decide, as if a webhook had come. Evaluating the names was not built, since that needs Gitea's whole language of expressions.
+That costs up to 100 asks at each reading of such a build, each of about 8 ms on a local Gitea. A miss takes four calls, since a 404 is confirmed.
+
+**What is left.** An id of another repository answers like one that does not exist, so a stretch of them can only be counted through. A new leader that hears no webhook starts again from the run's number, and loses such builds until it has caught up.
+The last case of `test_a_matrix_that_excludes_a_leg_passes_with_no_webhook` is an expected failure. It is left to try storing the search's progress, which would confine that to the first search.

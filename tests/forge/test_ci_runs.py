@@ -1,6 +1,7 @@
 """A check on the forge passes only by runs that have begun and ended, and with no need of a webhook."""
 
 import json
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -10,7 +11,7 @@ from tests.forge.gitea_actions import LABEL, Runner
 from tests.forge.github import model
 from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
 from tollgate.forge.ci_reports import NO_START
-from tollgate.forge.gitea import ci_source
+from tollgate.forge.gitea import ci_source, run_ids
 from tollgate.forge.gitea.action_runs import UNTOLD
 from tollgate.forge.github.ci_source import GitHubSource
 
@@ -81,13 +82,18 @@ async def test_a_job_that_no_runner_has_taken_is_only_awaited(gitea_team, follow
     assert [each.is_awaited for each in await checks.read(commit)] == [False, True]
 
 
-UNWORKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gate evaluates no expressions")
+FAR_OFF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's id is not found in time")
+UNWORKED = "${{ matrix.os || 'a' }}"
 
 
 @pytest.mark.parametrize(
-    "name", ["${{ matrix.os }}", pytest.param("${{ matrix.os || 'a' }}", marks=UNWORKED)]
+    ("name", "most_asks"),
+    [("${{ matrix.os }}", 0), (UNWORKED, 1000), pytest.param(UNWORKED, 0, marks=FAR_OFF)],
 )
-async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(gitea_team, follow, name):
+async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(
+    gitea_team, follow, monkeypatch, name, most_asks
+):
+    monkeypatch.setattr(run_ids, "MOST_ASKS", most_asks)
     runner, matrix = Runner(gitea_team), {"os": ["a", "b"], "exclude": [{"os": "b"}]}
     checks = await follow(gitea_team, "CI / a (push)", account="gitea-actions")
     gitea_team.lose_webhooks()
@@ -105,7 +111,10 @@ async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(gitea_team, f
         "{db: [x, y], include: [{db: x, v: a}, {db: y, v: a}]}",
     ],
 )
-async def test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook(gitea_team, follow, matrix):
+async def test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook(
+    gitea_team, follow, monkeypatch, matrix
+):
+    monkeypatch.setattr(run_ids, "MOST_ASKS", 0)
     runner, name = Runner(gitea_team), f"CI / on {'3.1' if '3.1' in matrix else 'a'} (push)"
     checks = await follow(gitea_team, name, account="gitea-actions")
     gitea_team.lose_webhooks()
@@ -114,6 +123,16 @@ async def test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook(gitea_te
     commit = gitea_team.project.branch(BRANCH, {".gitea/workflows/ci.yml": text})
     runner.end(runner.take(1)["test"], "success")
     assert [each.doubt for each in await checks.read(commit)] == [UNTOLD]
+    monkeypatch.setattr(run_ids, "MOST_ASKS", 1000)
+    assert await read(checks, commit) == {name: "running"}
+
+
+async def test_the_search_for_a_runs_id_leaps_and_goes_on_where_it_stopped():
+    numbers = {150 + 2 * number: number for number in range(1, 50_000)}
+    ids = run_ids.RunIds(AsyncMock(side_effect=numbers.get))
+    assert [await ids.find(each) for each in (1, 1, 40_000)] == [None, 152, 80_150]
+    del numbers[80_152]
+    assert [await ids.find(each) for each in (40_001, 40_002)] == [None, 80_154]
 
 
 async def test_a_workflow_is_read_though_its_last_edit_has_a_far_date(gitea_team, follow):

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from tollgate.forge.ci_reports import CI_BRANCHES, CheckResult, state_of
 from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
+from tollgate.forge.gitea.run_ids import RunIds
 from tollgate.forge.gitea.workflows import Workflows
 from tollgate.forge.interface import ForgeRefused
 
@@ -38,6 +39,7 @@ class _Run(Struct):
     head_sha: str
     status: str
     event: str = ""
+    run_number: int = 0
     html_url: str = ""
     # As `FILE@REF`.
     path: str = ""
@@ -77,9 +79,13 @@ class ActionRuns:
         self._api, self.workflows = api, Workflows(api)
         # The id of each run that a webhook has told of, by its commit and the number in its link.
         self.announced: dict[tuple[str, str], int] = {}
+        self._ids = RunIds(self._number_of)
 
     def announce(self, job: Job) -> None:
-        self.announced[job.head_sha, _number(job.html_url)] = job.run_id
+        number = _number(job.html_url)
+        self.announced[job.head_sha, number] = job.run_id
+        if number.isdecimal():
+            self._ids.note(int(number), job.run_id)
         if len(self.announced) > REMEMBERED_RUNS:
             del self.announced[next(iter(self.announced))]
 
@@ -104,12 +110,26 @@ class ActionRuns:
         for name, status in by_name.items():
             own = [job for each in numbers[name] for job in _named(name, (jobs | begun).get(each, []))]
             result = _by_jobs(status, own)
-            for known in (begun[each] for each in numbers[name] & begun.keys()):
+            for number, known in ((each, begun[each]) for each in numbers[name] & begun.keys()):
                 if result.state == "passed" and await self.workflows.may_have_more(commit, name, len(known)):
                     has_ended = all(job.conclusion for job in known)
+                    if has_ended and await self._learns_id(commit, number):
+                        return await self.judge(commit, statuses, since)
                     result = replace(result, doubt=UNTOLD) if has_ended else replace(result, state="running")
             results.append(result)
         return results
+
+    async def _learns_id(self, commit: str, number: str) -> bool:
+        """As a webhook would have told it."""
+        if not (number.isdecimal() and (id := await self._ids.find(int(number)))):
+            return False
+        for job in (own := [each for each in await self._jobs(id) if each.head_sha == commit]):
+            self.announce(job)
+        return bool(own and self.announced.get((commit, number)))
+
+    async def _number_of(self, id: int) -> int | None:
+        run = await self._api.find(f"{self._api.repo}/actions/runs/{id}", _Run)
+        return run.run_number if run else None
 
     async def cancel(self, commit: str) -> None:
         """The call came after release 1.27."""
