@@ -627,3 +627,11 @@ This is the author's note, and awaits a second reader.
 | --- | --- |
 | The expected failure of `test_a_matrix_that_excludes_a_leg_passes_with_no_webhook` must now pass, and a case with no search takes its mark. | The gate [finds the run's id](bugs/188-actions-need-first-coordinator.md). |
 | `test_one_of_two_legs_of_a_name_passes_nothing_with_no_webhook` makes its old assertion with the search off, and then demands `running` with it on. | The search shows the second leg. |
+
+## Dismissed reviews
+
+This is the author's note, and awaits a second reader.
+
+| Change | Why |
+| --- | --- |
+| The forge in memory and GitHub's stand-in say whether a person or a push dismissed a review. | [Real forges do](bugs/new-void-request-lifts-cancel.md). No assertion changed. |

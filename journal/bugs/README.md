@@ -556,6 +556,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-unconfirmed-pass-blames-change](new-unconfirmed-pass-blames-change.md): An outage of Gitea's webhooks failed a change whose jobs all passed
 - [new-upgrade-locks-out-a-gate](new-upgrade-locks-out-a-gate.md): The upgrade locked a second gate out of the origin that `up` serves
 - [new-webhook-address-not-as-written](new-webhook-address-not-as-written.md): A webhook's address was not used as written
+- [new-take-over-drops-undelivered](new-take-over-drops-undelivered.md): A take-over drops the endings that the old gate had not delivered to a webhook
 - [new-webhooks-after-take-over](new-webhooks-after-take-over.md): Webhooks told of an inherited pause under a new id, and of a refusal late
 - [new-wrong-backup-in-outage](new-wrong-backup-in-outage.md): A short loss of quorum let another gate's backup wipe the store
 - [new-seclusion-beside-idle-machine](new-seclusion-beside-idle-machine.md): A build waited for another gate's job beside an idle machine

@@ -19,3 +19,6 @@ Forgetting the oldest was dropped on paper: a job's real token usually comes fir
 **Three more forms** came from that tester: a named file that the job fills later, a file in a traced `SECRETS_DIR`, and a file's variable after a secret on one line. The mask now remembers what such variables name, and learns it at a traced `cat`.
 The test of the first is `test_a_named_file_is_learnt_though_the_job_fetches_it_later`. A variable that is set before `set -x` leaves the same trace as `cat VERSION`, so it [has no fix](195-secret-from-a-file.md).
 A traced `CACHE_KEY_FILE` looks like an `SSH_KEY_FILE`, so its file's lines are masked too.
+
+**It also made good jobs time out.** With 5,000 traced paths of 85 lengths, each place where their beginning stood cost a search for each length, and a job of 3 s took 50 s. Each place now takes two or three searches, and the tester's change merged in 8 s on a loaded machine.
+The tests are `test_secrets_of_many_lengths_cost_few_searches_where_only_their_beginning_shows` and the one after it.

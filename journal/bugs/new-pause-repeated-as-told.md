@@ -13,3 +13,5 @@
 **Cost.** An empty file stays for each unconfirmed pause that nobody repeats. A repeat from another home folder is still a second pause.
 
 **Rejected.** The leader could hand an unconfirmed pause to the next request that is alike. Two admins would then share one pause again. See [the repeat from another home](new-pause-from-another-home.md).
+
+**Ctrl-C** at first kept no key, as the next tester showed, and now does (`test_so_is_one_that_was_interrupted`).

@@ -6,7 +6,7 @@
 
 **Cause.** For a merged pull request, `Eligibility.is_taken_back` took every writer for one who may merge.
 
-**Fix.** If a request seems to have lifted a stop, the branch's rule is asked whether its writer may merge.
+**Fix.** If it was ever stopped, the branch's rule is asked whether its writer may merge.
 
 **Test.** `test_only_one_who_may_merge_lifts_a_cancel_just_before_the_squash`.
 

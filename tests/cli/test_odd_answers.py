@@ -11,6 +11,7 @@ from click.testing import CliRunner
 from tollgate.api import client
 from tollgate.cli.connection import Gate
 from tollgate.cli.main import main
+from tollgate.cli.unconfirmed import key_for
 
 QUEUED = {"id": 1, "state": "queued", "covers": ["a" * 40], "title": "Add a"}
 UNSAVED = (503, {"error": "this order is in force, but the origin has not taken it yet"})
@@ -126,6 +127,15 @@ async def test_a_pause_is_repeated_with_its_key_until_it_is_confirmed(ask, poste
     reasons = ["deploy", "other", "deploy", "deploy", "deploy"]
     assert [(await ask(f"pause --reason {why}", answers)).exit_code for why in reasons] == [1, 1, 1, 0, 0]
     assert [each["key"] == posted[0]["key"] for each in posted] == [True, False, True, True, False]
+
+
+@pytest.mark.parametrize("interruption", [KeyboardInterrupt, asyncio.CancelledError])
+def test_so_is_one_that_was_interrupted(tmp_path, monkeypatch, interruption):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    with pytest.raises(interruption), key_for("pause") as first:
+        raise interruption
+    with key_for("pause") as repeat:
+        assert repeat == first
 
 
 async def test_resuming_all_asks_for_each_though_none_is_confirmed(ask, posted, impatient):

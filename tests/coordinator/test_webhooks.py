@@ -270,6 +270,20 @@ async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, 
     assert began["pause"]["id"] == ended["pause"]["id"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old store says what was delivered")
+async def test_an_ending_that_was_not_delivered_is_sent_after_a_take_over(site, other, hook):
+    down, leader = hook(503), await site.elect()
+    await end(site, "A")
+    await until(lambda: down.tries)
+    await leader.kill()
+    receiver = hook(gate=other)
+    await other.elect()
+    await until_refused(other)
+    await take_over(other)
+    await other.ask(lambda service: service.pause("freeze"))
+    await receiver.hears("merged 1", "paused freeze")
+
+
 async def test_a_gate_tells_that_it_is_refused_before_any_take_over(site, other, hook, monkeypatch):
     monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
     await site.elect()

@@ -580,7 +580,10 @@ def test_a_cancel_from_before_a_top_was_reset_to_its_bottom_does_not_count_for_t
 
 @pytest.mark.parametrize(
     "how",
-    ["review", "/merge", "dismissed by the push", "stale review", "stale /merge", "dismissed", "no right"],
+    [
+        *("review", "/merge", "dismissed by the push", "stale review", "stale /merge", "dismissed"),
+        *("no right", "revoked unseen"),
+    ],
 )
 def test_only_a_request_that_stood_lifts_a_cancel_beyond_the_next_push(world, how):
     pull = world.open()
@@ -593,9 +596,11 @@ def test_only_a_request_that_stood_lifts_a_cancel_beyond_the_next_push(world, ho
         pull.dismiss(review)
     world.mergers.add("eve")
     with world.busy():
+        if how == "revoked unseen":
+            pull.dismiss(review)
         pull.push()
         if how == "dismissed by the push":
-            pull.dismiss(review)
+            pull.dismiss(review, by_a_push=True)
     pull.act("close", changes={"state": "merged"})
     is_taken_back = world.runner.run(world._bridge._entry._eligibility.is_taken_back(pull.pull))
     assert is_taken_back == (how not in ("review", "/merge", "dismissed by the push"))

@@ -116,6 +116,32 @@ def test_only_one_who_may_merge_lifts_a_cancel_just_before_the_squash(world, by,
     assert ("never cleared" in top.ask()) != is_lifted
 
 
+@pytest.mark.parametrize(("by", "is_lifted"), [("rob", True), ("sue", False)])
+def test_a_review_in_an_outage_lifts_a_cancel_though_a_push_follows(world, by, is_lifted):
+    (bottom := world.open(world.commit())).say("/cancel")
+    with world.down():
+        bottom.approve(by=by, dismissed=True)
+        bottom.push()
+    top = world.open(bottom.head)
+    bottom.merge(squash=True)
+    assert ("never cleared" in top.ask()) != is_lifted
+
+
+@pytest.mark.parametrize("then", ["forced back", "merged in", "amended"])
+def test_a_request_for_a_rewrite_lifts_no_cancel_of_what_it_left_out(world, then):
+    cancelled = (bottom := world.open(world.commit())).head
+    bottom.say("/cancel")
+    bottom.amend(clean := world.commit())
+    bottom.approve()
+    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
+    if then == "forced back":
+        bottom.move_to(cancelled)
+    else:
+        bottom.push(cancelled) if then == "merged in" else bottom.amend(clean)
+    bottom.merge(squash=True)
+    assert world.run(world.is_taken_back(bottom.pull)) == (then != "amended")
+
+
 @pytest.mark.parametrize("how", ["a refused /merge", "the label"])
 def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
     bottom = world.open(world.commit())

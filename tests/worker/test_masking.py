@@ -1,17 +1,21 @@
 """No credential is in a job's log, however its output is split."""
 
 import base64
+import bisect
 import json
 import os
+import random
 import subprocess
 import time
+from unittest import mock
 from urllib.parse import quote
 
 import pytest
 
 from tollgate.base.config import Job
-from tollgate.worker import masking
+from tollgate.worker import known_secrets, masking
 from tollgate.worker.job_log import JobLog
+from tollgate.worker.known_secrets import KnownSecrets
 from tollgate.worker.masking import Mask
 from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
 
@@ -310,6 +314,25 @@ def test_many_secrets_that_begin_alike_are_found_wherever_the_chunks_end():
     secrets, printed = [f"message_{number}!" for number in range(200)], b"message_ message_17! message_170!"
     for end in range(len(printed)):
         assert masked([printed[:end], printed[end:]], secrets) == b"message_ *** ***"
+
+
+def test_secrets_of_many_lengths_cost_few_searches_where_only_their_beginning_shows(monkeypatch):
+    known, searches = KnownSecrets(), mock.Mock(wraps=bisect)
+    known.add(b"src/%s%d" % (b"m" * (number % 80), number) for number in range(5000))
+    monkeypatch.setattr(known_secrets, "bisect", searches)
+    assert known.hide(b"src/a.c src/z.c src/mm2\n" * 100) == b"src/a.c src/z.c ***\n" * 100
+    assert len(searches.mock_calls) <= 3 * 300
+
+
+def test_every_secret_in_the_output_is_a_candidate_and_so_is_one_that_its_end_begins():
+    chance = random.Random(1)
+    for _ in range(200):
+        words = [b"aaaa" + bytes(chance.choices(b"ab", k=chance.randrange(12))) for _ in range(200)]
+        (known := KnownSecrets()).add(words)
+        data = bytes(chance.choices(b"aaabc", k=60))
+        assert {each for each in words if each in data} <= {*known.candidates(data)}
+        begun = [at for at in range(60) for each in words if each.startswith(data[at:]) and each != data[at:]]
+        assert known.start_of_last(data) <= min(begun, default=60)
 
 
 def test_and_one_after_more_than_can_be_remembered(most_forms):

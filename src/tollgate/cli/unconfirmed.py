@@ -1,5 +1,6 @@
 """The keys of requests that got no definite answer, so that running the command again repeats the request."""
 
+import asyncio
 import contextlib
 import hashlib
 import secrets
@@ -23,8 +24,7 @@ def key_for(request: object) -> Iterator[str]:
         yield key
     except Unavailable as doubt:
         try:
-            folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-            (folder / f"{stem}.{key}").touch()
+            _keep(folder / f"{stem}.{key}")
         except OSError as error:
             raise TollgateError(
                 f"{doubt}. But another run would be a new request, since its key can't be kept ({error}):"
@@ -32,6 +32,15 @@ def key_for(request: object) -> Iterator[str]:
             ) from None
         doubt.args = (f"{doubt}. Only a run on this machine, by this account, counts as a repeat",)
         raise
+    except (KeyboardInterrupt, asyncio.CancelledError):
+        with contextlib.suppress(OSError):
+            _keep(folder / f"{stem}.{key}")
+        raise
+
+
+def _keep(file: Path) -> None:
+    file.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    file.touch()
 
 
 def _take_key(folder: Path, stem: str) -> str | None:

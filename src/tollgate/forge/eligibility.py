@@ -8,7 +8,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.forge.blind_spells import ASK_AGAIN, MERGED_UNSEEN
-from tollgate.forge.claims import Claims
+from tollgate.forge.claims import Claims, covers_if_known
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
 from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.request_log import RequestLog
@@ -106,14 +106,22 @@ class Eligibility:
         judged = await self._requests.recall(Judged(await self._requests.with_objections(merged), Ruling()))
         # People tidy the label off what is merged.
         timeline = self._terms.timeline(without_its_merge(judged.pull, "unlabel"))
-        writers = {each for each in timeline.speakers if each and await self._forge.may_write(each)}
-        if timeline.is_taken_back(writers):
-            return True
-        if not timeline.lifting_request(writers):
+        if not timeline.was_stopped:
             return False
-        # A rule may let only some writers merge.
-        ruling = await self._forge.ruling(await self._forge.pull(merged.number), writers)
-        return timeline.is_taken_back(ruling.mergers)
+        writers = {each for each in timeline.speakers if each and await self._forge.may_write(each)}
+        # A rule may let only some writers merge. Any writer's `/cancel` counts here.
+        mergers = (await self._forge.ruling(await self._forge.pull(merged.number), writers)).mergers
+        former = timeline.former_requests(mergers)
+        lifts = {each for each, head in former.items() if not await self._brings_back(merged, head, each.at)}
+        return any(timeline.is_taken_back(people, lifts) for people in (writers, mergers))
+
+    async def _brings_back(self, pull: Pull, former_head: str, asked_at: float) -> bool:
+        """Whether it holds a commit of its own that the former head had left out when it was asked for."""
+        held, former = [await covers_if_known(self._commits, each) or () for each in (pull.head, former_head)]
+        return any(
+            claim.first in (0, pull.number) and claim.first_seen_at + LATE_DATE_SECONDS < asked_at
+            for claim in (await self._claims.of([*{*held} - {*former}])).values()
+        )
 
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""

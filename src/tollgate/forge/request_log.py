@@ -45,7 +45,7 @@ class _Row(Struct, frozen=True, omit_defaults=True):
         if head == pull.head != pull.recorded_head:
             push = Event(id=head, kind="push", at=at, commit=head)
             events.insert(sum(each.at <= at for each in events), push)
-        pull = replace(pull, lifting=frozenset(id for head, id in self.lifting.items() if head != pull.head))
+        pull = replace(pull, lifting={head: id for head, id in self.lifting.items() if head != pull.head})
         return replace(pull, events=tuple(events), last_reset=self.last_reset, cancelled_at=self.cancelled_at)
 
     def after_reading(self, judged: Judged, terms: Terms, account: str) -> "_Row":

@@ -13,15 +13,15 @@ PIECE_BYTES = 4
 class _Alike:
     """Secrets with the same first piece."""
 
-    __slots__ = ("_lengths", "_sorted")
+    __slots__ = ("_longest", "_sorted")
 
     def __init__(self) -> None:
         self._sorted: list[bytes] = []
-        self._lengths: tuple[int, ...] = ()
+        self._longest = 0
 
     def add(self, secret: bytes) -> None:
         bisect.insort(self._sorted, secret)
-        self._lengths = tuple({*self._lengths, len(secret)})
+        self._longest = max(self._longest, len(secret))
 
     def candidates(self, data: bytes) -> Iterable[bytes]:
         """Any other is neither in `data`, nor begun at its end."""
@@ -30,10 +30,23 @@ class _Alike:
     def _begun_in(self, data: bytes) -> Iterator[bytes]:
         piece, start = self._sorted[0][:PIECE_BYTES], -1
         while (start := data.find(piece, start + 1)) >= 0:
-            for length in self._lengths:
-                place = bisect.bisect_left(self._sorted, part := data[start : start + length])
-                if place < len(self._sorted) and self._sorted[place].startswith(part):
-                    yield self._sorted[place]
+            part = data[start : start + self._longest]
+            place = bisect.bisect_right(self._sorted, part)
+            if place < len(self._sorted) and self._sorted[place].startswith(part):
+                yield self._sorted[place]
+            # Any secret that begins `part` also begins the last one that sorts before it.
+            while place:
+                if part.startswith(before := self._sorted[place - 1]):
+                    yield before
+                    part = before[:-1]
+                else:
+                    part = part[: _shared_length(part, before)]
+                place = bisect.bisect_right(self._sorted, part, hi=place - 1)
+
+
+def _shared_length(one: bytes, other: bytes) -> int:
+    size = min(len(one), len(other))
+    return size - ((int.from_bytes(one[:size]) ^ int.from_bytes(other[:size])).bit_length() + 7) // 8
 
 
 class KnownSecrets:

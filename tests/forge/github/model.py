@@ -173,7 +173,12 @@ class Repository:
     def dismiss(self, pull: PullRequest, review: dict) -> None:
         with self.lock:
             self._record(
-                pull, "ReviewDismissedEvent", "owner", review=review, previousReviewState=review["state"]
+                pull,
+                "ReviewDismissedEvent",
+                "owner",
+                review=review,
+                previousReviewState=review["state"],
+                dismissalMessage="No",
             )
             review["state"] = "DISMISSED"
             self._changed(pull, "owner", "dismissed", "pull_request_review")

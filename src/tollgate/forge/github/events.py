@@ -45,7 +45,7 @@ async def read_events(api: GitHubApi, pull: wire.PullRequest) -> list[Event]:
 
 
 def listed_events(pull: wire.PullRequest) -> list[Event]:
-    dismissals = {each.review.id: each.previous_review_state for each in pull.events.shown if each.review}
+    dismissals = {each.review.id: each for each in pull.events.shown if each.review}
     events: list[Event] = []
     for entry in pull.events.nodes:
         events += _events_of(entry, dismissals) if entry else [hidden_after(events)]
@@ -78,10 +78,10 @@ async def pushes_to(api: GitHubApi, repository: str, branch: str, count: int) ->
     ]
 
 
-def _events_of(entry: wire.Entry, dismissals: Mapping[str, str]) -> Iterator[Event]:
+def _events_of(entry: wire.Entry, dismissals: Mapping[str, wire.Entry]) -> Iterator[Event]:
     if not (at := entry.created_at or entry.submitted_at):
         return
-    dismissed = entry.state == "DISMISSED"
+    dismissed, dismissal = entry.state == "DISMISSED", dismissals.get(entry.id)
     event = functools.partial(
         Event,
         id=entry.event_id,
@@ -89,11 +89,13 @@ def _events_of(entry: wire.Entry, dismissals: Mapping[str, str]) -> Iterator[Eve
         by=entry.actor.name if entry.actor else "",
         commit=entry.commit.oid if entry.commit else "",
         dismissed=dismissed,
+        is_revoked=bool(dismissal and dismissal.dismissal_message),
     )
     comment = event(kind="comment", text=entry.body, edited=bool(entry.last_edited_at))
     match entry.kind:
         case "PullRequestReview":
-            state = dismissals.get(entry.id, "APPROVED") if dismissed else entry.state
+            earlier = dismissal.previous_review_state if dismissal else "APPROVED"
+            state = earlier if dismissed else entry.state
             if state in ("APPROVED", "CHANGES_REQUESTED"):
                 yield event(kind="approval" if state == "APPROVED" else "rejection")
             yield from commands_in_review(comment)

@@ -269,6 +269,8 @@ class Entry(Node):
     previous_ref_name: str = ""
     current_ref_name: str = ""
     previous_review_state: str = ""
+    # A person must give one.
+    dismissal_message: str | None = None
     review: Identified | None = None
 
     @property
