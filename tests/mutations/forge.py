@@ -829,7 +829,7 @@ LISTED = (
     (
         "forge/eligibility.py",
         "a token's change is held after an unseen change",
-        "return Finding(pending=ASK_AGAIN, pull=judged.pull)",
+        "return self._ask_again(change, judged.pull, at)",
         "pass",
         f"{BLIND}a_cancel_that_comes_and_goes_while_the_gate_is_down_lands_nothing_unasked[gitea]",
     ),

@@ -93,14 +93,19 @@ def has_lost_a_run(state: State, change: Change) -> bool:
     return any(run.was_tried and run.was_pushed for run in runs)
 
 
+def _runs(state: State, candidate: Candidate) -> list[Build]:
+    """The tries that the CI took up."""
+    return [*filter(_was_tried, _tries(state, candidate))]
+
+
 def is_confirmed(state: State, candidate: Candidate) -> bool:
-    return _is_no_outage(state, candidate, [*filter(_was_tried, _tries(state, candidate))])
+    return _is_no_outage(state, candidate, _runs(state, candidate))
 
 
 def may_be_last_try(state: State, build: Build) -> bool:
     """Whether its loss could make up the last round against its tree."""
     candidate = state.candidates[build.candidate]
-    tries = [*filter(_was_tried, _tries(state, candidate))] if build.kind == "chain" else []
+    tries = _runs(state, candidate) if build.kind == "chain" else []
     return len(tries) >= ROUNDS - 1 and _has_rounds(state, candidate, tries, ROUNDS - 1)
 
 
