@@ -598,3 +598,9 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-retry-drops-replaced-child](new-retry-drops-replaced-child.md): `retry` withdrew a queued child, and never approved it again
 - [new-unreadable-file-keeps-tokens](new-unreadable-file-keeps-tokens.md): A token stayed valid for good if its new file could not be read
 - [new-pins-go-one-by-one](new-pins-go-one-by-one.md): After a few refused pushes, missing pins went one to a push
+- [new-held-withdrawal-dropped](new-held-withdrawal-dropped.md): A held withdrawal was dropped if the leader changed just after a catch-up
+- [new-merges-lost-in-a-dry-run](new-merges-lost-in-a-dry-run.md): Merges that the host lost during a dry run passed for a forced push
+- [new-dry-run-refuses-moved-origin](new-dry-run-refuses-moved-origin.md): In a dry run, `up` refused its own origin on a new port
+- [new-take-over-merges-every-squash](new-take-over-merges-every-squash.md): A take-over merged another gate's last 2,000 squashes again
+- [new-retry-leaves-grandchild-doomed](new-retry-leaves-grandchild-doomed.md): `retry` replaced one queued child, and left the next to fail
+- [new-urgent-parent-lands-alone](new-urgent-parent-lands-alone.md): In a pause, a parent lands for an urgent change that then fails

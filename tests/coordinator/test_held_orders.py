@@ -5,11 +5,19 @@ import contextlib
 
 import pytest
 
-from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
+from tests.coordinator.backups import (
+    catch_up_from,
+    elect_again,
+    lead_until_caught_up,
+    restore_into,
+    resume,
+    take_backup,
+)
 from tests.coordinator.rig import Trap, until
 from tests.coordinator.test_cut_off import elect_without_origin, one_queued
 from tests.git.replica import fail_over, snapshot
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.service import guard
 from tollgate.runtime.tokens import Caller
@@ -290,3 +298,28 @@ async def test_a_pause_that_a_restored_store_held_stays_ended_at_the_next_restor
         await resume(site)
     await catch_up_from(site, backup)
     assert not await reasons(site)
+
+
+async def test_a_withdrawal_outlasts_a_leader_that_dies_just_after_it_has_caught_up(site, monkeypatch):
+    await one_queued(site)
+    backup = await take_backup(site)
+    await lead_until_caught_up(site)
+    later = await site.approve(site.host.change("later"))
+    await restore_into(site, backup, marked=False)
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.withdraw(later.id))
+    has_caught_up = asyncio.Event()
+
+    async def stand_still(*_):
+        has_caught_up.set()
+        await asyncio.Event().wait()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(QueuePins, "adopt", stand_still)
+        (site.folder / "away").rename(site.host.path)
+        await elect_again(site)
+        await until(has_caught_up.is_set)
+        await site.current.leader.engine.stored()
+        await site.current.kill()
+    await lead_until_caught_up(site)
+    assert (await site.change(later.id)).state == "withdrawn"

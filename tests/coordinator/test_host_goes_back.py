@@ -467,3 +467,21 @@ async def test_pushes_of_lost_pins_grow_again_once_the_host_takes_them(site, mon
     await elect_with_the_last_mirror(site)
     await until(lambda: site.pins == 7)
     assert sizes[:5] == [7, 3, 1, 2, 4]
+
+
+@pytest.mark.parametrize("by", ["the host", "a forced push"])
+async def test_merges_that_the_host_loses_during_a_dry_run_pause_the_gate(site, by):
+    copy, landed = await two_landings_after_a_copy(site)
+    await site.check()
+    site.configure("repo", dry_run=True)
+    await elect_with_the_last_mirror(site)
+    await site.ask(lambda service: service.changes())
+    if by == "the host":
+        fail_over(site.host, copy)
+    else:
+        site.host.set_main(landed[0].merged_as)
+    await until_main_is_read(site)
+    site.configure("repo", dry_run=False)
+    await elect_with_the_last_mirror(site)
+    await site.ask(lambda service: service.changes())
+    assert ("lost the merges of changes 2-3" in (await site.paused() or "")) == (by == "the host")

@@ -117,3 +117,12 @@ async def test_a_child_is_queued_again_though_one_named_parent_was_queued_alread
     await withdraw(paused, second)
     assert not (await retry(paused, *old)).skipped
     assert await landed(paused) == "ABC"
+
+
+async def test_a_grandchild_that_is_queued_ahead_of_the_child_is_replaced_too(paused):
+    parent, child, _ = await stack(paused, "ABC")
+    await withdraw(paused, child)
+    await paused.approve(child.commit, key="anew")
+    await withdraw(paused, parent)
+    await retry(paused, parent)
+    assert await landed(paused) == "ABC"

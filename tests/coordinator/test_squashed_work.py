@@ -7,6 +7,7 @@ from tests.coordinator.rig import until
 from tests.coordinator.test_revert import land_first, landed, names, revert, with_main
 from tests.git.rig import LINES
 from tollgate.base.errors import Conflict, Gone
+from tollgate.coordinator.restore.lineage import Lineage
 from tollgate.coordinator.service.commands import THE_GATE
 from tollgate.core.model import Build, Probe
 
@@ -502,3 +503,17 @@ async def test_but_it_knows_a_stack_of_real_squashes_again(site, host):
     await resume(site)
     await landed(site, host.commit(second, {"src/B.txt": None, "src/C.txt": None}))
     assert names(site) == "A"
+
+
+async def test_it_does_not_merge_the_squashes_of_another_gate_again(site, host, monkeypatch):
+    await landed(site, host.change("A"))
+    backup, checked, altered = await take_backup(site), [], Lineage.altered
+    trailers = f"Tollgate-Change: 7 {host.change('C')} key\nTollgate-Gate: another\nTollgate-Build: 90\n"
+    message = f"Add C\n\n{trailers}"
+    body = host.git("cat-file", "commit", host.commit(host.main, {"src/C.txt": "C\n"}, message))
+    body = body.replace("ada@example.com", site.config.repo.committer_email)
+    await site.current.kill()
+    host.set_main(host.git("hash-object", "-tcommit", "-w", "--stdin", stdin=f"{body}\n"))
+    monkeypatch.setattr(Lineage, "altered", lambda self, found: checked.extend(found) or altered(self, found))
+    await catch_up_from(site, backup)
+    assert not checked

@@ -5,6 +5,7 @@ import contextlib
 
 import pytest
 from aiohttp import web
+from msgspec.structs import replace
 
 from tests.cluster.harness import Project
 from tollgate.base.config import Config, Job, Repo, Security
@@ -90,3 +91,17 @@ async def test_a_dead_node_whose_port_was_taken_comes_back_on_another(create, pr
             await cluster.up()
             assert node.url != taken and cluster.process(node)
             assert await verdict(cluster, project, name) == "merged"
+
+
+async def test_a_dry_run_follows_its_own_origin_to_another_port(create, project):
+    cluster = create()
+    await cluster.configure(replace(cluster.config, repo=replace(cluster.config.repo, dry_run=True)))
+    await cluster.up()
+    commit = await asyncio.to_thread(project.branch, "a")
+    async with cluster.client() as client:
+        change = await client.call("POST", "/v1/changes", {"commit": commit, "key": "a"})
+    await cluster.down()
+    async with strangers(cluster, "git"):
+        await cluster.up()
+        async with cluster.client() as client:
+            assert (await client.get(f"/v1/changes/{change['id']}"))["commit"] == commit

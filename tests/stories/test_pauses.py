@@ -643,3 +643,16 @@ def test_a_step_of_the_search_lays_out_only_a_part_of_a_deep_stack(begin, monkey
     assert not calls and len(gate.running) >= 60
     gate.pushes_to_main("Y", repairs="X")
     gate.play()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parent lands before its child is judged")
+def test_a_parent_does_not_land_in_a_pause_for_an_urgent_change_that_fails(gate):
+    gate.pause()
+    gate.approve("A")
+    gate.approve("B", after="A", effect="breaks")
+    gate.promote("B", urgent=True)
+    gate.play()
+    state = gate.change("A").state
+    gate.resume()
+    gate.play()
+    assert state == "queued"

@@ -266,6 +266,8 @@ class LocalCluster:
         node.url = str(URL(str(node.url)).with_port(port))
         if node.role == "git":
             config = _with_served_origin(config, URL(config.repo.url).with_port(port))
+            # A dry run has no fence to show that this is still its origin, and takes nothing from anyone.
+            self.takes_over |= all(each.repo.dry_run for each in config.every_gate)
         self._write_config(config)
 
     async def down(self) -> None:

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.landing.barred_ids import BarredIds
@@ -92,6 +93,14 @@ class HeldOrders:
                 continue
             if epoch <= min(last_epoch, pinned_in.get(order.change, 0)):
                 del self._orders[order]
+        await self.save()
+
+    async def keep_through_restore(self) -> None:
+        """Once the store has caught up, no later leader could tell that these epochs are an older copy's."""
+        self._orders = {
+            replace(order, after_restore=True) if isinstance(order, HeldWithdrawal) else order: epoch
+            for order, epoch in self._orders.items()
+        }
         await self.save()
 
     def add(self, order: HeldOrder) -> None:

@@ -70,7 +70,11 @@ class LostMerges:
         state, mirror = self._state, self._mirror
         await pause_for_strays(self._engine, self._archive, mirror, self._origin, main)
         if may_have_lost and (lost := await self._newly_lost(main)):
-            self._record(lost, by_host=False)
+            # A dry run takes no fence, so `mend` never sees the loss. A merge by hand has no build.
+            if mirror.repo.dry_run and await self._lacks_endings([each for each in lost if each.build]):
+                await self._pause_for(lost, None)
+            else:
+                self._record(lost, by_host=False)
         if state.off_main:
             before = [state.main] if state.main and mirror.has(state.main) else []
             gained = await mirror.ancestry.between([main.commit], before)
@@ -99,11 +103,15 @@ class LostMerges:
                 return
             lost = await self._newly_lost(main := await self._origin.read_main(self._engine.mark))
         if lost:
-            ref = None if fence_was_missing else await self._keep_on_origin(main, vouch)
-            self._record(lost, by_host=True)
-            reason = _pause_reason(lost, state.main, ref)
-            self._write(r.Paused(self._engine.now(), reason, lost_merges=True, replaces=False))
-            await self._engine.stored()
+            await self._pause_for(
+                lost, None if fence_was_missing else await self._keep_on_origin(main, vouch)
+            )
+
+    async def _pause_for(self, lost: Sequence[Change], ref: str | None) -> None:
+        self._record(lost, by_host=True)
+        reason = _pause_reason(lost, self._state.main, ref)
+        self._write(r.Paused(self._engine.now(), reason, lost_merges=True, replaces=False))
+        await self._engine.stored()
 
     async def _in_steps(self, main: Main, move: Callable[[str, str], Awaitable[None]]) -> None:
         """From the host's main to the record's. Steps halve after a failed push, or else double."""

@@ -449,6 +449,7 @@ class Takeover:
                 # The backup's held pauses are among those orders, unless they have been ended.
                 await self._held.drop_pauses(min(mark.last_epoch, trace.fence.mark.epoch))
             await self._held.drop_premature(trace.pins, mark.last_epoch)
+            await self._held.keep_through_restore()
             self._recovery.skip_ids(trace, mark)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
@@ -527,7 +528,8 @@ class Takeover:
             endings = await origin.read_endings(min([state.known_below, *state.queue, *lost, *pinned]))
             landings = await self._all_landings()
             told = {each.change.id for each in endings}
-            altered = await self._lineage.altered([c for c in landings.own if c.changes[-1].id not in told])
+            untold = [c for c in landings.own if c.changes[-1].id not in told and self._recovery.may_use(c)]
+            altered = await self._lineage.altered(untold)
             trace = Trace(fence, pins, landings.own, endings, unnamed=landings.unnamed, altered=altered)
             compared = await self._recovery.catch_up(trace, unpinned_have_ended=pins_tell_all)
             # The host may have been restored too, and to an earlier time.

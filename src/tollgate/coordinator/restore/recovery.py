@@ -202,10 +202,17 @@ class Recovery:
         own = self._state.changes.get(told.id)
         return own is not None and (own.commit, own.key) == (told.commit, told.key)
 
+    def may_use(self, landed: LandingCommit) -> bool:
+        """Whether it may be this gate's, and ends a change that is queued or was lost."""
+        state = self._state
+        lost_ids = range(state.known_below or state.next_change, state.next_change)
+        is_wanted = any(each.id in lost_ids or each.id in state.changes for each in landed.changes)
+        return is_wanted and landed.gate in ("", self._identity.owner.gate)
+
     def _endings_of(self, landed: LandingCommit, *, is_altered: bool) -> Iterable[Ending]:
         """For a landing whose own ending the origin lacks. The trailers name little more than the change."""
         now = self._now()
-        if landed.gate not in ("", self._identity.owner.gate):
+        if not self.may_use(landed):
             return
         for each in landed.changes:
             change = self._state.changes.get(each.id)

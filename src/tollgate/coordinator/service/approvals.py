@@ -101,14 +101,19 @@ class Approvals:
 
         objection = partial(self._owners.objection, by)
         async with self._guard.changing():
-            retried = await carry_out(first := self._make_retry(request))
+            retried = await carry_out(last := self._make_retry(request))
             if request.alone or not request.replace_queued:
                 return retried
-            children, refusals = await first.stranded_children(objection)
-            if children:
+            replaced = set[int]()
+            # Each child that is replaced may let another land, which was ahead of it.
+            while True:
+                children, refusals = await last.stranded_children(objection)
+                if replaced.issuperset(children):
+                    break
+                replaced.update(children)
                 await all_of(map(withdraw, children))
                 # As a repeat of the request, which now finds them ended.
-                retried = await carry_out(self._make_retry(request))
+                retried = await carry_out(last := self._make_retry(request))
             return Retried(changes=retried.changes, skipped=[*retried.skipped, *refusals])
 
     async def last_revert(self, id: int) -> ChangeView:
