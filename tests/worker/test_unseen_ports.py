@@ -2,6 +2,8 @@
 
 import contextlib
 import socket
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -81,6 +83,16 @@ async def test_so_does_a_program_of_any_name_that_has_libuv_built_in(tmp_path, p
     loads = f"import mmap; file = open('{program}'); kept = mmap.mmap(file.fileno(), 1, prot=5)\n"
     async with neighbour(tmp_path, "", port):
         job, output = start(tmp_path / "job", python(loads + MAKES_A_RING, port))
+        assert await job == Verdict(True), output
+
+
+async def test_even_if_its_file_has_been_deleted(tmp_path, port):
+    (program := tmp_path / "tool").write_bytes(Path(sys.executable).read_bytes() + b"UV_USE_IO_URING")
+    program.chmod(0o755)
+    its_home = f"PYTHONHOME={sys.base_prefix} LD_LIBRARY_PATH={sys.base_prefix}/lib"
+    command = python(f"os.unlink('{program}')\n{MAKES_A_RING}", port).replace(sys.executable, str(program))
+    async with neighbour(tmp_path, "", port):
+        job, output = start(tmp_path / "job", f"{its_home} {command}")
         assert await job == Verdict(True), output
 
 

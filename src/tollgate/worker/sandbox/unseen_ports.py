@@ -26,7 +26,8 @@ def is_engines_socket(thread: Path, path: str) -> bool:
 
 def may_give_its_ring_addresses(thread: Path) -> bool:
     maps = (thread / "maps").read_bytes()
-    files = (thread / "root" / os.fsdecode(name) for name in _CODE_FILES.findall(maps))
+    # The first leads to the program even if it has been deleted, or runs under `chroot`.
+    files = [thread / "exe", *(thread / "root" / os.fsdecode(name) for name in _CODE_FILES.findall(maps))]
     return not (b"/libuv.so" in maps or any(map(_holds_libuv, files)))
 
 
