@@ -8,7 +8,9 @@
 
 **Fix.** On a CI, the last control must begin after the failure.
 
-**Still open** for the clocks. Counting only a control that the present leader started closes it, but then each failover puts a ladder's verdict off by a run, and all 12 cases of `test_no_failover_restarts_a_ladder_or_puts_its_verdict_off` fail. Left to try: keep the indexes of earlier elections in the state.
+**Still open** for the clocks. Counting only a control that the present leader started closes it, but then each failover puts a ladder's verdict off by a run, and all 12 cases of `test_no_failover_restarts_a_ladder_or_puts_its_verdict_off` fail.
+We then kept every election since the oldest build in the state, and refused only a control with one between its start and the failure. That closes it too, and the same 12 cases fail. So they pass only because the gate does compare two leaders' clocks there.
+Left to try: bound both jobs' ends by their workers' own run times, or have a second reader decide whether that test may allow a verdict to wait.
 
 **Cost.** Not timed. On a CI, a verdict may take one more control.
 
