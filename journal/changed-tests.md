@@ -635,3 +635,11 @@ This is the author's note, and awaits a second reader.
 | Change | Why |
 | --- | --- |
 | The forge in memory and GitHub's stand-in say whether a person or a push dismissed a review. | [Real forges do](bugs/new-void-request-lifts-cancel.md). No assertion changed. |
+## Tests that stay owed
+
+These are the author's notes, and await a second reader.
+
+| Change | Why |
+| --- | --- |
+| The expected failure `test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files` must pass. It plays 40 rounds, tries four places for the pass, and demands `failed`. | Stricter: it only demanded that the change had not merged. |
+| `test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day` lists the new switches of debts, as off. | It compares every field. |

@@ -19,7 +19,7 @@ None of these was timed. They were weighed by what can go wrong.
 | For | Records, rows and fields |
 | --- | --- |
 | [One rule for verdicts](one-rule.md) | `Thresholds.whole_results`, `Rejected.whole_results`, `Setup.by_results` and `Probe.is_bare` |
-| Passes that must match failures | `Thresholds.outvoted_from`, `Thresholds.forgiven_failures` and `Build.excused_by_guess` |
+| Passes that must match failures | `Thresholds.outvoted_from`, `Thresholds.forgiven_failures`, `Thresholds.counts_borrowed` and `Build.excused_by_guess` |
 | The likely fix of a red main | `Doubt.well_until` |
 | Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, `traits` in both, and archive rows under `owed/` |
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |

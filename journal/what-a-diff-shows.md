@@ -37,7 +37,7 @@ Sharing a base for the sake of a possible failure must not apply to a slow base.
 
 ## Cost
 
-A broken change that failed behind another takes one more build, on its own diff. A good one whose job fails for borrowed files takes up to five runs, of which two may be the whole suite.
+A broken change that failed behind another takes one more build, on its own diff. A good one whose job fails for borrowed files took up to five runs, of which two may be the whole suite. Since [those failures count against its passes](bugs/new-borrowed-failures-not-counted.md), it takes up to nine.
 These are p50 and p99 in minutes and runs per change on `field`, for seeds 301 to 303. The second row also has that day's repairs to the policy.
 
 | Code | 301 | 302 | 303 |

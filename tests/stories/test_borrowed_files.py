@@ -133,15 +133,15 @@ def test_a_fix_of_a_red_main_is_not_blamed_if_the_job_fails_for_its_borrowed_fil
     gate.play()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failures with borrowed files are not counted")
-def test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate):
+@pytest.mark.parametrize("lucky", range(3, 7))
+def test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate, lucky):
     tries = []
 
     def fails(build, diff, _):
         if build.kind != "chain" or "A" not in diff:
             return False
         tries.append(build)
-        return len(tries) != 3
+        return len(tries) != lucky
 
-    play(gate, fails)
-    assert gate.change("C").state != "merged"
+    play(gate, fails, rounds=40)
+    assert gate.change("C").state == "failed"

@@ -84,6 +84,7 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "whole_results": False,
         "outvoted_from": 0,
         "forgiven_failures": 4,
+        "counts_borrowed": False,
         "long_pass_seconds": 0,
     }
 

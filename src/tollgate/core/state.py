@@ -359,7 +359,7 @@ class State(Struct, kw_only=True, dict=True):
             each for id in parents & self.candidates.keys() for each in self.builds_of(self.candidates[id])
         )
         controls = (each for each in ahead if each.subject == candidate.change)
-        owed = passes_owed(own, controls, limits.outvoted_from, limits.forgiven_failures)
+        owed = passes_owed(own, controls, limits)
         return owed - self.passes_on_top(candidate, owed)
 
     def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:

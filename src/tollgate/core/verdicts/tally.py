@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from tollgate.core.model import HUNG, Build
+from tollgate.core.thresholds import Thresholds
 
 # No more hung builds are replaced, or a tree that mostly hangs would fill the pool with them.
 STUCK_PER_FAILURE = 2
@@ -21,19 +22,19 @@ def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
 
 
-def passes_owed(own: Sequence[Build], controls: Iterable[Build], least: int, forgiven: int) -> int:
-    """How many more passes a tree needs to land, once it has failed `least` times.
+def passes_owed(own: Sequence[Build], controls: Iterable[Build], limits: Thresholds) -> int:
+    """How many more passes a tree needs to land, once it has failed `outvoted_from` times.
 
-    They must equal its failures, less so many that are `forgiven` for each like failure of a control,
+    They must equal its failures, less so many that are forgiven for each like failure of a control,
     and for each of its own that was excused.
     """
     tries = [each for each in own if each.kind == "chain" or each.purpose == "ladder"]
-    failed = [each for each in tries if _counts_against(each)]
+    failed = [each for each in tries if _counts_against(each, limits)]
     passed = [each for each in tries if each.state == "passed" and not each.focus]
     # A pass comes sooner than a timeout, so it waits for builds that show a sign which no pass has shown.
     harmless = set[str]().union(*map(_signs, passed))
     failed += (each for each in tries if each.live and not each.is_explained and _signs(each) - harmless)
-    if len(failed) < least:
+    if len(failed) < limits.outvoted_from:
         return 0
     # A timeout was no hang if a pass has been as silent.
     quietest = max((result.silence or 0 for each in passed for result in each.results), default=0)
@@ -41,13 +42,13 @@ def passes_owed(own: Sequence[Build], controls: Iterable[Build], least: int, for
     # A service that comes and goes may also have caused the failures that no red spell covered.
     excuses = sum(each.is_explained and bool(each.failure) for each in tries)
     excuses += len(_alike((each for each in controls if not each.is_explained), failed))
-    return max(0, len(failed) - len(passed) - forgiven * excuses)
+    return max(0, len(failed) - len(passed) - limits.forgiven_failures * excuses)
 
 
-def _counts_against(build: Build) -> bool:
-    """The files of other changes in its diff may have failed it."""
+def _counts_against(build: Build, limits: Thresholds) -> bool:
     borrows = all(span.new for span in build.also) and any(span.is_borrowed for span in build.also)
-    return build.reason in ("tests", "timeout") and not (build.is_explained or build.focus or borrows)
+    is_left_out = build.is_explained or build.focus or (borrows and not limits.counts_borrowed)
+    return build.reason in ("tests", "timeout") and not is_left_out
 
 
 def _signs(build: Build) -> set[str]:
