@@ -5,6 +5,7 @@ import contextlib
 import os
 import random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -14,10 +15,12 @@ from tests.coordinator.test_history import all_archived
 from tests.git.rig import run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging.job_bases import JobBases
-from tollgate.coordinator.storage.archive import Archive
-from tollgate.core.model import ALL_FILES, Build, Debt, Probe
+from tollgate.coordinator.storage.owed_rows import OwedRows, hashed_row
+from tollgate.core.diffs.versions import MOST_COMMITS
+from tollgate.core.model import ALL_FILES, Build, Debt, Probe, Span
 from tollgate.core.requests import Requests
 from tollgate.core.thresholds import THRESHOLDS
+from tollgate.git.mirror.path_check import MOST_PATHS
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
 
@@ -561,14 +564,14 @@ async def test_a_later_version_shows_what_failed_though_the_old_one_was_queued(
 async def test_a_parent_that_is_withdrawn_while_its_childs_debts_are_read_does_not_land(site, monkeypatch):
     await site.elect()
     site.farm.held = True
-    parent, owed_by = await site.approve(edit(site, "b/code")), Archive.owed_by
+    parent, owed_by = await site.approve(edit(site, "b/code")), OwedRows.owed_by
 
     async def overtaken(*arguments):
         engine = site.current.leader.engine
         engine.request(Requests.withdraw, engine.state.changes[parent.id])
         return await owed_by(*arguments)
 
-    monkeypatch.setattr(Archive, "owed_by", overtaken)
+    monkeypatch.setattr(OwedRows, "owed_by", overtaken)
     child = await site.approve(edit(site, "c/code", on=parent.commit))
     site.farm.held = False
     assert (await site.verdict(child.id)).reason == "parent"
@@ -600,13 +603,122 @@ async def test_a_version_that_shares_only_a_lower_commit_shows_what_failed(site,
     assert "a/test" in await diff_of(jobs, later)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed change does not owe its own files")
-async def test_a_version_that_leaves_a_file_out_still_shows_it(site, jobs):
+async def fail_and_withdraw(site, jobs, commit):
+    await jobs.end(await jobs.of(change := await site.approve(commit)), passes=False)
+    await site.ask(lambda service: service.withdraw(change.id))
+    return change
+
+
+async def archive(site, request):
+    request.getfixturevalue("eager_snapshots")
+    await all_archived(site)
+
+
+@pytest.mark.parametrize("old_one", ["queued", "fails later", "withdrawn", "archived"])
+@pytest.mark.parametrize("keeps_it", [False, True])
+async def test_a_version_that_leaves_a_file_out_still_shows_it(site, jobs, request, old_one, keeps_it):
+    await site.elect()
+    old = await site.approve(site.host.commit(site.host.main, {"a/code": "new", "b/code": "new"}))
+    build = await jobs.of(old)
+    if old_one != "fails later":
+        await jobs.end(build, passes=False)
+    if old_one in ("withdrawn", "archived"):
+        await site.ask(lambda service: service.withdraw(old.id))
+    if old_one == "archived":
+        await archive(site, request)
+    edits = {"b/code": "new"} | ({"a/code": "new", "c/code": "new"} if keeps_it else {})
+    later = await site.approve(site.host.commit(site.host.main, edits), title=old.title)
+    if old.id in jobs.state.queue:
+        await jobs.end(build, passes=False)
+        # A version with all the files borrows none, so its verdict is as quick as any.
+        assert bool(jobs.state.debts.get(later.id, Debt()).spans) != keeps_it
+        await site.ask(lambda service: service.withdraw(old.id))
+    else:
+        assert bool((await jobs.of(later)).also) != keeps_it
+    assert "a/code" in await diff_of(jobs, later)
+    await land(site, jobs, later)
+    namesake = await site.approve(edit(site, "b/code", "newer"), title=old.title)
+    assert await diff_of(jobs, namesake) == {"b/code"}
+
+
+async def test_so_does_a_commit_on_top_that_undoes_the_edit_of_that_file(site, jobs):
     await site.elect()
     both = site.host.commit(site.host.main, {"a/code": "new", "b/code": "new"})
-    await jobs.end(await jobs.of(old := await site.approve(both)), passes=False)
-    await site.ask(lambda service: service.withdraw(old.id))
-    assert "a/code" in await diff_of(jobs, await site.approve(edit(site, "b/code"), title=old.title))
+    await fail_and_withdraw(site, jobs, both)
+    undo = await site.approve(edit(site, "a/code", FILES["a/code"], on=both))
+    assert await diff_of(jobs, undo) == {"a/code", "b/code"}
+
+
+async def test_so_does_a_version_that_has_all_the_sampled_paths_of_a_large_change(site, jobs):
+    await site.elect()
+    edits = {f"b/{number:03}": "new" for number in range(MOST_PATHS + 1)}
+    old = await fail_and_withdraw(site, jobs, site.host.commit(site.host.main, edits))
+    later = site.host.commit(site.host.main, dict.fromkeys(jobs.state.changes[old.id].paths, "new"))
+    assert (await jobs.of(await site.approve(later, title=old.title))).also
+
+
+@pytest.mark.parametrize("archived", ["neither", "the first", "each in turn", "both at once"])
+async def test_a_lower_commit_owes_what_each_change_on_top_of_it_failed(site, jobs, request, archived):
+    """The second has failed with more than the first, and ends before it."""
+    await site.elect()
+    low = edit(site, "b/code")
+    first = await site.approve(edit(site, "c/code", on=low))
+    neighbour = await site.approve(edit(site, "a/test"))
+    second = await site.approve(edit(site, "d/code", on=low))
+    for change in (second, first):
+        await jobs.end(await jobs.of(change), passes=False)
+    await site.ask(lambda service: service.withdraw(second.id))
+    if archived in ("the first", "each in turn"):
+        request.getfixturevalue("eager_snapshots")
+        await until(lambda: second.id not in jobs.state.changes)
+    for change in (first, neighbour):
+        await site.ask(lambda service, id=change.id: service.withdraw(id))
+    if archived in ("each in turn", "both at once"):
+        await archive(site, request)
+    assert "a/test" in await diff_of(jobs, await site.approve(low))
+
+
+async def test_the_oldest_commit_of_a_long_branch_owes_what_the_branch_failed(site, jobs):
+    await site.elect()
+    top = low = edit(site, "b/code")
+    for number in range(MOST_COMMITS + 1):
+        top = edit(site, "c/code", str(number), on=top)
+    ahead = await site.approve(edit(site, "a/test"))
+    await fail_and_withdraw(site, jobs, top)
+    await land(site, jobs, ahead)
+    assert "a/test" in await diff_of(jobs, await site.approve(low))
+
+
+@pytest.mark.parametrize("shares", ["a lower commit", "the title", "the patch"])
+async def test_a_later_version_that_a_restore_brings_back_shows_what_failed(site, jobs, request, shares):
+    await site.elect()
+    ahead, low = await site.approve(edit(site, "a/test")), edit(site, "b/code")
+    old = await fail_and_withdraw(site, jobs, edit(site, "c/code", on=low))
+    await land(site, jobs, ahead)
+    await archive(site, request)
+    await take_backup(site)
+    await site.elect()
+    edits = {"b/code": "new", "c/code": "new" if shares == "the patch" else "amended"}
+    commit = low if shares == "a lower commit" else site.host.commit(site.host.main, edits)
+    later = await site.approve(commit, title=old.title if shares == "the title" else "Other")
+    before = await jobs.of(later)
+    await go_back_to_backup(site)
+    assert "a/test" in jobs.diffs[(await jobs.of(later, after=before.id)).id]
+
+
+async def test_a_failed_change_still_owes_under_a_new_commit_title_and_ref(site, jobs, abandoned):
+    same_edit = site.host.commit(site.host.main, {"b/code": "new"}, message="Other")
+    copy = await site.approve(same_edit, title="Other", ref="other")
+    assert await diff_of(jobs, copy) == {"a/test", "b/code"}
+
+
+async def test_a_row_that_holds_only_spans_is_still_owed(site, jobs):
+    leader = (await site.elect()).leader
+    spans, commit = [Span(site.host.main, edit(site, "a/test"))], edit(site, "b/code")
+    await leader._notes._store.put(
+        leader._notes._term, {hashed_row("owed", f"commit {commit}"): msgspec.json.encode(spans)}
+    )
+    assert await diff_of(jobs, await site.approve(commit)) == {"a/test", "b/code"}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a landing repays for all but the known edits")

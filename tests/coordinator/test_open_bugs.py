@@ -22,9 +22,9 @@ from tollgate.local.ports import reserve_url
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
-async def test_a_failed_change_still_owes_under_a_new_commit_title_and_ref(site, jobs, abandoned):  # noqa: F811
-    same_edit = site.host.commit(site.host.main, {"b/code": "new"}, message="Other")
-    copy = await site.approve(same_edit, title="Other", ref="other")
+async def test_a_failed_change_still_owes_with_a_new_patch_title_and_ref(site, jobs, abandoned):  # noqa: F811
+    reworded = site.host.commit(site.host.main, {"b/code": "new, in other words"}, message="Other")
+    copy = await site.approve(reworded, title="Other", ref="other")
     assert await diff_of(jobs, copy) == {"a/test", "b/code"}
 
 

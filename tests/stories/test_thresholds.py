@@ -81,6 +81,7 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "remembered_timeouts": 100,
         "remembered_failures": 200,
         "archives_failures": False,
+        "owes_own_files": False,
         "whole_results": False,
         "outvoted_from": 0,
         "forgiven_failures": 4,

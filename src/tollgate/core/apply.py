@@ -230,7 +230,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
     change.traits = record.traits
-    apply_debts.approved(state, change, record.owes)
+    apply_debts.approved(state, change, record.owes, inherits=record.inherits)
     _cover(state, change)
     note_needs(state, change)
 

@@ -49,5 +49,6 @@ def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> 
     )
     change.because_of, change.evidence = explanation(then, change, change.because_of, change.evidence)
     spans = apply_debts.failed_with(then, change)
+    change.has_failed = spans is not None and then.thresholds.owes_own_files
     owed = then.failed_with.get(change.commit, ()) if spans is None else debts.merged(spans)
     return Ending(change, failed_with=owed)

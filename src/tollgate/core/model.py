@@ -111,6 +111,10 @@ class Traits(Struct, frozen=True, omit_defaults=True, gc=False):
     edits: tuple[int, ...] = ()
     # The authors and titles of the commits below its own.
     titles_below: tuple[tuple[str, str], ...] = ()
+    # A checksum of its edits that a rebase keeps, or 0.
+    patch: int = 0
+    # How many paths it changes, if its approval lists them all.
+    path_count: int | None = None
 
 
 NO_TRAITS = Traits()
@@ -128,6 +132,8 @@ class Change(Approval, kw_only=True):
     also_by: tuple[str, ...] = ()
     # An earlier version of it had failed, and left tests that it must pass.
     inherits: bool = False
+    # It ended unmerged after a failed build, so a later version must pass the tests of its files.
+    has_failed: bool = False
     traits: Traits = NO_TRAITS
     state: ChangeState = "queued"
     ended_at: float | None = None

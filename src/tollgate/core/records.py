@@ -138,6 +138,8 @@ class Approved(Fact, frozen=True, omit_defaults=True):
     traits: Traits = NO_TRAITS
     # The time in its pin, which is all that a restore would know.
     pinned_at: float | None = None
+    # An earlier version had failed, even if this one owes nothing beyond its own files.
+    inherits: bool = False
 
 
 class KeyAdded(Fact, frozen=True):

@@ -49,13 +49,13 @@ class Requests:
         now: float,
         approval: Approval,
         first_at: float | None = None,
-        owes: tuple[Span, ...] = (),
+        owes: tuple[Span, ...] | None = None,
         traits: Traits = NO_TRAITS,
         pinned_at: float | None = None,
     ) -> Change:
-        """`repeat` must have found nothing."""
+        """`repeat` must have found nothing. `owes` is None unless an earlier version has failed."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
-        self._write(r.Approved(now, approval, first_at, owes, traits, pinned_at))
+        self._write(r.Approved(now, approval, first_at, owes or (), traits, pinned_at, owes is not None))
         return self._state.changes[approval.id]
 
     @fatal_errors

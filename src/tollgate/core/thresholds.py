@@ -35,6 +35,8 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     remembered_failures: int = 200
     # None of those is forgotten before the archive has it.
     archives_failures: bool = False
+    # A later version owes the files of a failed one that it leaves out.
+    owes_own_files: bool = False
 
     # Only the results of whole builds prove a change broken, or a machine sound.
     whole_results: bool = False
@@ -51,6 +53,7 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
 # Those of each new term.
 THRESHOLDS = Thresholds(
     archives_failures=True,
+    owes_own_files=True,
     whole_results=True,
     outvoted_from=2,
     counts_borrowed=True,

@@ -11,24 +11,22 @@ import msgspec
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals.signatures import SignatureRule
+from tollgate.coordinator.approvals.traits import traits_of
 from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.diffs import versions
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import NO_TRAITS, Approval, Change, Traits
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
-from tollgate.git.mirror.edit_marks import edit_marks
 from tollgate.git.mirror.fetcher import SECONDS_A_COMMIT
 from tollgate.git.mirror.inspection import Inspected
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.path_check import survey_whole
-from tollgate.git.objects import MOST_TEXT
 from tollgate.git.origin.replicas import fetch_just_pushed
 from tollgate.runtime.tasks import Background, both, race
 from tollgate.runtime.turns import thin_out
@@ -285,8 +283,11 @@ class Admission:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
         for applicant, result in zip(unanswered, results, strict=True):
-            if isinstance(result, Inspected) and applicant.traits is NO_TRAITS:
-                applicant.traits = await self._traits(result)
+            is_unread = applicant.traits is NO_TRAITS and not self._state.runs_all_tests
+            if isinstance(result, Inspected) and is_unread:
+                applicant.traits = await traits_of(
+                    self._mirror.objects, result.base, result.covers, result.paths
+                )
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
@@ -386,16 +387,6 @@ class Admission:
             needs=(*unmet, *lost),
         )
 
-    async def _traits(self, found: Inspected) -> Traits:
-        if self._state.runs_all_tests:
-            return NO_TRAITS
-        objects = self._mirror.objects
-        below = (
-            (objects.author_of(id)[:MOST_TEXT], objects.title_of(id))
-            for id in versions.commits_below(found.covers)
-        )
-        return Traits(await edit_marks(objects, found.base, found.commit), tuple(dict.fromkeys(below)))
-
     def _is_queued(self, commit: str) -> bool:
         return any(self._state.changes[id].commit == commit for id in self._state.holders.get(commit, ()))
 
@@ -420,7 +411,7 @@ class Admission:
         # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
         traits = {approval.id: applicant.traits for applicant, approval in accepted}
-        owed = await self._archive.owed_by(approvals, traits)
+        owed = await self._archive.owed.owed_by(approvals, traits, self._state.main)
         await self._pins.add(approvals, other_keys, at := self._engine.now())
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.

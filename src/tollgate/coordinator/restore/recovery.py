@@ -8,6 +8,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
+from tollgate.coordinator.approvals.traits import traits_of_pinned
 from tollgate.coordinator.restore import orders
 from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
 from tollgate.coordinator.restore.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
@@ -20,7 +21,7 @@ from tollgate.core import records as r
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed
 from tollgate.core.limits import MOST_FORCED_OFF
-from tollgate.core.model import Approval, Change, Ending
+from tollgate.core.model import NO_TRAITS, Approval, Change, Ending, Traits
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import LandingCommit
@@ -277,12 +278,20 @@ class Recovery:
             keys = await self._archive.by_keys([each.key for each in batch])
             named = list({id for each in batch for id in (each.id, *each.needs)})
             known = {change.id: change for change in await self._archive.changes(named)}
-            for each in batch:
-                if not (each.id in known or each.key in keys or self._is_queued(each.commit)):
+            new = [each for each in batch if not (each.id in known or each.key in keys)]
+            traits = {each.id: await self._traits(each) for each in new}
+            main = self._state.main or (await self._mirror.refresh(pins=False)).commit
+            for each, owes in zip(new, await self._archive.owed.owed_by(new, traits, main), strict=True):
+                if not self._is_queued(each.commit):
                     approval = _as_of_now(each, known, landed_before)
                     if not later.disprove(approval):
-                        self._engine.request(Requests.approve, approval, times[each.id])
+                        self._engine.request(
+                            Requests.approve, approval, times[each.id], owes, traits[each.id]
+                        )
                 await asyncio.sleep(0)
+
+    async def _traits(self, pinned: Approval) -> Traits:
+        return NO_TRAITS if self._state.runs_all_tests else await traits_of_pinned(self._mirror, pinned)
 
     def _is_queued(self, commit: str) -> bool:
         """As itself, or inside a change that may land."""

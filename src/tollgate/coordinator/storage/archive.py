@@ -1,18 +1,17 @@
 """What has ended leaves the state for rows in the store, so that start-up and memory ignore history."""
 
-import hashlib
 import math
 import zlib
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, Self, TypeVar
 
 import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
-from tollgate.core.diffs import apply_debts, debts, versions
+from tollgate.coordinator.storage.owed_rows import OwedRows, hashed_row
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import NO_TRAITS, Approval, Build, Change, Span, Traits
+from tollgate.core.model import NO_TRAITS, Build, Change
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
 from tollgate.store.interface import Store, Term
@@ -67,8 +66,8 @@ def require_format(found: int) -> None:
         raise TollgateError(f"the store holds format {found}, and this release reads {FORMAT}: upgrade it")
 
 
-def _key_row(key: str, kind: str = "key") -> str:
-    return f"{kind}/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
+def _key_row(key: str) -> str:
+    return hashed_row("key", key)
 
 
 def _row(kind: str, id: int) -> str:
@@ -83,12 +82,8 @@ def kept_paths(change: Change) -> tuple[str, ...]:
     return change.paths[:: max(1, math.ceil(len(change.paths) / KEPT_PATHS))]
 
 
-def change_rows(state: State, change: Change) -> dict[str, bytes]:
+def change_rows(change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
-    rows |= {
-        _key_row(name, "owed"): msgspec.json.encode(spans)
-        for name, spans in versions.left_by(state, change).items()
-    }
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
@@ -116,6 +111,7 @@ class Archive:
 
     def __init__(self, store: Store, state: State) -> None:
         self._store, self._state = store, state
+        self.owed = OwedRows(store, state)
 
     async def changes(self, ids: Sequence[int]) -> list[Change]:
         """Those that exist, in the order asked."""
@@ -131,49 +127,6 @@ class Archive:
             ids |= {key: int(row) for key, row in zip(others, rows, strict=True) if row is not None}
         changes = {change.id: change for change in await self.changes([*{*ids.values()}])}
         return {key: changes[id] for key, id in ids.items() if id in changes}
-
-    async def owed_by(
-        self, approvals: Sequence[Approval], traits: Mapping[int, Traits]
-    ) -> list[tuple[Span, ...]]:
-        """For each: what the failed builds of its earlier versions showed."""
-        state, left = self._state, dict[str, tuple[Span, ...]]()
-        if state.runs_all_tests or not approvals:
-            return [()] * len(approvals)
-        labels = {each.id: versions.labels(each, traits[each.id].titles_below) for each in approvals}
-        all_labels = set[str]().union(*labels.values())
-        ended = (each for each in state.changes.values() if each.state != "queued")
-        for change in sorted(ended, key=lambda each: each.ended_at or 0):
-            left |= versions.left_by(state, change)
-        pulls = {each.pull for each in approvals if each.pull}
-        commits = {commit for each in approvals for commit in each.covers}
-        queued = {
-            each.commit: versions.leaving(each, debts.merged(apply_debts.failed_with(state, each) or ()))
-            for each in map(state.changes.__getitem__, state.failed_bases)
-            if each.pull in pulls
-            or all_labels.intersection(versions.labels(each))
-            or commits.intersection(each.covers)
-        }
-        left |= await self._owed_rows(all_labels - left.keys())
-        known = set(left).union(*queued.values())
-        names = [
-            versions.names(
-                each,
-                traits[each.id],
-                known.intersection(labels[each.id]),
-                versions.commits_below(each.covers),
-            )
-            for each in approvals
-        ]
-        left |= await self._owed_rows(set[str]().union(*names) - left.keys())
-        owed = []
-        for approval, own in zip(approvals, names, strict=True):
-            tables = [left, *(table for commit, table in queued.items() if commit not in approval.covers)]
-            owed.append(debts.merged(*(table.get(name, ()) for table in tables for name in own)))
-        return owed
-
-    async def _owed_rows(self, names: set[str]) -> dict[str, tuple[Span, ...]]:
-        rows = zip(names, await self._store.get([_key_row(name, "owed") for name in names]), strict=True)
-        return {name: msgspec.json.decode(row, type=tuple[Span, ...]) for name, row in rows if row}
 
     async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
         state = self._state

@@ -218,10 +218,10 @@ class Snapshots:
             return False
         # A row must not tell of an ending that a crash could still undo.
         await engine.stored()
-        rows: dict[str, bytes] = {}
+        rows = await self._archive.owed.rows([state.changes[id] for id in batch.changes])
         turns = Turns()
         for more in itertools.chain(
-            (change_rows(state, state.changes[id]) for id in batch.changes),
+            (change_rows(state.changes[id]) for id in batch.changes),
             (build_rows(state, state.builds[id]) for id in batch.builds),
         ):
             rows |= more

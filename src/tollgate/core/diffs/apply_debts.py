@@ -39,7 +39,10 @@ def _hand_on(state: State, change: Change) -> None:
     """A later version may have been approved before this one failed."""
     if state.thresholds.archives_failures and change.id in state.failed_bases:
         for later in versions.queued_after(state, change):
-            if spans := failed_with(state, change):
+            if (spans := failed_with(state, change)) is not None and state.thresholds.owes_own_files:
+                later.inherits = True
+                spans += versions.left_out(later, change.commit, versions.all_paths(change), state.main)
+            if spans:
                 later.inherits = True
                 _owe(state, later.id, spans)
 
@@ -79,9 +82,9 @@ def _refresh(state: State, change: int, but: Candidate | None = None) -> None:
             each.owes = debts.owed(state, each)
 
 
-def approved(state: State, change: Change, inherited: Sequence[Span]) -> None:
+def approved(state: State, change: Change, inherited: Sequence[Span], *, inherits: bool) -> None:
     """A commit that is approved again, alone or under a fix, must pass the tests that it failed."""
-    change.inherits = bool(inherited)
+    change.inherits = inherits or bool(inherited)
     if spans := debts.merged(
         () if state.runs_all_tests else inherited,
         *(state.failed_with.get(commit, ()) for commit in change.covers),
@@ -96,6 +99,7 @@ def change_left(state: State, change: Change, *, has_landed: bool) -> None:
     elif (spans := failed_with(state, change)) is not None:
         state.failed_with.pop(change.commit, None)
         keep_failed_with(state, change.commit, spans)
+        change.has_failed = state.thresholds.owes_own_files
         _hand_on(state, change)
     state.debts.pop(change.id, None)
     state.widened.pop(change.id, None)

@@ -15,8 +15,8 @@ MOST_MARKS = 50
 MOST_WALKED, MOST_READ_BYTES = 500, 2**19
 
 
-async def edit_marks(objects: Objects, base: str, commit: str) -> tuple[int, ...]:
-    """Checksums of each changed file's new content, and of each line that it gains or loses."""
+async def edit_marks(objects: Objects, base: str, commit: str) -> tuple[list[int], list[int]]:
+    """Checksums of each changed file's new content, and those of the lines that files gain or lose."""
     trees = (bytes.fromhex(objects.tree_of(each)) for each in (base, commit))
     changed = [each for each in islice(objects.differences(*trees), MOST_WALKED) if not each.is_directory]
     contents, lines, room = list[int](), set[int](), MOST_READ_BYTES
@@ -29,7 +29,7 @@ async def edit_marks(objects: Objects, base: str, commit: str) -> tuple[int, ...
                 lines.update(crc32(b"%s\0%s%s" % (path, sign, line)) for line in edited if line.strip())
         await asyncio.sleep(0)
     # Two versions that share lines mostly keep the same ones of them, which they would not by position.
-    return (*contents, *heapq.nsmallest(MOST_MARKS, lines))
+    return contents, heapq.nsmallest(MOST_MARKS, lines)
 
 
 def _is_blob(entry: Entry) -> bool:
