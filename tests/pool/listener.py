@@ -58,7 +58,7 @@ class Recorder:
         self.started[build] = (*self.started[build][:shard], seat, *self.started[build][shard + 1 :])
         return True
 
-    def build_lost(self, build, why, machine):
+    def build_lost(self, build, why, machine, by_error=False):
         assert build not in self.lost
         assert build in self.started or machine is None, "a failed offer blames no machine"
         self.lost[build] = (why, machine)

@@ -567,3 +567,20 @@ def test_an_aborted_build_keeps_its_tests_as_a_failed_one_does(begin, retried):
         gate.aborts(next(name for name in gate.running if name in ("AB", "B")))
     gate.play()
     assert gate.change("B").state == "failed"
+
+
+@pytest.mark.parametrize("retried", [False, True])
+def test_so_does_one_whose_worker_puts_the_failure_down_to_its_machine(begin, retried):
+    gate = begin("classic", selective=True)
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A", tested_with="A")
+    gate.loses("AB", machine_died=False)
+    if retried:
+        gate.withdraw("B")
+        gate.play()
+        gate.approve("B")
+    else:
+        gate.passes("A")
+        gate.loses(next(name for name in gate.running if name in ("AB", "B")), machine_died=False)
+    gate.play()
+    assert gate.change("B").state == "failed"

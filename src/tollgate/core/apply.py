@@ -588,6 +588,8 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.aborted_on = record.aborted_on
         build.proven_machines = len(losses.proven_machines(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
+    build.by_error = record.by_error
+    if build.aborted_on or build.by_error:
         apply_bases.bind(state, build)
     if build.ci and build.state == "passed":
         ci_losses.note_pass(state, build)

@@ -447,8 +447,10 @@ class Gate:
             self._at(now).write(r.ShardMoved(now, build_id, shard, seat, why, died))
         return may
 
-    def build_lost(self, now: float, build_id: int, why: str, machine: str | None) -> None:
-        """`machine` is set if it went away under the build."""
+    def build_lost(
+        self, now: float, build_id: int, why: str, machine: str | None, by_error: bool = False
+    ) -> None:
+        """`machine` is set if it went away under the build. See `Build.by_error`."""
         state, build = self.state, self._at(now).build(build_id)
         if build is None or not build.live:
             return
@@ -457,7 +459,7 @@ class Gate:
             # Its workers did not all accept it. That cost no run, and must put off no retry.
             ledger.cancel(build, why)
             return
-        ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine))
+        ledger.end(r.BuildEnded(now, build_id, "lost", note=why, lost_machine=machine, by_error=by_error))
         if not machine or build.kind == "scout" or candidate.void or state.pause_of("deadly_builds"):
             return
         if pause := losses.deadly_pause(state, candidate, self.pauses.machines, now):

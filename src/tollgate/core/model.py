@@ -479,6 +479,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     lost_machine: str | None = None
     # The machine that could not check its tree out, or on which its job destroyed its own run.
     aborted_on: str | None = None
+    # It was lost to an error that may stand for a failure which its worker doubts, as beside a full disk.
+    by_error: bool = False
     # How many machines had by then aborted this tree and gone on to pass another.
     proven_machines: int = field(default=0, name="witnesses")
 

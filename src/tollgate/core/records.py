@@ -362,6 +362,7 @@ class BuildEnded(Fact, frozen=True):
     note: str = ""
     lost_machine: str | None = None
     aborted_on: str | None = None
+    by_error: bool = False
 
 
 class LandingIntended(Fact, frozen=True):

@@ -26,8 +26,8 @@ class PoolListener(Protocol):
     def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         """Its worker went away, and `died` if with no notice. Whether it is to run again on `seat`."""
 
-    def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        """`machine` is set only if a worker went away with no notice."""
+    def build_lost(self, build: int, why: str, machine: str | None, by_error: bool = False) -> None:
+        """`machine` is set only if a worker went away with no notice. See `Build.by_error`."""
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         """That machine could not check the tree out, or the job destroyed its own run there."""

@@ -232,7 +232,7 @@ class WorkerReconciler:
             self._worker_lost(placement, shard, held.error)
         elif held.lacked:
             self.orders.note_lack(held, self._now)
-            self._lose(placement, f"worker {seat.worker}: {held.error}")
+            self._lose(placement, f"worker {seat.worker}: {held.error}", by_error=True)
         elif held.error is not None:
             self._shard_broke(placement, seat, held.error, held)
         elif held.ending:
@@ -245,7 +245,7 @@ class WorkerReconciler:
             self._mark_lost(placement)
             self._listener.build_aborted(placement.build, why, seat.machine)
         else:
-            self._lose(placement, why)
+            self._lose(placement, why, by_error=not held.server_at_fault)
 
     def _shard_ended(self, placement: Placement, shard: int, ending: Ending) -> None:
         build, seat = placement.build, placement.seats[shard]
@@ -374,11 +374,13 @@ class WorkerReconciler:
         placement.stage = Stage.LOST
         self._unseen_until.pop(placement, None)
 
-    def _lose(self, placement: Placement, why: str, machine: str | None = None) -> None:
+    def _lose(
+        self, placement: Placement, why: str, machine: str | None = None, *, by_error: bool = False
+    ) -> None:
         """`machine` is given if its worker died. An offer is never made twice: some shard may have begun."""
         # A worker that failed to accept a build may have died long before.
         machine = machine if placement.stage is Stage.STARTED else None
         self._mark_lost(placement)
         if machine:
             self._health.failed(placement.build, machine, "machine", why, died=True)
-        self._listener.build_lost(placement.build, why, machine)
+        self._listener.build_lost(placement.build, why, machine, by_error)

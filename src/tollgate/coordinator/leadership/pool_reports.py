@@ -61,8 +61,8 @@ class PoolReports:
     def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         return self._engine.submit(Gate.move_shard, build, shard, seat, why, died)
 
-    def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        self._engine.submit(Gate.build_lost, build, why, machine)
+    def build_lost(self, build: int, why: str, machine: str | None, by_error: bool = False) -> None:
+        self._engine.submit(Gate.build_lost, build, why, machine, by_error)
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         self._engine.submit(Gate.build_aborted, build, why, machine)

@@ -20,7 +20,9 @@ def note_base(state: State, build: Build) -> None:
         return
     for each in state.lineage(state.candidates[build.candidate], state.root.depth):
         binding = (
-            build for build in state.chain_builds(each) if build.live or build.binds or build.aborted_on
+            build
+            for build in state.chain_builds(each)
+            if build.live or build.binds or build.aborted_on or build.by_error
         )
         oldest = min([*map(Base.of, binding), *state.bases_on_top(each)], default=None)
         if oldest == each.oldest_base:
@@ -29,7 +31,7 @@ def note_base(state: State, build: Build) -> None:
 
 
 def bind(state: State, failed: Build) -> None:
-    """A test has failed in this build, or may have aborted it. What it selected stays with its changes."""
+    """A test has failed in this build, or may have broken it off. What it selected stays with its changes."""
     candidate = state.candidates[failed.candidate]
     if state.runs_all_tests or failed.kind != "chain" or candidate.void or candidate is state.root:
         return

@@ -123,8 +123,8 @@ class Leader:
     def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         return self.gate.move_shard(self._clock(), build, shard, seat, why, died)
 
-    def build_lost(self, build: int, why: str, machine: str | None) -> None:
-        self.gate.build_lost(self._clock(), build, why, machine)
+    def build_lost(self, build: int, why: str, machine: str | None, by_error: bool = False) -> None:
+        self.gate.build_lost(self._clock(), build, why, machine, by_error)
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         self.gate.build_aborted(self._clock(), build, why, machine)
