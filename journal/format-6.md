@@ -21,7 +21,7 @@ None of these was timed. They were weighed by what can go wrong.
 | [One rule for verdicts](one-rule.md) | `Thresholds.whole_results`, `Rejected.whole_results`, `Setup.by_results` and `Probe.is_bare` |
 | Passes that must match failures | `Thresholds.outvoted_from`, `Thresholds.forgiven_failures`, `Thresholds.counts_borrowed` and `Build.excused_by_guess` |
 | The likely fix of a red main | `Doubt.well_until` |
-| Tests that stay owed | `Thresholds.archives_failures`, `Approved.owes`, `Change.inherits`, `traits` in both, and archive rows under `owed/` |
+| Tests that stay owed | `Thresholds.archives_failures`, `Thresholds.owes_own_files`, `Approved.owes`, `Change.has_failed`, `inherits` and `traits` in both, `by_error` in `build_ended` and `Build`, and archive rows under `owed/` |
 | A team's CI | `ci_repeated` and `CiRun.earlier`. A `check_reported` may follow a pass. |
 | Pauses | `key` in `paused` and `pause_planned`, and the kind `cant_build` |
 | Restores | `RestoreMark.may_replace`, `State.restored_at`, and the rows `was-live` and `held-orders` (with `HeldWithdrawal.after_restore`) |
@@ -41,4 +41,4 @@ Each coordinator's folder has `last-seen.json` and `mirror/first-origin`, which 
 `tests/upgrade/format-5` holds live queues and backups that 0.5.0 wrote, on SQLite and etcd. Their maker first failed, since a repeated pause writes no record in that release, and it now drains and undrains a machine to bring on a snapshot.
 No fixture yet stops 0.5.0 amid a short ladder or a ladder with witnesses.
 
-The archive's `owed` rows also have names of the form `below COMMIT`, for a failed change's lower commits. Older data has none.
+The archive's `owed` rows also have names of the form `below COMMIT`, for a failed change's lower commits. Older data has none. Nor has it `patch AUTHOR: CHECKSUM` or `paths COMMIT`. A row is now an object with `spans` and `commits`, and the earlier bare list of spans is still read.

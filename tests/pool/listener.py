@@ -16,6 +16,7 @@ class Recorder:
         self.symptoms = defaultdict(list)
         self.preparing = []
         self.lost = {}
+        self.lost_by_error = set()
         # By build and shard: whether its worker died. None refuses every move.
         self.moved = None
         self.changes = {}
@@ -62,6 +63,8 @@ class Recorder:
         assert build not in self.lost
         assert build in self.started or machine is None, "a failed offer blames no machine"
         self.lost[build] = (why, machine)
+        if by_error:
+            self.lost_by_error.add(build)
 
     def build_aborted(self, build, why, machine):
         self.build_lost(build, why, None)

@@ -29,6 +29,13 @@ def test_a_precaution_goes_to_its_tree_then_to_the_whole_job_and_lapses(lacked, 
     assert run(world, "a") == ()
 
 
+@pytest.mark.parametrize("lacked", [(), (ALL_THE_ROOM,)])
+def test_a_loss_says_that_it_may_stand_for_a_failure(lacked):
+    world = World(machines=1, each=1, shards=1)
+    run(world, "a", lacked)
+    assert world.heard.lost_by_error == {1}
+
+
 @pytest.mark.parametrize(("may_be_jobs_doing", "last"), [(True, "m0"), (False, None)])
 def test_notice_that_the_job_could_have_given_does_not_excuse_it_for_ever(may_be_jobs_doing, last):
     world = World(machines=1, each=1, shards=1)
