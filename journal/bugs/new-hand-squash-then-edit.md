@@ -6,7 +6,7 @@ Found by an independent, model-run tester of the forges. It is a limit, which th
 
 **Cause.** The change stays queued, to be merged again as an empty commit. Nothing records that the admin's squash stands for it.
 
-**Fix.** `revert` now says that the change changed nothing, and what to revert. The conflict is not fixed. Ending the change as merged at once was traced through the code and dropped: its commit would never become an ancestor of main, so a top that undoes one of its edits would lose that undoing in silence. The full fix is to put the admin's squash into the gate's own history of squashes, which only a landing can extend.
+**Fix.** `revert` now says that the change changed nothing, and what to revert. The conflict was not fixed at first. Ending the change as merged at once was traced through the code and dropped: its commit would never become an ancestor of main, so a top that undoes one of its edits would lose that undoing in silence. The full fix is to put the admin's squash into the gate's own history of squashes, which only a landing can extend.
 
 The pull request used to be told that it "did not land". It is now told that it was merged by hand, and why its change ended with a conflict. Nothing wrong lands. These ways to end the change as merged were traced through the code, and not built:
 
@@ -28,5 +28,14 @@ A tester then saw that message on a real conflict that had been resolved and lan
 A link is possible, but it would gain little: the pull requests above would be children of a squash whose lines main has edited, which that rule refuses anyway. It would only change the bottom's ending to `merged`, where git can't tell the
 follow-up from an undoing and a new edit (`IN_DOUBT` and `UNDONE` in `tests/git/test_undone_work.py` end in such files).
 
-**Left to try** is to ask the forge before the verdict on a conflict, and to withdraw a pull request that is merged. The core would have to hold verdicts back as it does landings.
-`test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed` is the expected failure.
+## Asking the forge
+
+**Fix.** The core now holds a pull request's verdict of conflict back until the leader has asked the forge (`core/hand_merges.py`). One that is merged is withdrawn. The question comes at the verdict, and not at the merge, so the chain goes on being built.
+It is asked only for a change that was queued at a push from outside, or when the term began. Nothing is stored, so a new leader asks again.
+
+**Cost.** One more query for each such verdict, and a shared push may end before it. A forge that does not answer holds each for ten seconds.
+
+**Test.** `test_a_conflict_fails_a_pull_request_only_if_it_was_not_merged_by_hand`, on both forges.
+
+**Still open.** If the forge can't be read, the verdict goes ahead, since git's merge does conflict. `test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed` is the expected failure.
+**Left to try** is to wait under the forge's pause, as a landing does. An outage would then stop the queue at each such conflict, to change only the word for its ending. That was not built.

@@ -103,7 +103,7 @@ def test_a_cancel_in_another_repository_withdraws_nothing(gitea_team, request, t
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a conflict's verdict does not wait for the forge"
+    strict=True, raises=AssertionError, reason="a conflict's verdict does not wait out an outage"
 )
 def test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed(github_team):
     team = github_team

@@ -492,6 +492,21 @@ def test_a_squash_by_hand_does_not_overwrite_mains_later_edit_of_its_lines(team)
     assert team.main()["followed-up"] == "more"
 
 
+@pytest.mark.parametrize(("is_squashed", "ending"), [(True, "withdrawn"), (False, "failed")])
+def test_a_conflict_fails_a_pull_request_only_if_it_was_not_merged_by_hand(new_team, is_squashed, ending):
+    team = new_team
+    team.start(connected=True, sync_seconds=3600)
+    team.gate.hold()
+    (pull := team.open("edited")).review()
+    change = pull.queued()
+    team.lose_webhooks()
+    if is_squashed:
+        pull.merge_by_hand(squash=True)
+    team.main()
+    team.force_main(team.project.branch("edit", {"edited": "more"}, on="FETCH_HEAD", push=False))
+    assert team.api.endings(change["id"]) == [ending]
+
+
 def test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed(team):
     pull = team.open("edited-after")
     pull.review()

@@ -58,4 +58,11 @@ class ListLanded(Struct, frozen=True):
     change: int
 
 
-Effect = Assemble | Dispatch | Release | Push | ReadMain | ListLanded
+class AskForge(Struct, frozen=True):
+    """Withdraw this conflicting change if its pull request is merged. Then answer with `forge_asked`."""
+
+    change: int
+    build: int
+
+
+Effect = Assemble | Dispatch | Release | Push | ReadMain | ListLanded | AskForge

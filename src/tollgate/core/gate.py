@@ -179,6 +179,7 @@ class Gate:
                 ledger.write(r.Reached(now, tuple(reached[first : first + REACHED_AT_ONCE])))
             ledger.write(r.MainMoved(now, commit, tree, state.next_candidate, forced=forced))
             ledger.cancel_void(scouts_too=True)
+            self.planner.hand_merges.main_moved()
         self.configure(now)
         self.pauses.end(*MAIN_IN_DOUBT)
         self._main_is_fresh = True
@@ -292,6 +293,9 @@ class Gate:
                 ledger.fail(build, "conflict")
         # Scouts on top of a void candidate were upset before, and are only now stranded.
         ledger.cancel_void(look_at_all=candidate.branches > 0)
+
+    def forge_asked(self, now: float, build_id: int) -> None:
+        self.planner.hand_merges.answered(build_id)
 
     def not_assembled(self, now: float, candidate_id: int) -> None:
         """Of a void candidate. A scout's changes, or the main that it is on, may be gone before its merge."""

@@ -18,6 +18,7 @@ from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.effects import Push, ReadMain
+from tollgate.core.hand_merges import HandMerges
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Candidate, Change, Landing, Rejection, Sequel, Step
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
@@ -32,11 +33,12 @@ MAX_PULL_REQUESTS_PER_PUSH, MAX_ON_GITHUB = 20, 54
 
 
 class Landings:
-    def __init__(self, config: Config, ledger: Ledger, pauses: Pauses) -> None:
+    def __init__(self, config: Config, ledger: Ledger, pauses: Pauses, hand_merges: HandMerges) -> None:
         self._ledger, self._state, self._pauses = ledger, ledger.state, pauses
         self._max_pull_requests = MAX_ON_GITHUB if config.github else MAX_PULL_REQUESTS_PER_PUSH
         self._main_is_fresh = False
         self.is_reading_main = False
+        self._hand_merges = hand_merges
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._main_is_fresh = main_is_fresh
@@ -73,6 +75,8 @@ class Landings:
                 if pull_requests >= self._max_pull_requests or pauses.held.keys() & part.changes:
                     return
                 pull_requests += sum(bool(changes[id].pull) for id in part.changes)
+            elif self._hand_merges.holds_back(part):
+                return
             yield part
 
     def reject_head(self, build: Build, capacity: int) -> bool:
@@ -83,6 +87,8 @@ class Landings:
         rules.check_rejection(state, build, pauses.machines)
         verdict = rules.verdict_by(state, build, pauses.machines, capacity)
         if not verdict or pauses.find("push_refused") or not self.may_begin:
+            return False
+        if self._hand_merges.holds_back(verdict.rejection):
             return False
         if not self._main_is_fresh:
             if not self.is_reading_main:

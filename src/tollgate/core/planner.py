@@ -9,6 +9,7 @@ from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.diffs import bases, debts
 from tollgate.core.effects import Assemble
+from tollgate.core.hand_merges import HandMerges
 from tollgate.core.landings import Landings, explain
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Purpose, shows
@@ -42,8 +43,9 @@ class Planner:
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses, config.shards)
         self.ladders = LadderPlanner(ledger, pauses, config.shards)
+        self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
         self._pass_began = 0
-        self._landings = Landings(config, ledger, pauses)
+        self._landings = Landings(config, ledger, pauses, self.hand_merges)
         # By candidate: when to call `suspect` again, and with which priority and copies.
         self._put_off: dict[int, tuple[float, int, int | None]] = {}
 

@@ -101,6 +101,18 @@ class Clearance:
         answer = await self._ask([change], reads_main=False)
         return (answer.refused | answer.waiting | answer.unread).get(change.id, answer.outage)
 
+    async def withdraw_if_merged(self, change: Approved) -> None:
+        """Before a verdict of conflict. That is true in git, so it does not wait for a forge that is down."""
+        try:
+            async with asyncio.timeout(ANSWER_SECONDS):
+                (judged,) = await self._eligibility.judge([change.pull or 0])
+            if self._terms.is_merged_here(judged.pull):
+                await self._service.withdraw(change.id, self._terms.departure(judged.pull, change))
+        except (TimeoutError, TollgateError) as error:
+            log.warning("can't look for a merge by hand", change=change.id, error=repr(error))
+        except Exception:
+            log.exception("the forge's answer could not be judged")
+
     async def recheck(self) -> None:
         """Waits a while. Then it lets go of each change that is held, keeps it, or withdraws it."""
         with contextlib.suppress(TimeoutError):

@@ -172,6 +172,7 @@ class Leader:
         self._forecast = Forecast(engine.view)
         self.service = self._make_service(context, term, archive)
         self.bridge = self._make_bridge(context, term) if config.forge else None
+        self._for_the_forge = asyncio.Queue[effects.AskForge]()
         self.service.approvals.bridge = self.bridge
         if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
             self.pool.read_from(self.bridge.checks)
@@ -271,6 +272,7 @@ class Leader:
             host_trials.try_after_refusals(self.engine, self.origin.host),
             host_trials.drop_leftovers(self.engine, self.origin.host),
             self._report_content_outages(),
+            self._ask_forge(),
             self._standbys.run(),
             self._notes.run(),
             self._drains.run(),
@@ -323,8 +325,17 @@ class Leader:
                     self._assembler.probes.list_landed(effect.change)
                 case effects.ReadMain():
                     self._lander.read_main()
+                case effects.AskForge():
+                    self._for_the_forge.put_nowait(effect)
                 case _:
                     assert_never(effect)
+
+    async def _ask_forge(self) -> None:
+        while True:
+            asked = await self._for_the_forge.get()
+            if self.bridge and (change := self.engine.state.changes.get(asked.change)):
+                await self.bridge.clearance.withdraw_if_merged(change)
+            self.engine.submit(Gate.forge_asked, asked.build)
 
     async def _report_content_outages(self) -> None:
         reported = None
