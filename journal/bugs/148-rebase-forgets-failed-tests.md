@@ -40,4 +40,19 @@ A failed change now takes up to two rows for each of its files, of which at most
 
 **Still open.** After a version has landed, work on its files counts as new unless it repeats a known edit. So the rest is missed if it is written anew, or if it lies outside the 50 sampled lines and its file differs from the failed one.
 
-`test_the_rest_of_a_cut_down_version_stays_owed_if_it_is_written_anew` shows it, as a strict xfail. The gate sees the same in it as in the case "other work" of `test_an_edit_that_has_not_landed_stays_owed`, so a fix must make that owe too. Never repaying would, and is left to try.
+`test_the_rest_of_a_cut_down_version_stays_owed_if_it_is_written_anew` shows it, as a strict xfail. The gate sees the same in it as in the case "other work" of `test_an_edit_that_has_not_landed_stays_owed`, so a fix must make that owe too.
+
+## The last attempts
+
+**The same patch is a name.** An author's change is now known under any title and ref if it gains and loses the same lines in the same files (`Traits.patch`). That takes one more row and one more key.
+`test_a_failed_change_still_owes_under_a_new_commit_title_and_ref` shows it. An approval that a restore brings back [is now looked up](new-lower-commit-owes-nothing.md#three-ways-round-it).
+
+**Never repaying was built, and lost** (`experiments/never-repaid.patch`). It makes the expected failure pass. But we ran a bot that keeps one title and one file through five rounds, each with a flake and a version that lands.
+Its unrelated changes then showed 1, 2, 3, 4 and 5 other packages, against none today, and nothing can ever take one away. Four cases of existing tests fail for the same reason.
+By the code, the first of those packages to break on main, or the first pruned commit along with any broken package, would pause the gate at each of that bot's changes. A limit in time or in number would only move the hole.
+
+**Why no rule can close the rest.** Take two histories in which B fails a neighbour's test and is withdrawn, and C is approved. In one, C is B written anew, or the rest of it. In the other, C is unrelated work.
+The commits, authors, titles and refs can be the same bytes in both: only the author's intent differs. So C owes B's tests in both or in neither. Without a shared label, "both" means that every change owes every test that ever failed, which is what a job gets by running every test.
+With a shared label it means never repaying.
+
+`test_a_failed_change_still_owes_with_a_new_patch_title_and_ref` is the expected failure of the first kind.

@@ -35,7 +35,7 @@ It is asked only for a change that was queued at a push from outside, or when th
 
 **Cost.** One more query for each such verdict, and a shared push may end before it. A forge that does not answer holds each for ten seconds.
 
-**Test.** `test_a_conflict_fails_a_pull_request_only_if_it_was_not_merged_by_hand`, on both forges.
+**Test.** `test_a_conflict_fails_a_pull_request_only_if_it_was_not_merged_by_hand`, on both forges. Without the fix it fails on Gitea. On the fake GitHub it passed even so.
 
 **Still open.** If the forge can't be read, the verdict goes ahead, since git's merge does conflict. `test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed` is the expected failure.
 **Left to try** is to wait under the forge's pause, as a landing does. An outage would then stop the queue at each such conflict, to change only the word for its ending. That was not built.
