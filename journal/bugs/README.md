@@ -380,6 +380,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-dropped-file-owes-nothing](new-dropped-file-owes-nothing.md): A version that leaves a file out skipped that file's failed test
 - [new-borrowed-failures-not-counted](new-borrowed-failures-not-counted.md): One lucky pass outweighs two failures with borrowed files
 - [new-doubted-failure-owes-nothing](new-doubted-failure-owes-nothing.md): A change landed without the test that had failed beside a full disk
+- [new-borrowed-bulk-stops-queue](new-borrowed-bulk-stops-queue.md): The queue stopped behind a change that was too large for the workers
 - [new-pass-without-failed-tests-votes](new-pass-without-failed-tests-votes.md): A pass that skipped the failed tests helped a change to land
 - [new-parent-withdrawn-during-lookup](new-parent-withdrawn-during-lookup.md): A parent that was withdrawn during its child's approval landed
 - [149-new-test-meets-outage](149-new-test-meets-outage.md): An outage fails a good change whose new test alone needs the service

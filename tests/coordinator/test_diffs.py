@@ -20,6 +20,7 @@ from tollgate.core.diffs.versions import MOST_COMMITS
 from tollgate.core.model import ALL_FILES, Build, Debt, Probe, Span
 from tollgate.core.requests import Requests
 from tollgate.core.thresholds import THRESHOLDS
+from tollgate.git.merge.selection import MOST_COPIED_BYTES
 from tollgate.git.mirror.path_check import MOST_PATHS
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
@@ -198,6 +199,21 @@ async def test_a_neighbour_that_stood_in_for_a_new_file_stays_in_the_diff_once_t
         for build in jobs.running:
             await jobs.end(build, passes=True)
     assert {"a/code", "b/code"} == jobs.diffs[failed.id] <= jobs.diffs[(await site.verdict(second.id)).build]
+
+
+@pytest.mark.parametrize("files", [1, 8])
+async def test_a_base_does_not_hold_the_bulk_of_a_withdrawn_neighbour(site, jobs, files):
+    leader = (await site.elect()).leader
+    bulk = {f"data/{number}": str(number) * (4 * MOST_COPIED_BYTES // files) for number in range(files)}
+    neighbour = await site.approve(site.host.commit(site.host.main, bulk))
+    change = await site.approve(edit(site, "b/code"))
+    await jobs.end(await jobs.of(change), passes=False)
+    await site.ask(lambda service: service.withdraw(neighbour.id))
+    build, assembler = await jobs.of(change), leader._assembler
+    assert jobs.diffs[build.id] == {"b/code", *bulk}
+    base = await assembler._base_for_job(build, jobs.state.candidates[build.candidate].tree)
+    listing = run_git(assembler._mirror.git_dir, "ls-tree", "-r", "-l", base, "data").splitlines()
+    assert sum(int(line.split()[3]) for line in listing) <= MOST_COPIED_BYTES
 
 
 async def first_probe_after_failing(jobs, change):

@@ -23,7 +23,7 @@ from tollgate.runtime.turns import Turns
 
 RECENT_LANDINGS = 8
 PATHS_PER_TURN = 200
-# The near copy of a larger file is empty.
+# The near copy of a larger file is empty. So are the borrowed new files of a change, beyond this in all.
 MOST_COPIED_BYTES = 2**20
 
 
@@ -108,7 +108,7 @@ async def write_showing(
     for touched in borrowed:
         fork = Folders(objects, bytes.fromhex(objects.tree_of(touched.fork)))
         # From its own fork, so that every diff which borrows this work shows the same ones.
-        at_fork = StandIns(objects, fork)
+        at_fork, room = StandIns(objects, fork), MOST_COPIED_BYTES
         for edit in touched.files.values():
             changed = await _followed(moves, touched, edit, tested)
             neighbours = {
@@ -127,7 +127,11 @@ async def write_showing(
                     changed.path, _near_copy(objects, present, changed) if as_file(changed.old).id else ABSENT
                 )
             elif not kept:
-                await reveal(changed.path, _as_deleted(changed))
+                # Workers fetch the base, and this work may have failed for being too large for them.
+                if stat.S_ISREG((deleted := _as_deleted(changed)).mode):
+                    room -= objects.size_of(deleted.id)
+                    deleted = deleted if room >= 0 else Entry(deleted.mode, objects.write_blob(b""))
+                await reveal(changed.path, deleted)
     if not edits:
         return base
     written, key = written or Written(), (base, frozenset(edits.items()))
