@@ -145,3 +145,11 @@ def test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate,
 
     play(gate, fails, rounds=40)
     assert gate.change("C").state == "failed"
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="with borrowed files, known flakes are not counted"
+)
+def test_nor_does_it_if_good_trees_have_failed_alike(gate):
+    gate.world.state.good_runs.append("")
+    test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate, 3)

@@ -359,8 +359,11 @@ class State(Struct, kw_only=True, dict=True):
             each for id in parents & self.candidates.keys() for each in self.builds_of(self.candidates[id])
         )
         controls = (each for each in ahead if each.subject == candidate.change)
-        owed = passes_owed(own, controls, limits)
+        owed = passes_owed(own, controls, limits, self._is_known_flake)
         return owed - self.passes_on_top(candidate, owed)
+
+    def _is_known_flake(self, cause: str) -> bool:
+        return cause in self.flaky_tests or cause in self.good_runs
 
     def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
         for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):

@@ -44,7 +44,7 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     outvoted_from: int = 0
     # Of those, for each that an outage explains, and each like failure of a control.
     forgiven_failures: int = 4
-    # That includes its failures with borrowed files in the diff.
+    # That includes its failures with borrowed files in the diff, unless they are known flakes.
     counts_borrowed: bool = False
     # The longest pass beyond this is never forgotten. It is the fixed limit of a job. With 0, none is kept.
     long_pass_seconds: float = 0.0

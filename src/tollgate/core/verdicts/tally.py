@@ -1,7 +1,7 @@
 """Weighs the results of one tree against those of its controls. It reads builds, and nothing else."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from tollgate.core.model import HUNG, Build
 from tollgate.core.thresholds import Thresholds
@@ -22,14 +22,16 @@ def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
 
 
-def passes_owed(own: Sequence[Build], controls: Iterable[Build], limits: Thresholds) -> int:
+def passes_owed(
+    own: Sequence[Build], controls: Iterable[Build], limits: Thresholds, is_flake: Callable[[str], bool]
+) -> int:
     """How many more passes a tree needs to land, once it has failed `outvoted_from` times.
 
     They must equal its failures, less so many that are forgiven for each like failure of a control,
     and for each of its own that was excused.
     """
     tries = [each for each in own if each.kind == "chain" or each.purpose == "ladder"]
-    failed = [each for each in tries if _counts_against(each, limits)]
+    failed = [each for each in tries if _counts_against(each, limits, is_flake)]
     passed = [each for each in tries if each.state == "passed" and not each.focus]
     # A pass comes sooner than a timeout, so it waits for builds that show a sign which no pass has shown.
     harmless = set[str]().union(*map(_signs, passed))
@@ -45,10 +47,12 @@ def passes_owed(own: Sequence[Build], controls: Iterable[Build], limits: Thresho
     return max(0, len(failed) - len(passed) - limits.forgiven_failures * excuses)
 
 
-def _counts_against(build: Build, limits: Thresholds) -> bool:
+def _counts_against(build: Build, limits: Thresholds, is_flake: Callable[[str], bool]) -> bool:
+    """Few passes show a build's borrowed files, so to count its known flakes would make the queue crawl."""
+    if build.reason not in ("tests", "timeout") or build.is_explained or build.focus:
+        return False
     borrows = all(span.new for span in build.also) and any(span.is_borrowed for span in build.also)
-    is_left_out = build.is_explained or build.focus or (borrows and not limits.counts_borrowed)
-    return build.reason in ("tests", "timeout") and not is_left_out
+    return not borrows or (limits.counts_borrowed and not (build.failure and is_flake(build.failure.cause)))
 
 
 def _signs(build: Build) -> set[str]:
