@@ -641,7 +641,7 @@ These are the author's notes, and await a second reader.
 
 | Change | Why |
 | --- | --- |
-| The expected failure `test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files` must pass. It plays 40 rounds, tries four places for the pass, and demands `failed`. | Stricter: it only demanded that the change had not merged. |
+| The expected failure `test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files` must pass. It plays 40 rounds, tries four places for the pass, and demands `failed`. Its fixture can begin with a flake, for a new expected failure. | Stricter: it only demanded that the change had not merged. |
 | The expected failure `test_a_version_that_leaves_a_file_out_still_shows_it` must pass, in four states of the old version. | Stricter. |
 | The expected failure `test_a_failed_change_still_owes_under_a_new_commit_title_and_ref` must pass, and has moved to `test_diffs.py`. One with a new patch takes its place. | The same patch is now recognised. |
 | `test_a_parent_that_is_withdrawn_while_its_childs_debts_are_read_does_not_land` patches `OwedRows`, and the pool's listener takes `by_error`. | The method moved, and the signature grew. No assertion changed. |

@@ -378,7 +378,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-aborted-build-owes-nothing](new-aborted-build-owes-nothing.md): A change landed without the test that had filled the disk
 - [new-lower-commit-owes-nothing](new-lower-commit-owes-nothing.md): A failed change's lower commit landed without the failed test
 - [new-dropped-file-owes-nothing](new-dropped-file-owes-nothing.md): A version that leaves a file out skipped that file's failed test
-- [new-borrowed-failures-not-counted](new-borrowed-failures-not-counted.md): One lucky pass outweighs two failures with borrowed files
+- [new-borrowed-failures-not-counted](new-borrowed-failures-not-counted.md): One lucky pass outweighs two failures with borrowed files (open for flaky tests)
 - [new-doubted-failure-owes-nothing](new-doubted-failure-owes-nothing.md): A change landed without the test that had failed beside a full disk
 - [new-borrowed-bulk-stops-queue](new-borrowed-bulk-stops-queue.md): The queue stopped behind a change that was too large for the workers
 - [new-pass-without-failed-tests-votes](new-pass-without-failed-tests-votes.md): A pass that skipped the failed tests helped a change to land

@@ -9,11 +9,13 @@ from tollgate.core.verdicts.control_planner import RETRY_SECONDS
 
 
 @pytest.fixture
-def gate(begin, policy):
+def gate(begin, policy, request):
     """C has failed with A and B, which were then withdrawn. N has landed, and O was there long before."""
     gate = begin(policy, selective=True, workers=40)
     gate.write("O")
     gate.approve("N")
+    if getattr(request, "param", "") == "N has flaked":
+        gate.fails("N")
     gate.play()
     gate.approve(*"ABC")
     gate.fails("NABC")
@@ -150,6 +152,6 @@ def test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate,
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="with borrowed files, known flakes are not counted"
 )
+@pytest.mark.parametrize("gate", ["N has flaked"], indirect=True)
 def test_nor_does_it_if_good_trees_have_failed_alike(gate):
-    gate.world.state.good_runs.append("")
     test_one_lucky_pass_does_not_outweigh_two_failures_with_borrowed_files(gate, 3)
