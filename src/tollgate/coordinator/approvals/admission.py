@@ -11,11 +11,11 @@ import msgspec
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals.signatures import SignatureRule
-from tollgate.coordinator.approvals.traits import traits_of
 from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.merging.traits import traits_of
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.limits import MOST_KEYS

@@ -8,7 +8,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.approvals.traits import traits_of_pinned
+from tollgate.coordinator.merging.traits import traits_of_pinned
 from tollgate.coordinator.restore import orders
 from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
 from tollgate.coordinator.restore.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
