@@ -27,3 +27,21 @@ async def test_it_never_shows_the_backups_main(site, sign):
     away.rename(site.host.path)
     await lead_until_caught_up(site)
     assert (meanwhile, (await shown())[0]) == ((None, "unknown"), site.host.main)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only main is left out")
+@pytest.mark.parametrize("field", ["queued", "pauses"])
+async def test_nor_a_queue_or_a_pause_that_has_ended_since(site, field):
+    await site.elect()
+    await site.ask(lambda service: service.pause("a freeze"))
+    change = await site.approve(site.host.change("A"))
+    backup = await take_backup(site)
+    await site.ask(lambda service: service.resume())
+    await site.verdict(change.id)
+    await site.current.kill()
+    await restore_into(site, backup)
+    site.host.path.rename(site.folder / "away")
+    await site.elect()
+    status = await site.ask(lambda service: service.status())
+    stale = {"queued": status.queued, "pauses": "a freeze" in str(status.pauses)}
+    assert not stale[field]

@@ -47,3 +47,9 @@ async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, m
 async def test_a_silent_want_of_room_fails_no_change(tmp_path):
     with small_disk(tmp_path / "disk") as disk, contextlib.suppress(TreeFault, DiskFull):
         assert await passes(disk, SILENT_WANT_OF_ROOM, isolation=Isolation(enabled=False))
+
+
+@needs_root
+async def test_a_job_that_refuses_to_run_under_a_debugger_passes(tmp_path):
+    command = "exec grep -x 'TracerPid:.0' /proc/self/status"
+    assert await passes(tmp_path, command, isolation=Isolation(enabled=False))
