@@ -2,7 +2,7 @@
 
 An outside review drew two overlapping lists from this project's own records: A1 to A112 from the bugs and the manual, and B1 to B53 from the design journal. The lists and their ids are not ours. The results are model-labelled.
 
-A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 13 rows are unsettled.
+A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 12 rows are unsettled.
 
 | Rows | Result | Why |
 | --- | --- | --- |
@@ -73,6 +73,6 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A107 | Limit, by reading | A longer wait and a slower first clock give the same record. Counters are each coordinator's own. Neither decides anything, and the manual states both. |
 | A68, A109, A111 | Unsettled | They need GitHub, a hosted provider, Slack or systemd, which we had no access to. |
 | B27, A96 | Unsettled | `store_torture random` with the new seed 64 lost none of 6,802 writes in 20 rounds. That traces nothing, and the large pool and the long run were not tried. |
-| A90 | Unsettled | Two live machines behind one member's name were not tried. [The rest was](bugs/k03-k48-restores-and-the-store.md). |
+| A90 | Open | Two live machines behind one member's name [lost a write](bugs/new-two-machines-one-member.md). [The rest was tried earlier](bugs/k03-k48-restores-and-the-store.md). |
 | A16, B39, B38, B53 | Unsettled | They need long runs at great load, which were not made. The manual says that those days and a large pool's wrong verdicts were not measured again. |
 | A52, A74, B43 | Unsettled | Each was seen once, with no known cause, and was not run again. |

@@ -21,3 +21,5 @@
 - As in 0.3.0, a history file that links to `/dev/null` made that a plain file.
 
 **Left, as [stated limits](../job-home.md#limits-and-not-bugs).** Locks of other kinds are [noticed too](new-lock-in-the-home.md), if they look like locks. Links across the home's edge fail. For an ordinary account, an overlay can't rename an existing folder, or write in one of a secondary group. A user namespace maps one group, and may not use redirects. [No other design](../job-home.md) does better without the old hole, so the fix stays.
+
+The known issues list both limits. `test_a_cache_in_the_home_is_linked_into_the_checkout` and `test_an_ordinary_accounts_job_changes_any_folder_of_its_home` have the expected failures.

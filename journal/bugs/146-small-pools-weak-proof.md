@@ -25,3 +25,4 @@ Another such tester showed that the model still failed 8 of 3,000 good changes, 
 The rules were chosen on those seeds. The tests are `test_copies_that_begin_together_count_once` and `test_a_small_pool_fails_no_slower_tree_for_a_flapping_service`.
 
 What is left has no fix. A good change whose test fails by chance can give any finite list of results that a broken one gives, so a proof that ends is sometimes wrong.
+`test_a_service_that_flaps_at_the_worst_moments_fails_no_good_change` plays such a list, as an expected failure.

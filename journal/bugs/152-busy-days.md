@@ -28,3 +28,5 @@ Those rows had the rules on from the start. As shipped, with the rules learnt an
 **Test.** `test_a_busy_days_breaks_and_pairs_are_found_within_an_hour`.
 
 **Cost.** More hunts are open at once. The curve for silences is that of the simulator's job. In a job whose tests are shuffled independently, it trusts a silence less than it could.
+
+**Still open.** Pairs are still found later if each fails several tests. With 13 pairs among 60 changes, the longest wait was 7.6 and 7.7 runs on two seeds if each fails eight tests, and 4.5 and 4.9 if each fails one. `test_many_pairs_are_found_within_six_runs[8]` is the expected failure.

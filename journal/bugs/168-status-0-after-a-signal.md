@@ -44,3 +44,5 @@ Repeating every such result was weighed, and not built. The short write would st
 A correct job then failed its own limit of 3 s, which is over a hundred times its usual length. So the cost is wrong verdicts, for every such suite and with no signal from anyone. It also misses a parent that has a second thread when it forks, since stopping that thread would cut its call short.
 
 Left to try: stop only at the calls that can be cut short, from native code and not from Python.
+
+That a job can notice its tracer is open too. `test_a_job_that_refuses_to_run_under_a_debugger_passes` is the expected failure, without isolation. An isolated job read `TracerPid: 0` in one trial. The interrupted call on ARM64 has no test, for want of such a machine.

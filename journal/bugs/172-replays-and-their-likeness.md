@@ -15,3 +15,5 @@
 **A tool's own tests could still print the line.** Two rules now cover that. A `go test` that starts with the build's own `GODEBUG` can replay nothing, so it does not count as having run. And Gradle indents what a test prints, so an indented line is ignored once a task's line has stood at the margin. `test_a_test_of_go_may_print_a_line_like_gos` and `test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end` show them. With Gradle 9.3.1 and JUnit, in one run each, a test that printed the line passed a build of main, and a true replay failed one.
 
 **Left.** If part of the job is not traced, or it calls Docker or ssh, a line is believed if the checkout has that tool's sources. It is also believed if Gradle runs and another program of the job prints its line at the margin, which has a strict xfail. A Gradle daemon's line comes through the same pipe, and a settings script can turn its cache on again, so no switch proves the line false. Left to try: have the gate's init script report each task that Gradle takes from its cache. A tool that the worker does not know [can still replay](../same-job.md#why-no-fix-covers-every-tool).
+
+A cache that the worker does not know can also replay results in a control, and so hide an outage. `test_a_cache_that_the_worker_does_not_know_hides_no_outage_from_main` is the expected failure.

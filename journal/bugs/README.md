@@ -606,3 +606,5 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-take-over-merges-every-squash](new-take-over-merges-every-squash.md): A take-over merged another gate's last 2,000 squashes again
 - [new-retry-leaves-grandchild-doomed](new-retry-leaves-grandchild-doomed.md): `retry` replaced one queued child, and left the next to fail
 - [new-urgent-parent-lands-alone](new-urgent-parent-lands-alone.md): In a pause, a parent lands for an urgent change that then fails
+- [new-flakes-prolong-a-hang](new-flakes-prolong-a-hang.md): Flakes make a hang's proof take up to 24 timeouts (open)
+- [new-two-machines-one-member](new-two-machines-one-member.md): Two live machines behind one member's name lose a confirmed write (open)

@@ -6,7 +6,7 @@
 | --- | --- |
 | With the refs deleted and the store restored, only merges come back (K3). | So it is, since no other copy exists. A withdrawn change [no longer lands by it](057-shown-ending-undone.md). |
 | etcd before 3.4.38 can corrupt a member that defragments while it takes in a snapshot (K5). | Not provoked on 3.4.23. A member was put 11,000 entries behind five times, and made to defragment 335 times around its rejoining. It never crashed, and no record was lost. A damaged member is [outvoted on a read](new-one-bad-etcd-disk.md), so the least version stays. |
-| Two volumes that are rolled back can lose writes (K6). | The store loses them, as any three members would. The gate lost none: it found the origin ahead, caught up and paused. `test_a_store_whose_volumes_went_back_catches_up_from_the_origin` shows it. Two live machines behind one name were not tried. |
+| Two volumes that are rolled back can lose writes (K6). | The store loses them, as any three members would. The gate lost none: it found the origin ahead, caught up and paused. `test_a_store_whose_volumes_went_back_catches_up_from_the_origin` shows it. Two live machines behind one name [lose a write](new-two-machines-one-member.md). |
 | A roll-back to 0.1.0 loses failures and withdrawals (K7). | [Fixed](062-roll-back-to-0-1.md). |
 | A SQLite process that is frozen in mid-write blocks all writes (K47). | Fixed: its coordinator replaces one that is stopped and has owed a reply for 5 s. A slow one is left alone, or it might never finish. `test_a_sqlite_process_that_is_frozen_is_replaced` shows it. |
 | The store stops for some seconds near its quota (K47). | It does. With data at 80% of 600 MiB, `benchmarks.store_busy` waited 31 s for one append, and both backups failed and said so. It then went on by itself. A gate with 16 MiB was filled until it stopped: approvals got 503, `status` said what to raise, and after that all 40 acknowledged changes landed. A quota is there to stop writes, so this stays, with the runbook's bound of 60%. |

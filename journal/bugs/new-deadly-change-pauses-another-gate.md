@@ -15,3 +15,6 @@ The count comes from the record, and outlasts a failover. Only one build of a ga
 In one of two earlier runs of the new code, the guilty gate had not yet paused after 17 losses and 170 s, when the run ended. The innocent change had merged there too.
 
 **Cost.** A secluded build waits at least a second, and up to the length of another gate's run. Other gates can't use the rest of its machines meanwhile.
+
+**Still open.** Seclusion keeps away only the gates of one installation. Anything else that takes a change's machines down, build after build, pauses the gate and names that change. The gate gets the same losses as from a deadly change, and nothing fails.
+`test_machines_that_another_gates_change_takes_down_do_not_pause_this_gate` has such losses, and is an expected failure.
