@@ -2,7 +2,7 @@
 
 **Found by** the project's own reasoning in [the guard's design](../store-guard.md), and then shown on real members. It is open.
 
-**How it shows.** Member b is cut off, and a new machine joins under its name. The old one is not stopped, against the runbook. Then a is cut off from c and the new b, and finds the old b under that name again. Both halves acknowledged a write, in two runs of two, and a's was gone afterwards.
+**How it shows.** Member b is cut off, and a new machine joins under its name. The old one is not stopped, against the runbook. Then a is cut off from c and the new b, and finds the old b under that name again. Both halves acknowledged a write, in two runs of two. Once the old machine was stopped and the cut healed, a's write was gone in one run, and in the other the store answered no read for 30 s.
 If a still looked for the new b, only c's half acknowledged one, and nothing was lost. No gate ran on that store, so what the origin's copy would save was not tried.
 
 **Cause.** A member carries traffic for whichever start of another it last read at that address (`Member._look_around`). It does not remember that the start was replaced. The old machine never restarted, so it need not be let in again.

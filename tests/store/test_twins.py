@@ -27,6 +27,11 @@ class Resolver(Links):
         self._flowing[other, one].set()
 
 
+def start_new(trio):
+    flags = ["--config", trio.folder / "new.toml", "--name", "b", "--dir", trio.folder / "new"]
+    trio.guards["new"] = subprocess.Popen([sys.executable, "-m", "tollgate", "store", *flags])
+
+
 async def write_through(trio, **reachable):
     urls = {name: reachable.get(name) or reserve_url() for name in NAMES}
     backend = EtcdBackend(Members(urls, trio.config.security), NAMES)
@@ -53,8 +58,7 @@ async def test_the_old_machine_and_the_new_never_both_make_a_quorum(tmp_path):
     async with running(trio):
         links.isolate("b")
         links.finds_new = ("a", "c")
-        flags = ["--config", tmp_path / "new.toml", "--name", "b", "--dir", tmp_path / "new"]
-        trio.guards["new"] = subprocess.Popen([sys.executable, "-m", "tollgate", "store", *flags])
+        start_new(trio)
         await write_through(trio, b=urls["new"])
         # A leader would tell the old machine of entries that it lacks, which may crash its etcd.
         lured, other = ("c", "a") if (await trio.reports())["a"].leads else ("a", "c")
