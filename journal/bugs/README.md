@@ -594,6 +594,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-true-base-hides-outage](new-true-base-hides-outage.md): With the manual's recipe for `pre-commit`, one outage failed every good change
 - [new-unbuildable-without-control](new-unbuildable-without-control.md): One outage failed a good change as `unbuildable`
 - [new-last-control-ends-too-early](new-last-control-ends-too-early.md): A last control counted though it had ended before the deciding failure
+- [new-push-fails-an-excused-change](new-push-fails-an-excused-change.md): A push failed a change by builds that its own landing excused
 - [new-controls-miss-the-outage](new-controls-miss-the-outage.md): One outage fails a good change whose controls never meet it
 - [new-ended-pause-returns](new-ended-pause-returns.md): A restore brings back a pause that has ended
 - [new-copying-links-cut-short](new-copying-links-cut-short.md): A killed worker never finishes copying its linked files

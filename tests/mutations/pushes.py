@@ -12,7 +12,7 @@ LISTED = {
             "_check_blame(state, build, onto, ended, machines)",
             "pass",
         ),
-        ("runs in turn wait for a carried flake", "not found.proof.by_ladder or ", ""),
+        ("runs in turn wait for a carried flake", "not is_rate_known or ", ""),
         ("a ladder waits for a carried outage", "each.change == found.build.change", "False"),
     ],
     ("core/verdicts/controls.py", STORIES): [

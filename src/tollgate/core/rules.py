@@ -110,7 +110,7 @@ def landing_parts(
     require(state.landing is None, "another landing is under way")
     require(builds, "a landing needs a build")
     parts, onto, ended = list[Step | Rejection](), state.root, 0
-    flakes = _uncounted_flakes(state, onto)
+    flakes = _flakes(state, onto)
     for build in builds:
         if parts and build.state == "failed":
             _check_blame(state, build, onto, ended, machines)
@@ -121,7 +121,7 @@ def landing_parts(
         else:
             path = list(state.lineage(state.candidates[build.candidate], onto.depth))[::-1]
             parts.append(_step(state, build, path, onto, ended, max_carry))
-            flakes += (flake for each in path for flake in _uncounted_flakes(state, each))
+            flakes += (flake for each in path for flake in _flakes(state, each))
             onto = path[-1]
         ended += len(parts[-1].changes)
     return parts
@@ -145,10 +145,10 @@ def _step(
     return Step(build.id, candidate.tree, tuple(changes))
 
 
-def _uncounted_flakes(state: State, landing: Candidate) -> list[Build]:
-    """Its failures that only its landing will show to have been flakes, or an outage's."""
+def _flakes(state: State, landing: Candidate) -> list[Build]:
+    """Its failures that its landing may show to have been flakes, or an outage's."""
     failed = (each for each in state.chain_builds(landing) if each.failure)
-    return [each for each in failed if not (each.excused or each.flaked or each.is_of_ladder)]
+    return [each for each in failed if not (each.excused or each.is_of_ladder)]
 
 
 def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> bool:
@@ -156,7 +156,8 @@ def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> 
     if not (found.proof and flakes):
         return False
     struck = (each for flake in flakes for each in outages.struck_with(state, flake))
-    return not found.proof.by_ladder or any(each.change == found.build.change for each in struck)
+    is_rate_known = found.proof.by_ladder or all(each.flaked for each in flakes)
+    return not is_rate_known or any(each.change == found.build.change for each in struck)
 
 
 def mends_as_a_stack(state: State, changes: Sequence[int]) -> bool:
