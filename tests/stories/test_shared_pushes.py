@@ -176,21 +176,21 @@ def test_a_verdict_waits_for_an_outage_that_the_landing_will_show():
 
 def test_it_waits_too_if_the_outage_went_on_after_its_first_failure_was_taken_for_a_flake():
     gate = TimedStory(Idle, named=False)
-    gate.approve("A")
+    gate.approve("A", "B")
     gate.approve("C", effect="breaks")
-    gate.accuses("AC")
-    gate.until(lambda: gate.planner.is_proven(gate.tree("AC")))
-    landing = gate.starts("A")
+    gate.accuses("ABC")
+    gate.until(lambda: gate.planner.is_proven(gate.tree("ABC")))
+    landing, behind = gate.starts("A"), gate.starts("AB")
     gate.goes_on(60)
     gate.is_down = lambda build: build.kind == "chain"
     flake = gate.starts("A")
     gate.goes_on(20)
-    struck = [gate.starts("AC") for _ in range(THRESHOLDS.outage_failures)]
+    struck = [gate.starts("ABC") for _ in range(THRESHOLDS.outage_failures)]
     gate.until(lambda: not landing.live)
     assert flake.flaked and not flake.excused
     gate.until(lambda: not any(each.live for each in struck))
-    assert land(gate, landing, struck[-1])
-    gate.expect(merged="A", queued="C")
+    assert land(gate, landing, behind, struck[-1])
+    gate.expect(merged="AB", queued="C")
     assert struck[-1].excused
 
 
