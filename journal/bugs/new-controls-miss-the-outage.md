@@ -11,7 +11,7 @@ Two have their own entries: [`unbuildable`](new-unbuildable-without-control.md),
 
 **Fix, for tests that are named by path.** A control's diff also shows the file with which each failed test's name begins. It does so only where it may differ from the suspect's: the suspect adds or deletes a file, or the control has the last landings. The tester's three cases, with the real pytest, now pass.
 
-**Cost.** Not timed. Such a control may run more tests, though only ones that the suspect ran. A lint that goes by the made base also sees those files, and pauses the gate if main's own version fails it.
+**Cost.** Not timed. Such a control may run more tests, though only ones that the suspect ran. A lint that goes by the made base also sees those files, and pauses the gate if main's own version fails it. A second tester showed that with the manual's recipe. The fix stays, since a wrong verdict is worse than a pause, and the gate [can't tell that from an outage](new-true-base-hides-outage.md). `test_a_broken_change_fails_though_its_failed_tests_file_is_unclean_on_main` is an expected failure.
 
 **Still open** where the job names no test, or the name holds no path from the top of the checkout, as with Go, Gradle, Bazel or `cd api && pytest`. None of these has been tried:
 

@@ -8,7 +8,7 @@
 
 **Fix.** The recipe now uses `TOLLGATE_BASE` in builds of the kind `main`, so a control runs the hooks on the suspect's files. The changelog has the step.
 
-**Cost.** With the new recipe, a broken change to a file that main's own version of also fails the hook pauses merging. The manual gives a second way for such repositories.
+**Cost.** With the new recipe, a broken change pauses merging if main's own version of a file in its controls' diff fails the hook. The manual gives a second way for such repositories.
 
 **Still open** for a job that selects by the true base in controls too.
 

@@ -13,7 +13,7 @@ MANUAL = Path(__file__).parents[2] / "docs/jobs.md"
 
 @pytest.fixture
 def project(tmp_path):
-    files = ("db/test.sh", "web/test.sh", "web/build.mk", "old/test.sh", "README")
+    files = ("db/test.sh", "web/test.sh", "web/build.mk", "old/test.sh", "web/r.txt", "README")
     return Project(tmp_path, dict.fromkeys(files, "true\n"))
 
 
@@ -62,14 +62,15 @@ def test_an_outage_of_a_hook_fails_nobody(gate, project, tmp_path, recipe):
     check_that_it_outlasts_an_outage(gate.up(), project, tmp_path / "down", {"db/test.sh": ": edited\n"})
 
 
-def test_nor_does_one_in_which_a_package_destroys_its_run(gate, project, tmp_path):
+@pytest.mark.parametrize("path", ["db/test.sh", "constraints.txt"])
+def test_nor_does_one_in_which_a_package_destroys_its_run(gate, project, tmp_path, path):
     """As it would by filling the disk. An isolated job can't reach its parent."""
-    gate.job = f'git diff --quiet "$TOLLGATE_BASE" -- db || test ! -e {tmp_path}/down || kill -9 $PPID'
+    gate.job = f'git diff --quiet "$TOLLGATE_BASE" -- db {path} || test ! -e {tmp_path}/down || kill -9 $PPID'
     api = gate.up("--workers", 4, "--no-isolation")
-    check_that_it_outlasts_an_outage(api, project, tmp_path / "down", {"db/test.sh": ": edited\n"})
+    check_that_it_outlasts_an_outage(api, project, tmp_path / "down", {path: ": edited\n"})
 
 
-@pytest.mark.parametrize("path", ["db/test.sh", "new/data.bin"])
+@pytest.mark.parametrize("path", ["db/test.sh", "new/data.bin", "data.txt"])
 def test_the_control_of_a_change_that_cannot_be_built_gets_none_of_its_content(gate, project, path):
     """That content may be what no worker can fetch."""
     gate.job = 'if git grep -q poison HEAD "$TOLLGATE_BASE"; then kill -9 $PPID; fi'
@@ -110,3 +111,16 @@ def test_nor_an_outage_of_the_cache_of_results(gate, project, tmp_path, is_asked
     ask = f"test ! -e {tmp_path}/down"
     gate.job = ask if is_asked_on_main else f'test "$TOLLGATE_KIND" = main || {ask}'
     check_that_it_outlasts_an_outage(gate.up(), project, tmp_path / "down", {"db/test.sh": ": edited\n"})
+
+
+@OPEN
+def test_a_broken_change_fails_though_its_failed_tests_file_is_unclean_on_main(gate, project, tmp_path):
+    tool = tmp_path / "pre-commit"
+    tool.write_text('#!/bin/sh\ngit diff --quiet "$3...$5" -- db/test.sh\n')
+    tool.chmod(0o755)
+    tests = "{ test ! -e web/new.mk || { echo not ok db/test.sh::test_db; false; }; } && true"
+    gate.job = recipe_for_hooks().replace("./run-tests", tests).replace("pre-commit", str(tool))
+    api = gate.up(settings="[[jobs]]\nname = 'unit'\ntest_pattern = '^not ok (?P<test>.+)'")
+    bad = api.approve(project.branch("bad", {"web/new.mk": "broken\n"}))
+    until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
+    assert api.change(bad)["state"] == "failed"

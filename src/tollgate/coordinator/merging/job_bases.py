@@ -91,7 +91,7 @@ class JobBases:
         made, widest_on = await self._showing(build, base, tree, await self._held(build, tree, main), main)
         if subject:
             fork, at = await self._merger.fork_of(subject.commit, main.history), build.planned_at
-            written, widely = self._written, build.purpose != "fix_search" and not widest_on and not copies
+            written, widely = self._written, build.purpose != "fix_search" and not widest_on
             if (key := (made, tree, subject.commit, fork, widely, copies)) not in written.controls:
                 written.edits += 1
                 written.controls[key] = await selection.write_base(

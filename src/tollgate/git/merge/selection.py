@@ -203,7 +203,7 @@ async def write_base(
 
     `fork` is from `Merger.fork_of`. Unless `widely`, no stand-in comes from another package.
     The diff looks like the change undone, so a job that selects by status or by lines selects the same.
-    With `copies`, the base gets near copies of the tree's files in place of the change's versions.
+    With `copies`, the base gets near copies of the tree's files, or empty ones, for the change's versions.
     """
     tested, edits = Folders(objects, bytes.fromhex(tree)), dict[bytes, Entry]()
     stand_ins, standing, turns = StandIns(objects, tested), set[frozenset[bytes]](), Turns()
@@ -218,7 +218,9 @@ async def write_base(
         chosen = stand_ins.of(path) if widely else stand_ins.beside(path)
         standing.add(chosen)
         if widely and not present.id and has_no_like(path, chosen):
-            edits[path] = new
+            edits[path] = (
+                Entry(new.mode, objects.write_blob(b"")) if copies and new.id and new.is_file else new
+            )
         await turns.take()
     # The base lacks the stand-ins, so they show as added, like the files that they stand in for.
     paths = {path for chosen in standing for path in chosen}
