@@ -13,3 +13,5 @@ A trailer with the CI's commit was the first plan. It would have told nothing of
 **Test.** `test_a_late_failure_pauses_after_a_restore_or_a_take_over`.
 
 **Cost.** Each leader of such a gate reads up to 10,000 more builds. A report on an unknown commit gets 503 until it holds the branch.
+
+**That missed a build that was waiting at the backup**, as the next tester showed. The restore gave it its ending, but not its commit in the CI, so the report got 404. It now takes both. The test is `test_so_it_does_if_its_build_was_waiting_at_the_backup`.

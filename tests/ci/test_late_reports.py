@@ -101,6 +101,19 @@ async def test_a_late_failure_pauses_after_a_restore_or_a_take_over(site, ci, st
     assert any("another run of it failed" in each.detail for each in state.pauses)
 
 
+async def test_so_it_does_if_its_build_was_waiting_at_the_backup(site, ci):
+    first = await ci.begin(max_builds=1)
+    await site.approve(site.host.change("b"))
+    await until(lambda: site.current.leader.pool._queued)
+    backup = await take_backup(site)
+    await ci.report(first, "passed")
+    await ci.report(pushed := await ci.next(first), "passed")
+    await site.verdict(2)
+    await catch_up_from(site, backup)
+    await ci.report(pushed, "failed", run="2")
+    assert any("another run of it failed" in each.detail for each in site.current.leader.engine.state.pauses)
+
+
 @pytest.mark.parametrize("most", [1, 2])
 async def test_ending_the_pause_over_one_late_report_hides_no_other(site, ci, monkeypatch, most):
     monkeypatch.setattr(pool_reports, "MOST_CI_PAUSES", most)

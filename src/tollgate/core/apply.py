@@ -414,7 +414,7 @@ def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
         if not build.ended_index or (build.state, build.ended_at) != (told.state, told.ended_at):
             for name in ("state", "reason", "note", "attempt", "seats", "started_at", "ended_at"):
                 setattr(build, name, getattr(told, name))
-            build.results = list(told.results)
+            build.results, build.ci = list(told.results), told.ci or build.ci
         candidate = state.candidates[build.candidate]
         _set_tree(state, candidate, record.ending.tree)
         candidate.conflicts = record.ending.conflicts
