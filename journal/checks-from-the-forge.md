@@ -50,7 +50,7 @@ forge lists them all, and that a source which could hide a run passes nothing. T
 | `POST /v1/checks` | Each report must name its `run`, and only the first that began can pass. Guessing from links and times [let two runs pass as one](bugs/183-pass-by-one-of-two-runs.md). | An attempt number, which two jobs of a matrix share. Refusing every second `running`, which a repeated request sends. |
 
 The cost falls on two sound set-ups, and the note names the remedy of each. One is an App that never overwrites a check run. The other is a CI, other than Jenkins, whose link moves as its job starts: it must report by `POST /v1/checks`.
-A CI that writes `pending` twice with no link [waits out one build's timeout](bugs/new-two-pendings-with-no-link.md).
+A CI that writes `pending` twice with no link [loses every build](bugs/new-two-pendings-with-no-link.md).
 
 ### Jenkins's two links
 

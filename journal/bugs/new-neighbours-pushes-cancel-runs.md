@@ -16,5 +16,8 @@ The gate knows when it hears of a pass, and not when the run ended. A longer mar
 
 **Cost.** Each error takes a listing of the origin. On a sound CI, a change whose runs end in an error pauses the gate, which names it, if a neighbour pushes during six of them. It would have failed.
 
-**What has no fix.** The push may be to another repository, or its branch may be gone before the error is heard. Or the CI may cancel in silence, which on a shared CI is just what a hang looks like.
+**What has no fix.** The push may be to another repository, or its branch may be gone before the error is heard.
 The gate then sees a tree that gets no verdict six times while main passes, as it does for a tree that the CI can't run. The case `another` of that test is an expected failure.
+
+**What is left to try.** A CI may also cancel in silence, which on a shared CI is just what a hang looks like. Taking each timeout after a neighbour's push for a cancel would end that wrong verdict.
+It was not built, since nearly every change that hangs would then pause a gate that has a neighbour.

@@ -13,15 +13,17 @@
 - A new leader reads the statuses of the latest pass that is older than the timeout. So neither a failover nor the upgrade from 0.5.0 waits again.
 - Two starts and two endings are two jobs. The build is lost, or the gate pauses if it had passed, and the habit is forgotten.
 
-| Dropped, on paper | Why |
-| --- | --- |
-| Passing at once, as 0.5.0 did | The first of two jobs lands a broken change. |
-| Comparing the statuses' descriptions | Two legs of a matrix may differ there, and one job's two starts may not. |
-| Holding each pass for a minute | A second job may take an hour more. |
-
 **Why it was undone.** The next tester's change hung the second of two such jobs. The gate took that silence for proof of one job, landed the change at its timeout, and then landed a change that failed the second job. A CI that passes nothing, and is told why, is the lesser harm.
 
-**Why no rule can mend it.** Learning only from builds of main's own tree was weighed on paper, and has the same hole. Take one CI with a job that starts twice, and one with two jobs, whose second has lost its runner.
+**Three more rules were built and run** (`experiments/two_starts.py`), in a real leader with a stand-in for the forge. In the last two columns the second job has lost its runner, so nothing may land.
+
+| Rule | One job | One job whose starts read alike | Two jobs | Two jobs whose starts read differently |
+| --- | --- | --- | --- | --- |
+| Pass at once, as 0.5.0 did | Lands | Lands | **Lands** | **Lands** |
+| Two different descriptions are one job's | Lands | **Never lands** | Held | **Lands** |
+| Learn the habit from a build of main that stays silent until its timeout | Lands | Lands | **Lands** | **Lands** |
+
+**Why no rule can mend it.** Take one CI with a job that starts twice, and one with two jobs, whose second has lost its runner.
 Both write `pending`, `pending` and `success` on every tree, main's too, for as long as that outage lasts. Whatever passes the first lands changes on the second whose other job never ran.
 Only the CI can tell them apart, by a link or a `run`. The changelog has that upgrade step, and `tollgate check` finds a CI that needs it.
 
