@@ -610,7 +610,7 @@ A model-run reviewer read this change, and accepts it. The old form demanded a v
 
 | Change | Why |
 | --- | --- |
-| `test_a_ci_that_has_run_two_gates_builds_at_once_still_fails_what_it_cannot_run` became `test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci`, which demands a pause. | A [good change on a cancelling CI](bugs/new-neighbours-pushes-cancel-runs.md) gives the gate the same reports. The test after it still demands `unbuildable` where no neighbour's push explains the errors. |
+| `test_a_ci_that_has_run_two_gates_builds_at_once_still_fails_what_it_cannot_run` became `test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci`, which demands a pause. | A [good change on a cancelling CI](bugs/new-neighbours-pushes-cancel-runs.md) gives the gate the same reports. Another test still demands `unbuildable` where no neighbour's push explains the errors. |
 
 ## A silent want of room
 

@@ -12,7 +12,9 @@ Having the gates take turns was dropped on paper, since it needs a lock between 
 **A shortcut that was deleted.** That caution at first ended for the term once a build had outlived a push of either gate. A model-run reviewer showed that a quick run, heard only after the next push, ends it too: the slow change failed in 7 of 13 runs.
 The gate knows when it hears of a pass, and not when the run ended. A longer margin would not do, since an outage can hold a report up for hours.
 
-**Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change`, and the two after it.
+**A slow listing** still failed a good change, as the next tester showed, since the error counted if the host took over 5 s. It now counts as a cancel, if this leader has ever seen another gate's branch. A gate with no neighbour is not affected.
+
+**Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change`, and the three after it.
 
 **Cost.** Each error takes a listing of the origin. On a sound CI, a change whose runs end in an error pauses the gate, which names it, if a neighbour pushes during six of them. It would have failed.
 

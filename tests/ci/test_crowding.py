@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import math
 from collections import Counter
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -109,6 +110,19 @@ async def test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci(si
     ci.judge = honest
     await site.ask(lambda service: service.resume(every=True))
     assert await ci.finish(1, 2) == ["merged", "merged"]
+
+
+@pytest.mark.parametrize("is_shared", [True, False])
+async def test_an_error_whose_listing_fails_counts_only_with_no_neighbour(site, ci, monkeypatch, is_shared):
+    leader = (await site.elect()).leader
+    if is_shared:
+        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}1-{'0' * 12}", site.host.first)
+        await leader.pool._list_branches()
+    monkeypatch.setattr(leader.pool._follower, "_list_branches", AsyncMock(side_effect=TimeoutError))
+    await site.approve(site.host.change("unrunnable"))
+    async with ci.serving():
+        await until(lambda: leader.engine.state.pauses or not leader.engine.state.queue)
+    assert (await site.change(1)).state == ("queued" if is_shared else "failed")
 
 
 async def test_a_neighbour_that_pushes_only_at_times_spares_no_change_that_the_ci_cannot_run(site, ci):

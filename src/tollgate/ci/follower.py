@@ -1,7 +1,6 @@
 """Follows each build that the CI has to its end, by the reports on its commit and by its deadlines."""
 
 import asyncio
-import contextlib
 import functools
 import math
 import re
@@ -98,7 +97,7 @@ class Follower:
         self.builds: dict[int, Followed] = {}
         # A CI that loses every build gets new ones ever more slowly.
         self._losses_in_a_row, self.rest_until = 0, 0.0
-        self.crowding = Crowding()
+        self.crowding, self._has_seen_neighbours = Crowding(), False
         self._began_at, self._has_heard = listener.now(), False
 
     @property
@@ -118,11 +117,16 @@ class Follower:
 
     async def look_for_neighbours(self) -> None:
         """Before an error is judged, since another gate's push may have caused it."""
-        with contextlib.suppress(TollgateError, TimeoutError):
+        try:
             async with asyncio.timeout(LISTING_SECONDS):
                 await self._list_branches()
+        except (TollgateError, TimeoutError):
+            # Sweeps have no such limit, so they show whether there is a gate that may have pushed.
+            if self._has_seen_neighbours:
+                self.note_neighbours_push()
 
     def note_neighbours_push(self) -> None:
+        self._has_seen_neighbours = True
         for followed in self.builds.values():
             followed.has_neighbours = True
 
