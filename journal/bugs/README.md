@@ -609,3 +609,5 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-urgent-parent-lands-alone](new-urgent-parent-lands-alone.md): In a pause, a parent lands for an urgent change that then fails
 - [new-flakes-prolong-a-hang](new-flakes-prolong-a-hang.md): Flakes make a hang's proof take up to 24 timeouts (open)
 - [new-two-machines-one-member](new-two-machines-one-member.md): Two live machines behind one member's name lose a confirmed write (open)
+- [new-lost-ref-never-finishes](new-lost-ref-never-finishes.md): Lost merges never reached their ref on a host that limits a push
+- [new-fresh-test-starves-fix](new-fresh-test-starves-fix.md): A fresh test of main took the last workers from its fix

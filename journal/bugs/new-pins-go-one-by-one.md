@@ -6,7 +6,7 @@
 
 **Cause.** Each failure halved the next push, and no success made it larger. Putting back lost merges had the same mistake.
 
-**Fix.** In both places, a good push doubles the next one.
+**Fix.** A good push of pins doubles the next one. The same rule for lost merges [was undone](new-lost-ref-never-finishes.md).
 
 **Test.** `test_pushes_of_lost_pins_grow_again_once_the_host_takes_them` fails without the fix. The tester's case now holds.
 

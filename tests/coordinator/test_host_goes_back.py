@@ -485,3 +485,22 @@ async def test_merges_that_the_host_loses_during_a_dry_run_pause_the_gate(site, 
     await elect_with_the_last_mirror(site)
     await site.ask(lambda service: service.changes())
     assert ("lost the merges of changes 2-3" in (await site.paused() or "")) == (by == "the host")
+
+
+async def test_lost_merges_reach_their_ref_though_each_try_begins_again(site, monkeypatch):
+    copy, landed = await two_landings_after_a_copy(site)
+    merges = [each.merged_as for each in (*landed, await land(site, "D"), await land(site, "E"))]
+    await site.current.kill()
+    fail_over_with_a_push(site.host, copy)
+    push, taken = Mirror.push, set()
+
+    async def time_out_on_several(mirror, *arguments):
+        tips = [n for n, merge in enumerate(merges) if any(f"{merge}:" in each for each in arguments)]
+        if len(brought := set(merges[: max(tips, default=-1) + 1]) - taken) > 1:
+            raise OriginDown("no answer")
+        await push(mirror, *arguments)
+        taken.update(brought)
+
+    monkeypatch.setattr(Mirror, "push", time_out_on_several)
+    await elect_with_the_last_mirror(site)
+    await until(lambda: merges[-1] in site.host.git("for-each-ref", "refs/tollgate/branches/main/@lost"))

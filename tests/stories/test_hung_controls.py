@@ -4,6 +4,7 @@ import pytest
 
 from tests.stories.timed import HUNG_AT, RUN, SHARDS, TimedStory
 from tollgate.core.model import Build
+from tollgate.core.verdicts.main_health import FRESH_TEST
 from tollgate.lab.sim.workers import Job
 
 
@@ -42,3 +43,13 @@ def test_a_good_change_does_not_wait_for_controls_that_an_outage_left_hanging(po
 def test_nor_does_it_wait_in_a_pool_of_one_build():
     gate = after_an_outage("classic", 1, is_red=False)
     gate.until(lambda: gate.change("A").state == "merged")
+
+
+@pytest.mark.parametrize("builds", range(4, 9))
+def test_fresh_tests_leave_room_for_a_fix(builds):
+    gate = after_an_outage("classic", builds, is_red=True)
+    gate.outage = range(1_000_000)
+    for _ in range(12):
+        gate.goes_on(HUNG_AT)
+        if any(each.why == FRESH_TEST for each in gate.world.state.live()):
+            assert gate.planner.room > 0

@@ -114,7 +114,7 @@ class LostMerges:
         await self._engine.stored()
 
     async def _in_steps(self, main: Main, move: Callable[[str, str], Awaitable[None]]) -> None:
-        """From the host's main to the record's. Steps halve after a failed push, or else double."""
+        """From the host's main to the record's. After a push that gets no answer, they are half as long."""
         old, tip, ancestry = main.commit, self._state.main, self._mirror.ancestry
         if await self._holds(tip, old):
             ahead = await ancestry.line(tip, old)
@@ -123,7 +123,7 @@ class LostMerges:
         while step := ahead[: self._commits_a_push]:
             self._commits_a_push = max(1, len(step) // 2)
             await move(old, step[-1])
-            old, ahead, self._commits_a_push = step[-1], ahead[len(step) :], 2 * len(step)
+            old, ahead, self._commits_a_push = step[-1], ahead[len(step) :], len(step)
         self._commits_a_push = None
 
     async def _holds(self, tip: str, commit: str) -> bool:

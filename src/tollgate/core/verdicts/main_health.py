@@ -69,7 +69,8 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
     for build in live[1:]:
         if build.why == FRESH_TEST:
             planner.cancel(build, "it seems to hang too")
-    if planner.room > 0:
+    # It may start a build of each width, and a fix of main must still find workers.
+    if planner.room > len(Width):
         planner.controls.test_main(_whose_tests(state), FRESH_TEST)
     return None
 
