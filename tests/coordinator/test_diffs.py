@@ -742,3 +742,34 @@ async def test_the_rest_of_a_cut_down_version_stays_owed_if_it_is_written_anew(s
     await land(site, jobs, await site.approve(edit(site, "b/code", "b code\nharmless\n")))
     rest = await site.approve(edit(site, "b/code", "b code\nharmless\nnew, in other words\n"))
     assert "a/test" in await diff_of(jobs, rest)
+
+
+UNKNOWN_AGAIN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a sample is kept")
+
+
+@pytest.mark.parametrize("above", [1, pytest.param(MOST_COMMITS, marks=UNKNOWN_AGAIN)])
+async def test_a_middle_commit_still_owes_once_the_oldest_has_landed(site, jobs, request, above):
+    await site.elect()
+    top = middle = edit(site, "b/code", on=(oldest := edit(site, "d/code")))
+    for number in range(above):
+        top = edit(site, "c/code", str(number), on=top)
+    ahead = await site.approve(edit(site, "a/test"))
+    await fail_and_withdraw(site, jobs, top)
+    await land(site, jobs, ahead)
+    await land(site, jobs, await site.approve(oldest, author="someone else"))
+    await archive(site, request)
+    assert "a/test" in await diff_of(jobs, await site.approve(middle, title="Other"))
+
+
+@pytest.mark.parametrize("kept", [0, pytest.param(10, marks=UNKNOWN_AGAIN)])
+async def test_a_failure_that_a_restore_brings_back_is_known_by_any_of_its_files(site, jobs, kept):
+    await site.elect()
+    await take_backup(site)
+    await site.elect()
+    paths = [f"b/{number:02}" for number in range(20)]
+    ahead = await site.approve(edit(site, "a/test"))
+    old = await fail_and_withdraw(site, jobs, site.host.commit(site.host.main, dict.fromkeys(paths, "new")))
+    await land(site, jobs, ahead)
+    await go_back_to_backup(site)
+    later = await site.approve(edit(site, paths[kept], "amended"), title=old.title)
+    assert "a/test" in await diff_of(jobs, later)

@@ -376,3 +376,20 @@ def test_a_bottom_that_is_moved_approved_and_merged_releases_no_top_on_an_older_
     bottom.merge()
     assert "was closed or moved" in top.look()
     assert top.ask() == ""
+
+
+SEEN_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks newer than the review")
+
+
+@pytest.mark.parametrize("was_seen", [True, pytest.param(False, marks=SEEN_LATE)])
+def test_a_rewrite_that_is_reviewed_and_undone_in_one_outage_lifts_no_cancel(world, was_seen):
+    first = (bottom := world.open(world.commit())).head
+    seen = bottom.push() if was_seen else None
+    with world.down():
+        cancelled = seen or bottom.push()
+        bottom.say("/cancel")
+        bottom.amend(first)
+        bottom.approve(dismissed=True)
+        bottom.push(cancelled)
+    bottom.merge(squash=True)
+    assert world.run(world.is_taken_back(bottom.pull))

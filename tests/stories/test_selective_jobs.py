@@ -584,3 +584,16 @@ def test_so_does_one_whose_worker_puts_the_failure_down_to_its_machine(begin, re
         gate.loses(next(name for name in gate.running if name in ("AB", "B")), machine_died=False)
     gate.play()
     assert gate.change("B").state == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a preempted machine looks the same")
+def test_a_change_does_not_skip_a_test_in_which_it_took_its_machine_down(begin):
+    gate = begin("classic", selective=True)
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A", tested_with="A")
+    gate.loses("AB")
+    gate.withdraw("B")
+    gate.play()
+    gate.approve("B")
+    gate.play()
+    assert gate.change("B").state != "merged"
