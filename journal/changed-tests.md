@@ -470,7 +470,7 @@ An independent, model-run tester listed 32 tests, checkers and promises that had
 | L3 | Promise 3 admitted wrong verdicts under `runs_all_tests`. | Strict already | One order holds under every setting. The rule on diffs still does not apply there, since such a job ignores its diff. |
 | L4 | Six open bugs became limits. | Strict again, or wrong (read) | The late `/cancel`, the squash by hand, links across the home and unknown caches are open bugs with strict expected failures. A rule about the diff passes its test if it goes by the true base, and otherwise pauses the gate. That a request for changes outlasts a merge is a promise of 0.5.0: the gate can't tell that an unapproved push left the objection met. |
 | L5 | The limit on "fails alone too" was deleted. | Fixed already | See [bug 150](bugs/150-outage-says-fails-alone.md). |
-| L6 | Not every open bug has an expected failure. | **Still looser** | The known issues say that most have one. A comparison by names found none for a job that notices its tracer, the rates of wrong verdicts, and the crawls of many outages, of partners and of a change that hangs only sometimes. |
+| L6 | Not every open bug has an expected failure. | **Strict again** | Each line of the known issues has one. The one for a job that notices its tracer does not cover ARM64, and the one for a burst over TLS shows only its likely cause. |
 | L7 | The independent check tells its user to expect `no_crawl`. | **An open bug** | The check itself is not loosened, and `trial` exits 1 on the breach. The crawl is in the known issues, with a strict expected failure. Two trials with the slow change had 34 and 93 breaches, and one did not drain in time. One without it had a single breach. |
 | L8 | The selective live trial may end as an expected failure. | **Still looser** | It did so in 11 runs of 11, and later in 5 of 5, with 22 to 36 breaches of `no_crawl` on a loaded machine. No other check failed. A strict mark would fail the suite whenever chance spared a run. |
 | L9 | The live trial under squash ignores `no_crawl`. | **Still looser** | The strict form failed 7 runs of 8 on a loaded machine, with 1 to 16 breaches, and no other check failed. That fits the open bug of many broken changes whose job names no tests, but was not traced. |
@@ -619,9 +619,10 @@ A model-run reviewer read this change, and accepts it. A lost build fails no cha
 | Change | Why |
 | --- | --- |
 | The expected failure `test_a_silent_want_of_room_fails_no_change` now runs without isolation, and accepts a lost build. | The isolated case [is fixed](bugs/new-short-temporary-folder.md), and has a test that must pass. The old form demanded a pass from a job that can't fit. |
+
 ## A run's id on Gitea
 
-This is the author's note, and awaits a second reader.
+A model-run reviewer who did not write them read these changes, and accepts them. Each old assertion is still made.
 
 | Change | Why |
 | --- | --- |
@@ -630,14 +631,15 @@ This is the author's note, and awaits a second reader.
 
 ## Dismissed reviews
 
-This is the author's note, and awaits a second reader.
+A model-run reviewer who did not write them read these changes, and accepts them. The old cases demand what they did.
 
 | Change | Why |
 | --- | --- |
 | The forge in memory and GitHub's stand-in say whether a person or a push dismissed a review. | [Real forges do](bugs/new-void-request-lifts-cancel.md). No assertion changed. |
+
 ## Tests that stay owed
 
-These are the author's notes, and await a second reader.
+A model-run reviewer who did not write them read these changes, and accepts them. The three that were expected to fail demand at least what they did.
 
 | Change | Why |
 | --- | --- |

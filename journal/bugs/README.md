@@ -611,3 +611,4 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-two-machines-one-member](new-two-machines-one-member.md): Two live machines behind one member's name lose a confirmed write (open)
 - [new-lost-ref-never-finishes](new-lost-ref-never-finishes.md): Lost merges never reached their ref on a host that limits a push
 - [new-fresh-test-starves-fix](new-fresh-test-starves-fix.md): A fresh test of main took the last workers from its fix
+- [new-burst-over-tls-crawls](new-burst-over-tls-crawls.md): A burst of approvals over TLS crawls (open)

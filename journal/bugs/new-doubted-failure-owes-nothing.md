@@ -14,3 +14,5 @@ A first try marked only the errors of a machine. Its story passed, but the teste
 **Cost.** After an error that was the machine's or a neighbour's fault, the change keeps its older base, and so runs more tests, as after a flake. This was not measured.
 
 **Tests.** `test_so_does_one_whose_worker_puts_the_failure_down_to_its_machine` and `test_a_loss_says_that_it_may_stand_for_a_failure`.
+
+**Still open.** `test_a_change_does_not_skip_a_test_in_which_it_took_its_machine_down` shows such a change landing, as an expected failure.

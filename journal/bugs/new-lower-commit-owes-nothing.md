@@ -27,3 +27,4 @@ The first two were known limits. Another independent, model-run tester found the
 **Cost.** Each batch of the archive reads its rows before it writes them. A restore reads the edits of each approval that it brings back, which took about 5 ms at admission. Neither was timed.
 
 **Limits.** A branch of over 50 commits is missed if it shares only commits in its middle, as after a merge of two branches, or once its first commit has landed. An ending on the origin keeps only eight paths, so a failure that a restore brings back is known by a label only with those.
+Both are open. `test_a_middle_commit_still_owes_once_the_oldest_has_landed` and `test_a_failure_that_a_restore_brings_back_is_known_by_any_of_its_files` have the expected failures.
