@@ -43,4 +43,4 @@ None of these has been tried:
 - Resume the plain proof's rounds once a control has outlasted the failed ones. Waiting for a pass cost 22 minutes in one trace.
 - Keep results across a red spell.
 
-`test_a_verdict_comes_between_short_outages[8]` is the expected failure. It has an outage of 0.3 run every 1.3 runs. A like day with two broken changes had a longest wait of 11.8 runs, against 3.3 with no outage.
+`test_a_verdict_comes_between_short_outages[8]` is the expected failure. It has an outage of 0.3 run every 1.3 runs. Its longest wait was 11.8 runs, against 3.3 with no outage.

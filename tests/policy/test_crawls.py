@@ -14,8 +14,9 @@ def test_a_verdict_comes_between_short_outages(count):
         Fault(at=1.3 * RUN * (number + 1), kind="sour", target="machine", share=1, seconds=0.3 * RUN)
         for number in range(count)
     ]
-    play = Play(changes(12, 2, {2: defect(0.5)}) + outages, workers=400, keep_going=True, run_spread=0.15)
-    assert play.until(8).failed == [2]
+    traffic = changes(12, 2, {2: defect(0.5), 6: defect(0.5)})
+    play = Play(traffic + outages, workers=400, keep_going=True, run_spread=0.15)
+    assert play.until(10).failed == [2, 6]
 
 
 @pytest.mark.parametrize("tests", [1, pytest.param(8, marks=OPEN)])
