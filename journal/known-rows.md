@@ -2,7 +2,7 @@
 
 An outside review drew two overlapping lists from this project's own records: A1 to A112 from the bugs and the manual, and B1 to B53 from the design journal. The lists and their ids are not ours. The results are model-labelled.
 
-A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 12 rows are unsettled.
+A row that belongs to a numbered bug has that bug's result, and was not always run by itself. "Limit, by reading" means that we found no broken promise, and ran nothing. 8 rows are unsettled.
 
 | Rows | Result | Why |
 | --- | --- | --- |
@@ -71,8 +71,12 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | B50 | Does not show | An idle pool no longer builds main. One small day of `bench` with `runs_all_tests` leaked none of 240 workers. The large days were not played again. |
 | B51 | Limit, run | A job that fails if `importlib.metadata` lists the plugin paused the gate, and no change failed. Without the preset the change merged. The manual says what the preset adds. |
 | A107 | Limit, by reading | A longer wait and a slower first clock give the same record. Counters are each coordinator's own. Neither decides anything, and the manual states both. |
-| A68, A109, A111 | Unsettled | They need GitHub, a hosted provider, Slack or systemd, which we had no access to. |
+| A68, A109 | Unsettled | They need GitHub, Jenkins, a hosted provider or Slack, which we had no access to. |
+| A111 | Unsettled | `systemd-analyze verify` of systemd 252 only missed the program, which was not installed in `/opt`. The units have still never run under systemd. |
 | B27, A96 | Unsettled | `store_torture random` with the new seed 64 lost none of 6,802 writes in 20 rounds. That traces nothing, and the large pool and the long run were not tried. |
 | A90 | Open | Two live machines behind one member's name [lost a write](bugs/new-two-machines-one-member.md). [The rest was tried earlier](bugs/k03-k48-restores-and-the-store.md). |
-| A16, B39, B38, B53 | Unsettled | They need long runs at great load, which were not made. The manual says that those days and a large pool's wrong verdicts were not measured again. |
-| A52, A74, B43 | Unsettled | Each was seen once, with no known cause, and was not run again. |
+| A16, B39 | Does not show | One `bench` run queued 3,334 of 3,500 changes on 2,000 workers, with etcd, and 128 MiB of disk for each of two coordinators. The leader made way for a full disk five times. Every change ended, no build was lost, and the audit found no breach. Its repository was far smaller than the first run's, whose cause stays unproven. |
+| B38 | Open | [A burst over TLS crawls](bugs/new-burst-over-tls-crawls.md). |
+| B53 | Open | `wrong_verdicts --rule default --seconds 4 --first-seed 640000` played all 165 worlds of a large pool at commit a8895c9f, with 100 to 7,400 suspects each. No world of one or two outages failed a good change. Flapping failed 1 of 100 whose jobs hang, and 3 of 200 slower ones on a young gate. Flakes and a sick machine gave estimates of up to 920 a million. That is [the open bug of chance](bugs/146-small-pools-weak-proof.md), which no promise rules out. These samples are too small for the old bar, and the drawn days were not played again. |
+| A74, B43 | Unsettled | `benchmarks.pull_requests`, which has no sync to fall back on, queued and merged 50 approvals of 50 on a real Gitea on crowded cores. That is too few for a fault that showed once in 67 elsewhere. The stand-in for GitHub was not run again. |
+| A52 | Unsettled | It was seen once, with no known cause, and was not run again. |
