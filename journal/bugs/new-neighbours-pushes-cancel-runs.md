@@ -16,7 +16,7 @@ The gate knows when it hears of a pass, and not when the run ended. A longer mar
 
 **Test.** `test_runs_that_another_gates_pushes_cancel_fail_no_good_change`, and the three after it.
 
-**Cost.** Each error takes a listing of the origin. On a sound CI, a change whose runs end in an error pauses the gate, which names it, if a neighbour pushes during six of them. It would have failed.
+**Cost.** Each error takes a listing of the origin. On a sound CI, a change whose runs end in an error pauses the gate, which names it, if a neighbour pushes during six of them. It would have failed. That is open, and `test_an_unrunnable_change_fails_though_a_neighbour_keeps_pushing` is the expected failure.
 
 **What has no fix.** The push may be to another repository, or its branch may be gone before the error is heard.
 The gate then sees a tree that gets no verdict six times while main passes, as it does for a tree that the CI can't run. The case `another` of that test is an expected failure.

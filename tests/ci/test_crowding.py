@@ -188,3 +188,19 @@ async def test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody(site, ci,
     first = "unbuildable" if silence == "a hang" else "merged"
     assert await ci.finish(1, 2, 3, 4) == [first, *["merged"] * 3]
     assert len(tries) <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a CI that cancels would report the same")
+async def test_an_unrunnable_change_fails_though_a_neighbour_keeps_pushing(site, ci):
+    leader, builds = (await site.elect()).leader, itertools.count()
+
+    def neighbour_pushes():
+        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{next(builds)}-{'0' * 12}", site.host.first)
+
+    neighbour_pushes()
+    await leader.pool._list_branches()
+    ci.judge = lambda pushed, files: neighbour_pushes() or honest(pushed, files)
+    await site.approve(site.host.change("unrunnable"))
+    async with ci.serving():
+        await until(lambda: leader.engine.state.pauses or not leader.engine.state.queue)
+    assert not leader.engine.state.pauses
