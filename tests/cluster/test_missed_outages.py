@@ -124,3 +124,18 @@ def test_a_broken_change_fails_though_its_failed_tests_file_is_unclean_on_main(g
     bad = api.approve(project.branch("bad", {"web/new.mk": "broken\n"}))
     until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
     assert api.change(bad)["state"] == "failed"
+
+
+def test_a_failed_tests_file_may_have_a_space_in_its_path(gate, project, tmp_path):
+    path = "db/Unit Tests/test.sh"
+    gate.job = (
+        f"{IF_ONE_IS_UNKNOWN}; for p in ${{packages:-db web}}; do "
+        f"if [ $p = db ] && [ -e {tmp_path}/down ]; then echo not ok {path}::test_db; exit 1; fi; done"
+    )
+    api = gate.up(settings="[[jobs]]\nname = 'unit'\ntest_pattern = '^not ok (?P<test>.+)'")
+    added = project.branch("added", {path: "true\n"})
+    assert api.endings(api.approve(added)) == ["merged"]
+    (tmp_path / "down").touch()
+    good = api.approve(project.branch("good", {"tools/release.mk": "true\n"}, on=added))
+    until(lambda: api.status()["main_health"] == "red" or api.change(good)["state"] != "queued")
+    assert api.change(good)["state"] == "queued"

@@ -4,6 +4,7 @@ import pytest
 
 from tests.stories.timed import HUNG_AT, RUN, SHARDS, TimedStory
 from tollgate.core.model import Build
+from tollgate.core.records import Planned
 from tollgate.core.verdicts.main_health import FRESH_TEST
 from tollgate.lab.sim.workers import Job
 
@@ -53,3 +54,12 @@ def test_fresh_tests_leave_room_for_a_fix(builds):
         gate.goes_on(HUNG_AT)
         if any(each.why == FRESH_TEST for each in gate.world.state.live()):
             assert gate.planner.room > 0
+
+
+def test_a_fresh_test_may_take_as_long_as_a_pass_has():
+    gate = after_an_outage("classic", 9, is_red=False)
+    gate.outage = range(1_000_000)
+    gate.world.state.trend.recent_runs.append(100 * HUNG_AT)
+    planned = len(gate.records(Planned))
+    gate.goes_on(20 * HUNG_AT)
+    assert FRESH_TEST not in [each.why for each in gate.records(Planned)[planned:]]

@@ -61,7 +61,8 @@ def files_of_failed_tests(state: State, control: Build, suspect: Candidate) -> l
     if control.purpose == "fix_search":
         return []
     covered = (each for each in state.chain_builds(suspect) if selects_all_of(state, control, each))
-    return sorted({re.split(r"::|\s", test)[0].encode() for each in covered for test in each.named_at})
+    tests = {test for each in covered for test in each.named_at}
+    return sorted({re.split(end, test)[0].encode() for test in tests for end in ("::", r"::|\s")})
 
 
 def of_main(state: State) -> list[Build]:

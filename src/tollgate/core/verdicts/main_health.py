@@ -64,6 +64,8 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
     limit = min((each.seconds for each in ended if each.reason == "timeout"), default=0)
     if not (limit and live) or any(each.began_at is None for each in live):
         return None
+    # The job that hung may be far quicker than the others.
+    limit = max([limit, *state.trend.recent_runs])
     if planner.now < (due := max(each.began_at or 0 for each in live) + controls.LONGER_LIMIT_FROM * limit):
         return due
     for build in live[1:]:

@@ -6,7 +6,7 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from tollgate.base.config import CONFIG_FILE, load_config
-from tollgate.base.errors import TollgateError
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.runtime.logins import login_secrets
 from tollgate.runtime.tokens import Tokens
 
@@ -18,7 +18,7 @@ def gate_secrets(tokens_dir: Path) -> set[str]:
     """Both `up` and `init` keep the configuration, which has the origin's URL, beside the tokens."""
     tokens, words = Tokens(tokens_dir), list[str]()
     for path in tokens_dir.glob("*"):
-        with contextlib.suppress(OSError, ValueError):
+        with contextlib.suppress(OSError, ValueError, Unavailable):
             words += (line.split()[0] for line in tokens.lines(path.name))
             # A password in a malformed line may hold what looks like a comment.
             words += (word for word in tokens.text(path.name).split() if "://" in word)
