@@ -47,7 +47,7 @@ A row that belongs to a numbered bug has that bug's result, and was not always r
 | A64, B14 | Partly fixed | [Unseen edits](bugs/k-b14-unseen-edits.md) are, and so is a deleted `/cancel` on a gate that gets no webhooks. [The rest](bugs/new-cancel-erased-unseen.md) has no fix. |
 | A63, A44, B19 | Open | They show. The push shares no transaction with the forge or the LFS server, so nothing can prevent them. |
 | A41, B11, A71, B22, A97 | Open | They show, and have had no new attempt. |
-| A42 | Partly fixed | See [its entry](bugs/new-short-temporary-folder.md). |
+| A42 | Open | See [its entry](bugs/new-short-temporary-folder.md). |
 | A43 | Open | [No fix exists](bugs/077-expired-login.md). |
 | A11, A62 | Limit, by reading | The operator declares or turns off something, and the manual says what follows. |
 | A14, B46, A108, A105 | Limit, by reading | These are hints beside a verdict, and the manual says what they hold. |

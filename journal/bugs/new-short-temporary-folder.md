@@ -14,10 +14,8 @@ The tester then left 100 MB of 400 free, and a test that needed 150 failed as un
 
 **Cost.** A machine whose `/tmp` is full reports no failure until someone frees it. Its stall names the disk.
 
-**A job that fills and frees a disk within 20 ms, and says nothing known,** was not noticed. On a tight disk it ran again alone, and then its failure counted. Excusing every such failure held the queue in [173](173-unrelated-full-disk.md).
+**A job that fills and frees a disk within 20 ms, and says nothing known,** is not noticed. On a tight disk it runs again alone, and then its failure counts. Excusing every such failure held the queue in [173](173-unrelated-full-disk.md).
 
-A root worker now has the kernel report each `ENOSPC` and `EDQUOT` of the job, as it does [signals](168-status-0-after-a-signal.md). That counts as the printed words do. The program runs at every system call of the machine, which took `getppid` from 250 to 360 ns, as the least of five rounds. So it is attached only while a job runs alone, on a disk that had under 256 MiB at its start. A test that writes to `/dev/full` there looks like one that lacked room.
+**An attempt that was undone.** In commit 14548287, a root worker had the kernel report each `ENOSPC` and `EDQUOT` of a job that ran alone on a tight disk. A change that needed 50 MB of 25 then waited, and merged once there was room. But an independent, model-run tester had a passing test write to `/dev/full` and handle the error. A broken change then lost 25 builds in 7 minutes, and held the queue. The program also missed a job's inner process namespaces, and ran at every system call of the machine, which took `getppid` from 250 to 360 ns.
 
-On a real gate with 25 MB left, a change that needed 50 waited, and merged once there was room. Without the fix it failed. A broken change failed in both. `test_nor_has_one_that_runs_out_for_an_instant_and_says_nothing` shows it.
-
-**Left.** An ordinary account, or a worker without isolation or BPF, still sees nothing. `test_a_silent_want_of_room_fails_no_change` is the expected failure. A reservation of more than a roomy disk has left is missed too. Left to try: the tracer could read each call's result in such a run, at [150 µs a call](168-status-0-after-a-signal.md).
+**Left.** `test_a_silent_want_of_room_fails_no_change` is the expected failure. Left to try: believe the kernel's report only in the first attempts, or have the tracer read each call's result, at [150 µs a call](168-status-0-after-a-signal.md).

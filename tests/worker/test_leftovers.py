@@ -24,7 +24,6 @@ from tollgate.worker.runner import PATIENT_ATTEMPTS, Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 from tollgate.worker.shell import room
 
-SILENT_WANT_OF_ROOM = "fallocate -l 2G large 2>&-; status=$?; rm large; exit $status"
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")
 # Root, bound by modes and owners like any account.
 UNPRIVILEGED = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-fowner"]
@@ -206,11 +205,10 @@ async def test_a_job_that_runs_out_of_room_alone_has_not_failed_its_tests(machin
 
 
 @needs_root
-async def test_nor_has_one_that_runs_out_for_an_instant_and_says_nothing(tmp_path):
+async def test_a_handled_want_of_room_excuses_no_failure_on_a_tight_disk(tmp_path):
     with small_disk(tmp_path / "disk") as disk:
-        with pytest.raises((TreeFault, DiskFull), match="disk full"):
-            await run_to_the_end(shell_runner(disk, SILENT_WANT_OF_ROOM))
-        assert (await run_to_the_end(shell_runner(disk, "exit 1")))[0] == Verdict(False)
+        verdict, _ = await run_to_the_end(shell_runner(disk, "echo x 2>&- >/dev/full; exit 1"))
+        assert verdict == Verdict(False)
 
 
 @needs_root

@@ -6,7 +6,7 @@ import contextlib
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
-from tests.worker.test_leftovers import SILENT_WANT_OF_ROOM, needs_root, small_disk
+from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.packs.faults import DiskFull, TreeFault
 from tollgate.worker.sandbox.sandbox import Isolation
 
@@ -46,7 +46,7 @@ async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, m
 @needs_root
 async def test_a_silent_want_of_room_fails_no_change(tmp_path):
     with small_disk(tmp_path / "disk") as disk, contextlib.suppress(TreeFault, DiskFull):
-        assert await passes(disk, SILENT_WANT_OF_ROOM, isolation=Isolation(enabled=False))
+        assert await passes(disk, "fallocate -l 2G large 2>&-; status=$?; rm large; exit $status")
 
 
 @needs_root

@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from tollgate.worker.sandbox.caching_tools import CachingTools
-from tollgate.worker.sandbox.kernel_watch import REQUESTS_TO_END
+from tollgate.worker.sandbox.signal_watch import REQUESTS_TO_END
 
 _READ_REGISTER, _WRITE_REGISTER = 3, 6
 _CONTINUE, _DETACH, _GET_MESSAGE, _GET_SIGNAL = 7, 17, 0x4201, 0x4202

@@ -70,8 +70,6 @@ class JobProcess:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = self.catches_sigterm = False
-        # Set the first before `start` to learn the second.
-        self.watches_room = self.lacked_room = False
         # As `CachingTools` reports them.
         self.tools: set[str] = set()
         self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
@@ -95,7 +93,6 @@ class JobProcess:
             "unseen_ports": job.unseen_ports,
             "is_closed": launch.is_closed,
             "mark": mark,
-            "watches_room": self.watches_room,
             "cwd": str(launch.checkout),
             "check": check,
             "command": job.command,
@@ -164,8 +161,6 @@ class JobProcess:
                     self._has_turn.set()
                 elif answer == reaper.CATCHES:
                     self.catches_sigterm = True
-                elif answer == reaper.LACKED_ROOM:
-                    self.lacked_room = True
                 elif answer.startswith(reaper.USES):
                     self.tools.add(answer[1:].decode())
                 else:

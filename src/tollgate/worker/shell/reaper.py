@@ -25,9 +25,9 @@ from pathlib import Path
 
 from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
-from tollgate.worker.sandbox.kernel_watch import KernelWatch
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
+from tollgate.worker.sandbox.signal_watch import SignalWatch
 from tollgate.worker.sandbox.tracer import Tracer, catches
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
@@ -40,8 +40,6 @@ GO = b"g"
 CATCHES = b"c"
 # To the worker, followed by a word from `CachingTools`.
 USES = b"u"
-# To the worker, before the ending, if the kernel saw a call of the job fail for want of room.
-LACKED_ROOM = b"l"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
@@ -73,7 +71,7 @@ GRACE_POLL_SECONDS = 0.001
 # Says on its standard input that the launcher and the check have worked, and waits there until it is watched.
 # Their failure blames no change.
 SHELL = ("/bin/sh", "-c", 'eval "$1" </dev/null && echo >&0 && read -r _ && exec /bin/sh -c "$0" </dev/null')
-_kernel = KernelWatch()
+_outsiders = SignalWatch()
 
 
 class Interrupted(Exception):
@@ -289,7 +287,7 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             if not tracer.is_tracing:
                 tools.may_be_any()
             if given["steps"]:
-                _kernel.begin(shell, watches_room=given["watches_room"])
+                _outsiders.begin(shell)
             addresses.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
@@ -304,11 +302,8 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
             kill_all(job.pid, tracer)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-            seen = _kernel.end()
-        if seen.was_told_to_end:
-            ending = ONCE_TOLD.get(ending, ending)
-        if seen.lacked_room:
-            worker.line.send(LACKED_ROOM)
+            if _outsiders.end():
+                ending = ONCE_TOLD.get(ending, ending)
         return with_needs(ending, addresses, widest_name)
 
 

@@ -44,18 +44,18 @@ class RoomWatch:
             disk.free >= min(ROOMY_BYTES, disk.total / 2) for disk in map(shutil.disk_usage, self._folders)
         )
         self._most_free, self._least_free = 0, math.inf
-        self._was_full = self.has_complained = False
+        self._was_full = self._has_complained = False
         self._last_output = self._complaints = b""
         self._began = time.time()
 
     @property
     def may_have_run_out(self) -> bool:
         """A large reservation can fail on a disk that never gets tight."""
-        return self._was_full or self._least_free < (ROOMY_BYTES if self.has_complained else TIGHT_BYTES)
+        return self._was_full or self._least_free < (ROOMY_BYTES if self._has_complained else TIGHT_BYTES)
 
     @property
     def ran_out(self) -> bool:
-        return self._was_full or (self.has_complained and self._least_free < TIGHT_BYTES)
+        return self._was_full or (self._has_complained and self._least_free < TIGHT_BYTES)
 
     @property
     def left_much(self) -> bool:
@@ -65,7 +65,7 @@ class RoomWatch:
 
     async def other_full_disk(self, attempt: int) -> Path | None:
         """One that was short before the job and has run out, or any that may explain the job's complaint."""
-        if self._used_up or not self.has_complained or self.ran_out:
+        if self._used_up or not self._has_complained or self.ran_out:
             return self._used_up
         # A test may print those words, so in the end its failure counts. A control then tells whose it is.
         return await asyncio.to_thread(self._likely_disk, attempt) if attempt < PATIENT_ATTEMPTS else None
@@ -105,7 +105,7 @@ class RoomWatch:
     def printed(self, data: bytes) -> None:
         text = self._last_output + data.lower()
         if any(complaint in text for complaint in _COMPLAINTS):
-            self.has_complained = True
+            self._has_complained = True
             self._complaints = (self._complaints + text)[-MOST_COMPLAINT_BYTES:]
         self._last_output = text[-max(map(len, _COMPLAINTS)) :]
 

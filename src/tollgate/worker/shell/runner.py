@@ -13,7 +13,6 @@ from pathlib import Path
 import psutil
 
 from tollgate.packs.faults import DiskFull, MachineFault, TreeFault
-from tollgate.packs.room import TIGHT_BYTES
 from tollgate.protocol.messages import ALL_THE_ROOM
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
@@ -127,11 +126,8 @@ class ShellRunner(Runner):
     async def run(self, log: LogSink) -> Verdict:
         cache = home_of(self.sandbox.user) / ".cache"
         room = RoomWatch(self.workspace.folder, Path(tempfile.gettempdir()), cache)
-        replays, job = Replays(), self._job
-        assert job, "a job runs in its turn"
-        # That slows the machine, and a failure on a tight disk counts only if the job ran alone.
-        job.watches_room = MACHINE in self._needs and room.look() < TIGHT_BYTES
         watching, failed, memory_kills = asyncio.create_task(room.run()), False, _memory_kills()
+        replays = Replays()
 
         def print_output(data: bytes) -> None:
             room.printed(data)
@@ -141,7 +137,6 @@ class ShellRunner(Runner):
         try:
             verdict = await self._run_to_verdict(print_output)
             room.look()
-            room.has_complained |= job.lacked_room
             if not verdict.passed and (disk := await room.other_full_disk(self.assignment.attempt)):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
             if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:

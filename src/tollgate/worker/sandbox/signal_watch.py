@@ -1,20 +1,18 @@
-"""Has the kernel note that an outsider told a job to end, or a disk refused it. Only root may ask for that.
+"""Has the kernel note that an outsider told a job's process to end. Only root may ask for that.
 
 Unlike the tracer, it disturbs no process, and sees a signal however it is read. Three BPF programs share a
 table of the threads that were signalled from the worker's or the machine's process namespace. If one of them
-ends in the job's, the job was told. A fourth program sees the result of each system call.
+ends in the job's, the job was told.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
 
 import contextlib
 import ctypes
-import errno
 import os
 import signal
 import struct
 from pathlib import Path
-from typing import NamedTuple
 
 REQUESTS_TO_END = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT)
 _BPF = {"x86_64": 321, "aarch64": 280}.get(os.uname().machine)
@@ -22,9 +20,9 @@ _NEW_TABLE, _READ_TABLE, _WRITE_TABLE, _LOAD_PROGRAM, _ATTACH = 0, 1, 2, 5, 17
 _ARRAY, _RECENT_KEYS, _RAW_TRACEPOINT = 2, 9, 17
 _MOST_THREADS = 8192
 _THE_TABLE, _ITS_ROW = 1, 2
-# Places in the job's row: the device of all namespaces, the inodes of three, and the answers.
-_DEVICE, _JOBS, _WORKERS, _MACHINES, _WAS_TOLD, _LACKED_ROOM = 0, 8, 16, 24, 32, 40
-_ROW_WORDS = 6
+# Places in the job's row: the device of all namespaces, the inodes of three, and the answer.
+_DEVICE, _JOBS, _WORKERS, _MACHINES, _WAS_TOLD = 0, 8, 16, 24, 32
+_ROW_WORDS = 5
 # The kernel's first process namespace always has this one.
 _MACHINES_INODE = 0xEFFFFFFC
 # The kernel's helpers. Each takes its arguments from register 1 on, and leaves its result in register 0.
@@ -39,8 +37,6 @@ _TO_THE_END = 2**15 - 1
 # Where `signal_generate` has its arguments.
 _NUMBER, _FACTS, _TARGET, _RESULT = 0, 8, 16, 32
 _IGNORED = 1
-# Where `sys_exit` has the call's result.
-_RETURNED = 8
 # Far more than a system call takes of the kernel's stack on its way to a tracepoint.
 _CALL_BYTES = 8192
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -49,24 +45,15 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _Code = list[tuple[int, int, int, int, int]]
 
 
-class Seen(NamedTuple):
-    was_told_to_end: bool
-    lacked_room: bool
-
-
-class KernelWatch:
+class SignalWatch:
     """For one job after another. It lasts as long as the process, since attaching waits for every CPU."""
 
     def __init__(self) -> None:
         self._job: int | None = None
         self._has_tried = False
-        self._for_this_job = contextlib.ExitStack()
 
-    def begin(self, shell: int, *, watches_room: bool) -> None:
-        """The shell must be in a process namespace of the job's own. The machine may forbid this.
-
-        With `watches_room`, every system call on the machine is a little slower until the job ends.
-        """
+    def begin(self, shell: int) -> None:
+        """The shell must be in a process namespace of the job's own. The machine may forbid this."""
         with contextlib.suppress(OSError):
             if not self._has_tried:
                 self._has_tried = True
@@ -74,21 +61,18 @@ class KernelWatch:
             namespace, own = (Path(f"/proc/{each}/ns/pid").stat() for each in (shell, "self"))
             device = os.major(namespace.st_dev) << 20 | os.minor(namespace.st_dev)
             self._exchange(_WRITE_TABLE, device, namespace.st_ino, own.st_ino, _MACHINES_INODE)
-            if watches_room and self._job is not None:
-                self._for_this_job.callback(os.close, _attach(b"sys_exit", _note_refusal(self._job)))
 
-    def end(self) -> Seen:
-        """No process of the job may be left."""
-        self._for_this_job.close()
-        seen = self._exchange(_READ_TABLE)
+    def end(self) -> bool:
+        """Returns whether the job was told to end. No process of it may be left."""
+        was_told = self._exchange(_READ_TABLE)
         self._exchange(_WRITE_TABLE)
-        return seen
+        return was_told
 
-    def _exchange(self, command: int, *namespaces: int) -> Seen:
+    def _exchange(self, command: int, *namespaces: int) -> bool:
         key, row = ctypes.c_uint32(), (ctypes.c_uint64 * _ROW_WORDS)(*namespaces)
         if self._job is not None:
             _bpf(command, struct.pack("IQQ", self._job, *map(ctypes.addressof, (key, row))))
-        return Seen(bool(row[_WAS_TOLD // 8]), bool(row[_LACKED_ROOM // 8]))
+        return bool(row[_WAS_TOLD // 8])
 
 
 def _attach_programs() -> int:
@@ -97,9 +81,10 @@ def _attach_programs() -> int:
     job = _bpf(_NEW_TABLE, struct.pack("4I", _ARRAY, 4, 8 * _ROW_WORDS, 1))
     end_unless_0 = (_IF_NOT_EQUAL, 0, 0, _TO_THE_END, 0)
     forget = [*_key_from(0), *_with_key(told), (_CALL, 0, 0, 0, _DELETE)]
+    say_yes = [*_refer(1, _ITS_ROW, job), (_STORE_NUMBER, 1, 0, _WAS_TOLD, 1)]
     # A new thread may get the address of one that was signalled after its end.
     _attach(b"task_newtask", forget)
-    _attach(b"sched_process_exit", [*forget, end_unless_0, *_mark_if_the_jobs(job, _WAS_TOLD)])
+    _attach(b"sched_process_exit", [*forget, end_unless_0, *_is_in(job, _JOBS), end_unless_0, *say_yes])
     # Any other namespace may be one that the job has made.
     else_machine = _is_in(job, _MACHINES)
     if_outsider = [
@@ -112,19 +97,7 @@ def _attach_programs() -> int:
     return job
 
 
-def _note_refusal(job: int) -> _Code:
-    if_full = [(_IF_EQUAL, 2, 0, 1, -errno.ENOSPC), (_IF_NOT_EQUAL, 2, 0, _TO_THE_END, -errno.EDQUOT)]
-    return [(_LOAD, 2, 1, _RETURNED, 0), *if_full, *_mark_if_the_jobs(job, _LACKED_ROOM)]
-
-
-def _mark_if_the_jobs(job: int, place: int) -> _Code:
-    """Says yes at that place of the row, if the running thread is the job's."""
-    say_yes = [*_refer(1, _ITS_ROW, job), (_STORE_NUMBER, 1, 0, place, 1)]
-    return [*_is_in(job, _JOBS), (_IF_NOT_EQUAL, 0, 0, _TO_THE_END, 0), *say_yes]
-
-
-def _attach(tracepoint: bytes, code: _Code) -> int:
-    """The program runs until the descriptor is closed."""
+def _attach(tracepoint: bytes, code: _Code) -> None:
     whole = [*code, (_SET, 0, 0, 0, 0), (_EXIT, 0, 0, 0, 0)]
     packed = b""
     for at, (operation, target, source, offset, number) in enumerate(whole):
@@ -133,10 +106,7 @@ def _attach(tracepoint: bytes, code: _Code) -> int:
     buffers = [ctypes.create_string_buffer(each) for each in (packed, b"", tracepoint)]
     text, licence, name = map(ctypes.addressof, buffers)
     program = _bpf(_LOAD_PROGRAM, struct.pack("IIQQ", _RAW_TRACEPOINT, len(whole), text, licence))
-    try:
-        return _bpf(_ATTACH, struct.pack("QI", name, program))
-    finally:
-        os.close(program)
+    _bpf(_ATTACH, struct.pack("QI", name, program))
 
 
 def _if_request() -> _Code:
