@@ -16,7 +16,7 @@ Since 0.6.0, `sendmsg` and `sendmmsg` are watched too. The filter can't see whet
 
 **Ports that no call names.** No filter sees a port that a container engine binds, or a call through `io_uring`. But it sees the way there: a `connect` to the engine, or `io_uring_setup`. Since 0.6.0 such a job needs the whole machine, as one that writes in the home does. That costs a machine all but one of its workers, until the job sets `unseen_ports = false`. Refusing rings was weighed, and would fail or skip the tests that need one. Libuv makes a ring in every program and gives it no address, so those programs are excepted. `tests/worker/test_unseen_ports.py` has a real ring, and a plain socket in place of the engine. No real engine was run.
 
-**Libuv was first known by a list of names.** Our own review ran real programs beside a neighbour. Node 20 and 26, npm, Neovim, CMake and uvloop went on. Julia, the standalone pnpm and a Node under another name were stopped, and would have run one to a machine. Now the program's files are searched for the variable that libuv reads, once for each reaper, and all of these go on. That took 38 ms for pnpm, in one run. `test_so_does_a_program_of_any_name_that_has_libuv_built_in` shows it. A tester also landed a broken change through a program that was merely named `node`, so no program's name counts now. Node 26 was then run again as root and as an ordinary account, also from the home, in a nested sandbox and with its file deleted. A program that makes a ring only for files, without libuv, still runs alone.
+**Libuv was first known by a list of names.** Our own review ran real programs beside a neighbour. Node 20 and 26, npm, Neovim, CMake and uvloop went on. Julia, the standalone pnpm and a Node under another name were stopped, and would have run one to a machine. Now the program's files are searched for the variable that libuv reads, once for each reaper, and all of these go on. That took 38 ms for pnpm, in one run. `test_so_does_a_program_of_any_name_that_has_libuv_built_in` shows it. A tester also landed a broken change through a program that was merely named `node`, so no program's name counts now. Another found that uvloop under `chroot` ran alone, since its path was given the root's twice. `test_or_if_it_has_loaded_libuv_under_chroot` shows that. Node 26 was then run again as root and as an ordinary account, also from the home, in a nested sandbox and with its file deleted. A program that makes a ring only for files, without libuv, still runs alone.
 
 **Left.** Jobs without isolation are not watched, which has a strict xfail. Watching those of a root worker is left to try. Workers of different accounts or temporary folders share no file of claims. An engine behind a socket with an unusual name is missed, and so is a second ring in a program that has libuv. `test_a_ring_beside_libuvs_reaches_no_neighbours_server` is the expected failure of that. Left to try: tell libuv's rings by the code that makes them.
 

@@ -48,6 +48,11 @@ def test_an_old_worker_that_starts_a_job_again_in_place_repeats_no_run(tmp_path,
     assert len({ORDER.run, first, second}) == 3
 
 
+def test_shards_on_old_workers_get_no_run_rather_than_one_each(tmp_path):
+    order = replace(ORDER, job=replace(ORDER.job, shards=2))
+    assert words(for_worker(order, frozenset()).job.command, tmp_path) == []
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leader of 0.4.0 adds no steps")
 def test_a_script_finds_the_true_base_after_a_roll_back(tmp_path):
     """No old release runs here. These are the variables about the tree that a real 0.4.0 gave a job."""

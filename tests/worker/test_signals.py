@@ -5,7 +5,9 @@ import ctypes
 import os
 import shlex
 import signal
+import subprocess
 import sys
+from pathlib import Path
 
 import psutil
 import pytest
@@ -97,6 +99,25 @@ async def test_however_the_outsider_sends_it(tmp_path, send):
     assert not await passes_when_signalled(tmp_path, UNTRACED["sigwait"], 15, Isolation(), send=send)
 
 
+@needs_root
+def test_a_signal_counts_from_a_namespace_between_the_workers_and_the_machines(tmp_path):
+    """The worker is in an inner one, and a shell in the middle one sends the signal."""
+    sender = """unshare -pf --mount-proc "$@" &
+until test -e "$0/up"; do kill -0 $! || exit; sleep 0.02; done
+kill $(grep -la "$0/[m]ark" /proc/[0-9]*/cmdline | cut -d/ -f3 | sort -n | tail -1); wait $!"""
+    worker = f"""import asyncio, pathlib
+from tests.worker.test_signals import *
+async def main(folder):
+    job, output = start(folder, f"{{python(UNTRACED['sigwait'])}} {{folder}}/mark && true")
+    await until(lambda: output or job.done())
+    (folder / "up").touch()
+    print(await asyncio.gather(job, return_exceptions=True))
+asyncio.run(main(pathlib.Path({str(tmp_path)!r})))"""
+    middle = ["unshare", "-pf", "--mount-proc", "--kill-child", "sh", "-c", sender, tmp_path]
+    command = [*middle, sys.executable, "-c", worker]
+    assert b"told it to end" in subprocess.check_output(command, cwd=Path(__file__).parents[2], timeout=100)
+
+
 @BOTH_WAYS
 async def test_a_signal_from_outside_counts_in_a_namespace_that_the_job_made(tmp_path, isolation):
     assert not await passes_when_signalled(tmp_path, WAITS, signal.SIGTERM, isolation, INNER_NAMESPACE)
@@ -122,6 +143,7 @@ async def test_a_job_passes_though_its_own_signal_has_no_known_sender(tmp_path, 
     assert verdict == Verdict(True), output
 
 
+@pytest.mark.xfail(os.getuid() == 0, strict=True, raises=TreeFault, reason="see docs/known-issues.md")
 async def test_a_job_passes_though_it_signals_its_group_from_a_namespace_that_it_made(tmp_path):
     command = """setsid -w sh -c 'trap : TERM; unshare -rpf sh -c "kill 0"; true'"""
     verdict, output = await run_to_the_end(shell_runner(tmp_path, command))

@@ -96,6 +96,15 @@ async def test_even_if_its_file_has_been_deleted(tmp_path, port):
         assert await job == Verdict(True), output
 
 
+async def test_or_if_it_has_loaded_libuv_under_chroot(tmp_path, port):
+    (library := tmp_path / "loop.so").write_bytes(b"UV_USE_IO_URING")
+    loads = f"import mmap; file = open('{library}'); kept = mmap.mmap(file.fileno(), 1, prot=5)\n"
+    code = f"import ctypes, struct\n{loads}os.chroot('{tmp_path}')\n{MAKES_A_RING}"
+    async with neighbour(tmp_path, "", port):
+        job, output = start(tmp_path / "job", f"unshare -r {python(code, port)}")
+        assert await job == Verdict(True), output
+
+
 async def test_but_not_a_program_that_only_has_the_name_of_one(tmp_path, port):
     (program := tmp_path / "node").write_bytes(b"x")
     loads = f"import mmap; file = open('{program}'); kept = mmap.mmap(file.fileno(), 1, prot=5)\n"

@@ -27,7 +27,9 @@ def for_worker(order: Start, abilities: Abilities) -> Start:
 
 def _steps(order: Start, abilities: Abilities) -> Iterator[str]:
     ticket = order.ticket
-    if OFFER not in abilities or (order.is_rerun and RERUN not in abilities):
+    # Shards may meet under the id, so they get none rather than one each. Then `${TOLLGATE_RUN:?}` fails.
+    needs_own_run = order.is_rerun and RERUN not in abilities if OFFER in abilities else order.job.shards == 1
+    if needs_own_run:
         # Such a worker may start this command again, which must then find no queue of tests half empty.
         yield f"export TOLLGATE_RUN={quote(order.run)}-{order.job_shard}-{_RANDOM}"
     if TRUE_BASE not in abilities:

@@ -1,8 +1,8 @@
 """Has the kernel note that an outsider told a job's process to end. Only root may ask for that.
 
 Unlike the tracer, it disturbs no process, and sees a signal however it is read. Three BPF programs share a
-table of the threads that were signalled from the worker's or the machine's process namespace. If one of them
-ends in the job's, the job was told.
+table of the threads that were signalled from outside the job's process namespace. If one of them ends inside
+it, the job was told.
 
 The reaper imports this module, which therefore needs only the standard library.
 """
@@ -20,11 +20,9 @@ _NEW_TABLE, _READ_TABLE, _WRITE_TABLE, _LOAD_PROGRAM, _ATTACH = 0, 1, 2, 5, 17
 _ARRAY, _RECENT_KEYS, _RAW_TRACEPOINT = 2, 9, 17
 _MOST_THREADS = 8192
 _THE_TABLE, _ITS_ROW = 1, 2
-# Places in the job's row: the device of all namespaces, the inodes of three, and the answer.
-_DEVICE, _JOBS, _WORKERS, _MACHINES, _WAS_TOLD = 0, 8, 16, 24, 32
-_ROW_WORDS = 5
-# The kernel's first process namespace always has this one.
-_MACHINES_INODE = 0xEFFFFFFC
+# Places in the job's row. The first two name its namespace.
+_DEVICE, _INODE, _WAS_TOLD = 0, 8, 16
+_ROW_WORDS = 3
 # The kernel's helpers. Each takes its arguments from register 1 on, and leaves its result in register 0.
 _PUT, _DELETE, _IDS_IN_NAMESPACE = 2, 3, 120
 _SET, _COPY, _ADD, _LOAD, _STORE, _STORE_NUMBER, _SET_WIDE = 0xB7, 0xBF, 0x07, 0x79, 0x7B, 0x7A, 0x18
@@ -58,9 +56,9 @@ class SignalWatch:
             if not self._has_tried:
                 self._has_tried = True
                 self._job = _attach_programs()
-            namespace, own = (Path(f"/proc/{each}/ns/pid").stat() for each in (shell, "self"))
+            namespace = Path(f"/proc/{shell}/ns/pid").stat()
             device = os.major(namespace.st_dev) << 20 | os.minor(namespace.st_dev)
-            self._exchange(_WRITE_TABLE, device, namespace.st_ino, own.st_ino, _MACHINES_INODE)
+            self._exchange(_WRITE_TABLE, device, namespace.st_ino)
 
     def end(self) -> bool:
         """Returns whether the job was told to end. No process of it may be left."""
@@ -68,8 +66,8 @@ class SignalWatch:
         self._exchange(_WRITE_TABLE)
         return was_told
 
-    def _exchange(self, command: int, *namespaces: int) -> bool:
-        key, row = ctypes.c_uint32(), (ctypes.c_uint64 * _ROW_WORDS)(*namespaces)
+    def _exchange(self, command: int, *namespace: int) -> bool:
+        key, row = ctypes.c_uint32(), (ctypes.c_uint64 * _ROW_WORDS)(*namespace)
         if self._job is not None:
             _bpf(command, struct.pack("IQQ", self._job, *map(ctypes.addressof, (key, row))))
         return bool(row[_WAS_TOLD // 8])
@@ -84,15 +82,9 @@ def _attach_programs() -> int:
     say_yes = [*_refer(1, _ITS_ROW, job), (_STORE_NUMBER, 1, 0, _WAS_TOLD, 1)]
     # A new thread may get the address of one that was signalled after its end.
     _attach(b"task_newtask", forget)
-    _attach(b"sched_process_exit", [*forget, end_unless_0, *_is_in(job, _JOBS), end_unless_0, *say_yes])
-    # Any other namespace may be one that the job has made.
-    else_machine = _is_in(job, _MACHINES)
-    if_outsider = [
-        *_is_in(job, _WORKERS),
-        (_IF_EQUAL, 0, 0, len(else_machine), 0),
-        *else_machine,
-        end_unless_0,
-    ]
+    _attach(b"sched_process_exit", [*forget, end_unless_0, *_is_inside(job), end_unless_0, *say_yes])
+    # A namespace that the job has made counts as outside too. By number, it looks like a container's host.
+    if_outsider = [*_is_inside(job), (_IF_EQUAL, 0, 0, _TO_THE_END, 0)]
     _attach(b"signal_generate", [*_if_request(), *_key_from(_TARGET), *if_outsider, *_put(told)])
     return job
 
@@ -127,9 +119,9 @@ def _if_request() -> _Code:
     ]
 
 
-def _is_in(job: int, place: int) -> _Code:
-    """Gives 0 if the running thread is in the namespace at that place of the row."""
-    namespace = [*_refer(1, _ITS_ROW, job), (_LOAD, 2, 1, place, 0), (_LOAD, 1, 1, _DEVICE, 0)]
+def _is_inside(job: int) -> _Code:
+    """Gives 0 if the running thread is."""
+    namespace = [*_refer(1, _ITS_ROW, job), (_LOAD, 2, 1, _INODE, 0), (_LOAD, 1, 1, _DEVICE, 0)]
     return [*namespace, *_point(3, _VALUE), (_SET, 4, 0, 0, 8), (_CALL, 0, 0, 0, _IDS_IN_NAMESPACE)]
 
 

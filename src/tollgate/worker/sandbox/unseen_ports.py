@@ -26,8 +26,11 @@ def is_engines_socket(thread: Path, path: str) -> bool:
 
 def may_give_its_ring_addresses(thread: Path) -> bool:
     maps = (thread / "maps").read_bytes()
-    # The first leads to the program even if it has been deleted, or runs under `chroot`.
-    files = [thread / "exe", *(thread / "root" / os.fsdecode(name) for name in _CODE_FILES.findall(maps))]
+    # Under `chroot`, the names there begin with that of the root.
+    root = f"{(thread / 'root').readlink()}/".lstrip("/")
+    names = (os.fsdecode(name).removeprefix(root) for name in _CODE_FILES.findall(maps))
+    # The first leads to the program even if it has been deleted.
+    files = [thread / "exe", *(thread / "root" / name for name in names)]
     return not (b"/libuv.so" in maps or any(map(_holds_libuv, files)))
 
 
