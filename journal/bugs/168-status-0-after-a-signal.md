@@ -25,7 +25,7 @@ Repeating every such result was weighed, and not built. The short write would st
 | Have the filter show `rt_sigreturn` | A second signal could cut that call short, and crash the process. It names no sender. |
 | Where tracing is impossible, have a job pass twice | Make, Go and Node all catch SIGTERM, so nearly every such job would take twice as long. |
 
-**Root asks the kernel.** That only a tracer is told was wrong for root, who may attach BPF programs to the kernel's tracepoints (`sandbox/kernel_watch.py`). They note each thread that gets such a signal from outside the job's process namespace, and whether it then ends inside. They stop no process, so they cover Python parents, `sigwait` and `signalfd`. A first draft took a signal with no `siginfo` for the kernel's own, and missed plain `kill`. Attaching took 5 to 134 ms on a busy machine, so each reaper does it once. Every new thread, exit and signal on the machine then runs a few instructions for each reaper, which was not timed. ARM64 and older kernels were not run.
+**Root asks the kernel.** That only a tracer is told was wrong for root, who may attach BPF programs to the kernel's tracepoints (`sandbox/signal_watch.py`). They note each thread that gets such a signal from outside the job's process namespace, and whether it then ends inside. They stop no process, so they cover Python parents, `sigwait` and `signalfd`. A first draft took a signal with no `siginfo` for the kernel's own, and missed plain `kill`. Attaching took 5 to 134 ms on a busy machine, so each reaper does it once. Every new thread, exit and signal on the machine then runs a few instructions for each reaper, which was not timed. ARM64 and older kernels were not run.
 
 **Test.** `tests/worker/test_signals.py`, and `test_a_job_that_alone_is_signalled_and_exits_with_0_has_not_passed`.
 
