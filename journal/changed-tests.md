@@ -649,11 +649,12 @@ A model-run reviewer who did not write them read these changes, and accepts them
 | `test_a_parent_that_is_withdrawn_while_its_childs_debts_are_read_does_not_land` patches `OwedRows`, and the pool's listener takes `by_error`. | The method moved, and the signature grew. No assertion changed. |
 | `test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day` lists the new switches of debts, as off. | It compares every field. |
 
-## Two fixes of the worker that were undone
+## Three fixes of the worker that were undone
 
 This is the author's note, and awaits a second reader.
 
 | Change | Why |
 | --- | --- |
 | `test_nor_has_one_that_runs_out_for_an_instant_and_says_nothing` is gone, and the expected failure `test_a_silent_want_of_room_fails_no_change` runs with isolation again. | Its fix [held the queue](bugs/new-short-temporary-folder.md). |
+| `test_a_script_that_may_read_a_new_variable_does_not_run_without_it` must pass with one shard, and is a strict expected failure with two. | Both a shared id and one for each shard [landed a broken change](bugs/new-old-worker-repeats-run.md). |
 | `test_a_job_passes_though_it_signals_its_group_from_a_namespace_that_it_made` is a strict expected failure under root. | Its fix [landed a broken change](bugs/new-own-signal-taken-for-outsiders.md). |
