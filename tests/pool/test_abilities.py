@@ -100,5 +100,6 @@ OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/kn
 @pytest.mark.parametrize("shards", [1, pytest.param(2, marks=OPEN)])
 def test_a_script_that_may_read_a_new_variable_does_not_run_without_it(shards):
     world = World(jobs=(Job(command="./script", shards=shards),))
-    dispatch(world, 1, PLAIN)
+    world.scheduler.dispatch(Dispatch(1, TREE, shards, attempt=1, priority=1), PLAIN)
+    world.settle()
     assert not world.starts or b"TOLLGATE_RUN" in msgspec.msgpack.encode(world.starts)
