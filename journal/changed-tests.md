@@ -651,7 +651,7 @@ A model-run reviewer who did not write them read these changes, and accepts them
 
 ## Three fixes of the worker that were undone
 
-This is the author's note, and awaits a second reader.
+A model-run reviewer who did not write them read these changes, and accepts them. Each keeps its assertion as a strict expected failure, and has its line in the known issues.
 
 | Change | Why |
 | --- | --- |
