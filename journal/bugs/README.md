@@ -615,3 +615,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-unreadable-token-ends-worker](new-unreadable-token-ends-worker.md): A token file that was unreadable for a moment ended the worker
 - [new-fresh-test-cancelled-early](new-fresh-test-cancelled-early.md): A fresh test of main was cancelled before it could pass
 - [new-space-in-failed-tests-path](new-space-in-failed-tests-path.md): A space in a failed test's path let an outage fail a good change
+- [new-bare-header-unmasked](new-bare-header-unmasked.md): A header's secret reached the log if no space followed its colon
+- [new-masks-erase-a-log](new-masks-erase-a-log.md): The masks erased a log that the job had written
+- [new-masked-path-hides-its-file](new-masked-path-hides-its-file.md): A fetched secret leaks if the path of its file is masked too
+- [new-top-first-lifts-cancel](new-top-first-lifts-cancel.md): A cancelled commit landed if the top's pull request was opened first

@@ -54,6 +54,10 @@ def masked(chunks, secrets=SECRETS, **options):
         (rb"'CC=cc\nA_TOKEN=from-a-file'", rb"'CC=cc\nA_TOKEN=***"),
         (b"http :80 Authorization:Bearer x", b"http :80 Authorization:***"),
         (b"http :80 authorization:Bearer x", b"http :80 authorization:***"),
+        (b"http :80 authorization:ApiKey x", b"http :80 authorization:***"),
+        (b"http :80 AUTHORIZATION:hidden-value", b"http :80 AUTHORIZATION:***"),
+        (b"http :80 proxy-authorization:hidden-value", b"http :80 proxy-authorization:***"),
+        (b"> Task :authorization:test FAILED", b"> Task :authorization:test FAILED"),
         (b"> Task :user-authorization:test FAILED", b"> Task :user-authorization:test FAILED"),
         (b"//a/authorization:unit_test FAILED", b"//a/authorization:unit_test FAILED"),
         (b"test authorization::denies ... FAILED", b"test authorization::denies ... FAILED"),
@@ -308,6 +312,21 @@ def test_a_named_file_is_learnt_though_the_job_fetches_it_later(tmp_path, is_tra
     (tmp_path / "VERSION").write_text("release-1")
     shown = mask.feed(b"+ cat npm\n+ cat VERSION\n+ true --login hidden release-1\n") + mask.end()
     assert shown.endswith(b"--login *** release-1\n")
+
+
+def test_a_log_that_the_job_writes_is_not_taken_for_such_a_file(tmp_path):
+    mask = Mask(start=tmp_path)
+    mask.feed(b"+ AUTH_LOG_FILE=service.log\n+ serve\ndone\n")
+    (tmp_path / "service.log").write_text("connection-refused")
+    assert (mask.feed(b"+ cat service.log\nconnection-refused\n") + mask.end()).endswith(b"refused\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its path is masked too")
+def test_such_a_file_is_learnt_if_its_variable_is_named_like_a_secret(tmp_path):
+    mask, file = Mask(start=tmp_path), tmp_path / ".fetched"
+    mask.feed(f"+ export NPM_CREDENTIALS={file}\n+ fetch\ndone\n".encode())
+    file.write_text("hidden-value")
+    assert b"hidden-value" not in mask.feed(f"+ cat {file}\n+ true hidden-value\n".encode()) + mask.end()
 
 
 def test_many_secrets_that_begin_alike_are_found_wherever_the_chunks_end():

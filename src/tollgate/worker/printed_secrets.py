@@ -17,12 +17,14 @@ _START_OF_WORD = rb"(?:\[[\d;]++m|\x1b(?:\[[mK]|\(B)|\\[nrt]|\b)"
 _LABEL = re.compile(
     rb"%s(?:(?P<name>\w++)%s=" % (_START_OF_WORD, _COLOURS)
     + rb"""|(?i:authorization)(?:%s: |["']: ?)""" % _COLOURS
-    # With no space, most other forms are a module and its task, as in `:authorization:test`.
+    # With no space, the end of a path is a module and its task, as in `:user-authorization:test`.
+    + rb"|(?i:(?:(?<![:/-])|(?<=proxy-)|(?<=x-))authorization)%s:(?=\w)" % _COLOURS
     + rb"|Authorization%s:(?=\w)|(?i:authorization:(?=(?:bearer|basic|token) ))" % _COLOURS
     + rb"|(?P<key>BEGIN [A-Z ]{0,20}PRIVATE KEY(?: BLOCK)?-----))"
 )
 _START_OF_LABEL = re.compile(
-    rb"""(?:BEGIN [A-Z -]*|[\w\x1b\[(;\\"']*(?i:authorization):\w{1,6}|[\w\x1b\[(;\\"']+:?)\Z"""
+    rb"""(?:BEGIN [A-Z -]*|(?:(?:(?i:proxy|x)?-|[:/])?"""
+    rb"""(?:[\w\x1b\[(;\\"']*(?i:authorization):\w{1,6}|[\w\x1b\[(;\\"']+:?)|(?i:proxy|x)?-|[:/]))\Z"""
 )
 # A key in base64. All its lines but the last are long, and JSON or a shell may have joined them.
 # Pytest puts an `E` before each.

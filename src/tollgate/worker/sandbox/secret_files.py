@@ -48,6 +48,8 @@ class TracedFiles:
 
     def note(self, variables: Iterable[tuple[str, str]]) -> None:
         for name, value in variables:
+            if "LOG" in name.upper().split("_"):
+                continue
             named = self._named_folders if _FOLDER_OF_SECRETS.search(name) else self._named_files
             if speaks_of_a_secret(name) and 0 < len(value) < LONGEST_FOLDER and len(named) < MOST_NAMED:
                 named.update(self._places(value))

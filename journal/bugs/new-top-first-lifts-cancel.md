@@ -1,0 +1,13 @@
+# A cancelled commit landed if the top's pull request was opened first
+
+**Found by** an independent, model-run tester of the fix for requests that lift a `/cancel`. It was a gap in that fix, and 0.5.0 has it too.
+
+**How it showed.** A bottom was cancelled for a key, and a clean rewrite was approved. The old head was forced back and squashed by hand. The top then landed the key's commit.
+
+**Cause.** The rewrite's approval does not lift the cancel for commits of the bottom's own that it left out. A commit counted as its own only if no other pull request had held it first.
+
+**Fix.** A commit that has been the bottom's head counts too.
+
+**Test.** `test_nor_does_it_if_the_top_held_those_commits_first` fails without the fix. The tester's case now holds.
+
+**Cost.** A bottom that takes an older commit as its head after a lifted cancel, and is squashed by hand, may need its top to be rebased.
