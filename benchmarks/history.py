@@ -81,7 +81,7 @@ def copy_rows(state: State, id: int, ended_at: float, *, scouts: bool) -> dict[s
         merged_as=None if failed else secrets.token_hex(20),
         build=build.id,
     )
-    rows = change_rows(state, change) | build_rows(state, build)
+    rows = change_rows(change) | build_rows(state, build)
     for number in range(1, BUILDS_PER_CHANGE) if scouts else ():
         state.candidates[model.candidate].tree = secrets.token_hex(20)
         scout = failure if random.random() < 0.1 else passed

@@ -33,7 +33,7 @@ None of these was timed. They were weighed by what can go wrong.
 | Urgent parents, owners and told pauses | `taken_along` in `promoted` and `Change`, `Approval.author_address`, `Change.also_by`, `PauseChanged.holding` and `State.announced_kinds` |
 | Objections on a forge | `earliest`, `by_id`, `is_revoked` and `lifting` in a pull request's row, and the row `progress/past` |
 
-The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).
+The origin gets only fields that 0.4.0 and 0.5.0 ignore, such as a failed change's `traits.patch`, `Fence.home`, `Freeze.key` and `Ending.purpose`. A new value in an old field is what [broke the roll-back](bugs/README.md#numbered-bugs-of-050) from 0.5.0 (bug 214).
 Each coordinator's folder has `last-seen.json` and `mirror/first-origin`, which may be lost.
 
 ## What is left

@@ -619,3 +619,5 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-masks-erase-a-log](new-masks-erase-a-log.md): The masks erased a log that the job had written
 - [new-masked-path-hides-its-file](new-masked-path-hides-its-file.md): A fetched secret leaks if the path of its file is masked too
 - [new-top-first-lifts-cancel](new-top-first-lifts-cancel.md): A cancelled commit landed if the top's pull request was opened first
+- [new-squash-forgets-dropped-file](new-squash-forgets-dropped-file.md): The squash of a failed fix skipped the tests of a file that the fix had put back
+- [new-restore-forgets-patch](new-restore-forgets-patch.md): A restore forgot a failed change's patch

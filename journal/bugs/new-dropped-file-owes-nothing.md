@@ -18,3 +18,5 @@
 - To drop the file of a package that is broken on main no longer gets a change past that package.
 
 **Tests.** `test_a_version_that_leaves_a_file_out_still_shows_it` and the two that follow it.
+
+**A regression that stays.** An independent, model-run tester showed that a change which touched a package that is broken on main leaves that debt to its good bottom commit, and to the same patch under a new title. Each pauses the gate until main is mended, where 0.5.0 landed them. The older bug landed a broken change, which is worse. Left to try: owe no dropped file if main explains every failure.

@@ -665,6 +665,27 @@ async def test_so_does_a_commit_on_top_that_undoes_the_edit_of_that_file(site, j
     assert await diff_of(jobs, undo) == {"a/code", "b/code"}
 
 
+async def test_so_does_the_squash_of_such_a_commit_that_has_failed_too(site, jobs):
+    await site.elect()
+    both = site.host.commit(site.host.main, {"a/code": "new", "b/code": "new"})
+    await fail_and_withdraw(site, jobs, both)
+    await fail_and_withdraw(site, jobs, edit(site, "a/code", FILES["a/code"], on=both))
+    squash = site.host.commit(site.host.main, {"b/code": "new"}, message="Other")
+    assert "a/code" in await diff_of(jobs, await site.approve(squash, title="Other"))
+
+
+async def test_a_restore_keeps_the_patch_of_a_change_that_failed_since_the_backup(site, jobs):
+    await site.elect()
+    await take_backup(site)
+    await site.elect()
+    ahead = await site.approve(edit(site, "a/test"))
+    await fail_and_withdraw(site, jobs, edit(site, "b/code"))
+    await land(site, jobs, ahead)
+    await go_back_to_backup(site)
+    same_edit = site.host.commit(site.host.main, {"b/code": "new"}, message="Other")
+    assert "a/test" in await diff_of(jobs, await site.approve(same_edit, title="Other"))
+
+
 async def test_so_does_a_version_that_has_all_the_sampled_paths_of_a_large_change(site, jobs):
     await site.elect()
     edits = {f"b/{number:03}": "new" for number in range(MOST_PATHS + 1)}

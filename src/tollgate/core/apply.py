@@ -397,6 +397,9 @@ def _recover(state: State, record: r.Recovered) -> None:
     change = _end_change(state, told.id, told.state, told.ended_at or record.at)
     for name in set(told.__struct_fields__) - {"place", "builds", "candidates", "traits"}:
         setattr(change, name, getattr(told, name))
+    # An ending keeps only the patch.
+    if told.traits.patch and not change.traits.patch:
+        change.traits = told.traits
     state.keys |= dict.fromkeys(change.other_keys, change.id)
     if change.state == "merged":
         # Only now is it known what it covers.

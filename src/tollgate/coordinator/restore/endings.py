@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from tollgate.coordinator.restore.lost_diffs import landings_shown
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
 from tollgate.core.foreseen import foreseen_endings
-from tollgate.core.model import NO_TRAITS, Change, Ending, Landing
+from tollgate.core.model import NO_TRAITS, Change, Ending, Landing, Traits
 from tollgate.core.state import State
 
 
@@ -33,9 +33,9 @@ def endings_of_push(state: State, landing: Landing, commits: Sequence[str], now:
 
 
 def _as_kept(ending: Ending, row: BuildRow | None) -> Ending:
-    change = replace(
-        ending.change, paths=kept_paths(ending.change), builds=[], candidates=[], traits=NO_TRAITS
-    )
+    # Of a failed change, a later version with the same patch owes its tests.
+    traits = Traits(patch=ending.change.traits.patch) if ending.change.has_failed else NO_TRAITS
+    change = replace(ending.change, paths=kept_paths(ending.change), builds=[], candidates=[], traits=traits)
     ending = replace(ending, change=change)
     if row is None:
         return ending

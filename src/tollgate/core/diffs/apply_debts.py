@@ -150,7 +150,9 @@ def failed_with(state: State, change: Change) -> list[Span] | None:
         spans += debts.all_owed(state, change, state.queue) if change.id in state.debts else ()
         # A retry holds its own commits, unless some have reached main by then.
         own = set(change.covers)
-        spans = [span for span in spans if span.new not in own or not span.is_borrowed]
+        # But a lower one may be a failed version, whose files a later commit has put back.
+        held = {change.commit} if change.inherits and state.thresholds.owes_own_files else own
+        spans = [span for span in spans if span.new not in held or not span.is_borrowed]
         spans += [Span(state.main, change.commit, reached=True)] * (len(own) > 1)
         return spans
     return None
