@@ -6,7 +6,9 @@
 
 **Cause.** The variable's name speaks of a secret, so its file was watched.
 
-**Fix.** A variable with the word `LOG` names no such file.
+**Fix.** A variable that ends in `_LOG`, `_LOG_FILE` or `_LOG_PATH` names no such file.
+
+**Failed attempt.** We first spared every variable with the word `LOG`. Another tester showed that the secret of `LOG_TOKEN_FILE` then leaked. `test_but_the_key_of_a_service_for_logs_is` shows that.
 
 **Test.** `test_a_log_that_the_job_writes_is_not_taken_for_such_a_file` fails without the fix. The tester's case now holds.
 

@@ -6,8 +6,10 @@
 
 **Cause.** The rewrite's approval does not lift the cancel for commits of the bottom's own that it left out. A commit counted as its own only if no other pull request had held it first.
 
-**Fix.** A commit that has been the bottom's head counts too.
+**Fix.** Every commit that was known by then counts, whoever held it first.
 
-**Test.** `test_nor_does_it_if_the_top_held_those_commits_first` fails without the fix. The tester's case now holds.
+**Failed attempt.** We first counted only commits that had been the bottom's head. Another tester amended that head, and its lower commit landed.
 
-**Cost.** A bottom that takes an older commit as its head after a lifted cancel, and is squashed by hand, may need its top to be rebased.
+**Test.** `test_nor_does_it_if_the_top_held_those_commits_first` fails without the fix. Both testers' cases now hold.
+
+**Cost.** A bottom that takes in an older commit after a lifted cancel, and is squashed by hand, may need its top to be rebased.

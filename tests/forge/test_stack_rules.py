@@ -142,14 +142,15 @@ def test_a_request_for_a_rewrite_lifts_no_cancel_of_what_it_left_out(world, then
     assert world.run(world.is_taken_back(bottom.pull)) == (then != "amended")
 
 
-def test_nor_does_it_if_the_top_held_those_commits_first(world):
-    world.open(cancelled := world.commit())
+@pytest.mark.parametrize("comes_back", ["as it was", "amended"])
+def test_nor_does_it_if_the_top_held_those_commits_first(world, comes_back):
+    world.open(cancelled := world.commit(lower := world.commit()))
     (bottom := world.open(world.commit())).move_to(cancelled)
     bottom.say("/cancel")
     bottom.amend(world.commit())
     bottom.approve()
     world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
-    bottom.move_to(cancelled)
+    bottom.move_to(cancelled if comes_back == "as it was" else world.commit(lower))
     bottom.merge(squash=True)
     assert world.run(world.is_taken_back(bottom.pull))
 

@@ -321,6 +321,14 @@ def test_a_log_that_the_job_writes_is_not_taken_for_such_a_file(tmp_path):
     assert (mask.feed(b"+ cat service.log\nconnection-refused\n") + mask.end()).endswith(b"refused\n")
 
 
+@pytest.mark.parametrize("name", ["LOG_TOKEN_FILE", "AZURE_LOG_ANALYTICS_KEY_FILE"])
+def test_but_the_key_of_a_service_for_logs_is(tmp_path, name):
+    mask = Mask(start=tmp_path)
+    mask.feed(f"+ {name}=fetched\n+ fetch\ndone\n".encode())
+    (tmp_path / "fetched").write_text("hidden-value")
+    assert b"hidden-value" not in mask.feed(b"+ cat fetched\n+ true hidden-value\n") + mask.end()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its path is masked too")
 def test_such_a_file_is_learnt_if_its_variable_is_named_like_a_secret(tmp_path):
     mask, file = Mask(start=tmp_path), tmp_path / ".fetched"

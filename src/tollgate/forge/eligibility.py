@@ -116,11 +116,10 @@ class Eligibility:
         return any(timeline.is_taken_back(people, lifts) for people in (writers, mergers))
 
     async def _brings_back(self, pull: Pull, former_head: str, asked_at: float) -> bool:
-        """Whether it holds a commit of its own that the former head had left out when it was asked for."""
+        """Whether it holds a known commit that the former head had left out when it was asked for."""
         held, former = [await covers_if_known(self._commits, each) or () for each in (pull.head, former_head)]
         return any(
-            (claim.first in (0, pull.number) or pull.number in claim.heads)
-            and claim.first_seen_at + LATE_DATE_SECONDS < asked_at
+            claim.first_seen_at + LATE_DATE_SECONDS < asked_at
             for claim in (await self._claims.of([*{*held} - {*former}])).values()
         )
 

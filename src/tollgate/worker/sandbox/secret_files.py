@@ -16,6 +16,7 @@ from tollgate.worker.sandbox.named_files import files_named_in
 LARGEST_FILE_BYTES = 2**14
 MOST_ENTRIES, MOST_NAMED = 1000, 10_000
 RECENT_FOLDERS, LONGEST_FOLDER = 4, 500
+_NAME_OF_A_LOG = re.compile(r"_LOG(_FILE|_PATH)?$", re.IGNORECASE)
 # Unlike `token.txt`, a `token.py` is no secret.
 _SUFFIXES_OF_SECRETS = ("", ".txt", ".pem", ".json", ".env", ".yaml", ".yml", ".toml", ".ini")
 _FOLDER_OF_SECRETS = re.compile(r"(?:SECRETS?|CREDENTIALS)(?:_(?:DIR|DIRECTORY|PATH))?$", re.IGNORECASE)
@@ -48,7 +49,7 @@ class TracedFiles:
 
     def note(self, variables: Iterable[tuple[str, str]]) -> None:
         for name, value in variables:
-            if "LOG" in name.upper().split("_"):
+            if _NAME_OF_A_LOG.search(name):
                 continue
             named = self._named_folders if _FOLDER_OF_SECRETS.search(name) else self._named_files
             if speaks_of_a_secret(name) and 0 < len(value) < LONGEST_FOLDER and len(named) < MOST_NAMED:
