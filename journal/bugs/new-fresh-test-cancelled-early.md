@@ -10,4 +10,4 @@
 
 **Test.** `test_a_fresh_test_may_take_as_long_as_a_pass_has` fails without the fix. The tester's case now holds.
 
-**Cost.** A fresh test starts later where passes take longer than a timeout. Before the first pass, the gap remains.
+**Cost.** A fresh test starts later where passes take longer than a timeout. Another tester showed that one slow pass among the last 100 then held the queue for 76 s, and not 7. Before the first pass, the gap remains.

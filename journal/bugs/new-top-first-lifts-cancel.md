@@ -13,3 +13,5 @@
 **Test.** `test_nor_does_it_if_the_top_held_those_commits_first` fails without the fix. Both testers' cases now hold.
 
 **Cost.** A bottom that takes in an older commit after a lifted cancel, and is squashed by hand, may need its top to be rebased.
+
+**A regression that stays.** That tester showed this cost on real Gitea, with a stack's middle that was fast-forwarded into its bottom. The good top is refused, even after `/merge`. The older bug landed a cancelled commit, which is worse. Left to try: have a claim say when each pull request got the commit. `test_a_lifted_cancel_stays_lifted_when_the_middle_is_folded_into_the_bottom` is a strict expected failure.

@@ -155,6 +155,18 @@ def test_nor_does_it_if_the_top_held_those_commits_first(world, comes_back):
     assert world.run(world.is_taken_back(bottom.pull))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a claim does not say when each holder got it")
+def test_a_lifted_cancel_stays_lifted_when_the_middle_is_folded_into_the_bottom(world):
+    bottom = world.open(world.commit())
+    middle = world.open(bottom.head)
+    bottom.say("/cancel")
+    bottom.approve()
+    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
+    bottom.move_to(middle.head)
+    bottom.merge(squash=True)
+    assert not world.run(world.is_taken_back(bottom.pull))
+
+
 @pytest.mark.parametrize("how", ["a refused /merge", "the label"])
 def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
     bottom = world.open(world.commit())
