@@ -6,7 +6,7 @@
 
 **Cause.** To spare `:authorization:test`, only one spelling and three schemes counted.
 
-**Fix.** Every spelling counts, unless it ends a path of modules. `proxy-` and `x-` do not make it one.
+**Fix.** Every spelling counts, unless it ends a path of modules. A name that begins with `proxy-` or `x-` is no such path. At first only those two whole prefixes counted, and another tester showed that `x-forwarded-authorization` leaked.
 
 **Test.** `test_a_credential_is_masked_wherever_the_chunks_end` has those forms. The tester's three cases now hold.
 

@@ -57,6 +57,7 @@ def masked(chunks, secrets=SECRETS, **options):
         (b"http :80 authorization:ApiKey x", b"http :80 authorization:***"),
         (b"http :80 AUTHORIZATION:hidden-value", b"http :80 AUTHORIZATION:***"),
         (b"http :80 proxy-authorization:hidden-value", b"http :80 proxy-authorization:***"),
+        (b"http :80 x-forwarded-authorization:hidden-value", b"http :80 x-forwarded-authorization:***"),
         (b"> Task :authorization:test FAILED", b"> Task :authorization:test FAILED"),
         (b"> Task :user-authorization:test FAILED", b"> Task :user-authorization:test FAILED"),
         (b"//a/authorization:unit_test FAILED", b"//a/authorization:unit_test FAILED"),

@@ -14,17 +14,19 @@ LONGEST_GAP_BYTES = 400
 _COLOURS = rb"(?>(?:\x1b\[[\d;]*+[mK]){0,8})"
 # A colour code or a written line break ends with a letter, which is no part of the next word.
 _START_OF_WORD = rb"(?:\[[\d;]++m|\x1b(?:\[[mK]|\(B)|\\[nrt]|\b)"
+_START_OF_HEADER = rb"(?i:proxy|x)-[\w-]{0,40}"
 _LABEL = re.compile(
     rb"%s(?:(?P<name>\w++)%s=" % (_START_OF_WORD, _COLOURS)
     + rb"""|(?i:authorization)(?:%s: |["']: ?)""" % _COLOURS
     # With no space, the end of a path is a module and its task, as in `:user-authorization:test`.
-    + rb"|(?i:(?:(?<![:/-])|(?<=proxy-)|(?<=x-))authorization)%s:(?=\w)" % _COLOURS
+    + rb"|(?i:(?<![:/-])(?:%s)?authorization)%s:(?=\w)" % (_START_OF_HEADER, _COLOURS)
     + rb"|Authorization%s:(?=\w)|(?i:authorization:(?=(?:bearer|basic|token) ))" % _COLOURS
     + rb"|(?P<key>BEGIN [A-Z ]{0,20}PRIVATE KEY(?: BLOCK)?-----))"
 )
 _START_OF_LABEL = re.compile(
-    rb"""(?:BEGIN [A-Z -]*|(?:(?:(?i:proxy|x)?-|[:/])?"""
-    rb"""(?:[\w\x1b\[(;\\"']*(?i:authorization):\w{1,6}|[\w\x1b\[(;\\"']+:?)|(?i:proxy|x)?-|[:/]))\Z"""
+    rb"""(?:BEGIN [A-Z -]*|[:/-]?(?:%s)?"""
+    rb"""(?:[\w\x1b\[(;\\"']*(?i:authorization):\w{1,6}|[\w\x1b\[(;\\"']+:?|(?<=[:/-])))\Z"""
+    % _START_OF_HEADER
 )
 # A key in base64. All its lines but the last are long, and JSON or a shell may have joined them.
 # Pytest puts an `E` before each.
