@@ -23,3 +23,5 @@ Since 0.6.0, `sendmsg` and `sendmmsg` are watched too. The filter can't see whet
 **What the first fix broke.** An independent, model-run tester of the fix found that a signal can end a watched `connect` before the reaper takes it. Python takes that for a connection in progress, and good changes failed.
 The kernel offers no way to prevent it, but it numbers the calls, so the reaper sees the gap. A job that fails after one runs again with its clients unwatched, and with every address to itself.
 The same tester found that a newcomer deletes its neighbour's socket file before its `bind` can be stopped. The neighbour's failure then no longer counts, and it runs again alone.
+
+**The outside case** with a port allows 120 s, which is too short for the 14 builds of a proof that take turns at that port. An independent, model-run tester gave it 400 s, and got the right verdict after 157 s, in one run on a busy machine.

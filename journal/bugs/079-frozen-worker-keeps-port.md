@@ -11,3 +11,5 @@
 **Test.** `test_a_frozen_worker_does_not_keep_its_turn`, before and after the job's start.
 
 **Cost.** One more exchange with the reaper for each job.
+
+**The outside case** waits for a line of the log that has since been reworded. An independent, model-run tester's copy holds three times of three, and shows the bug on 0.3.0. A second one found it as strict: it shows the bug three times of three if the fix is taken out.
