@@ -11,3 +11,5 @@
 **What is left.** A commit that holds main has main as its merge base. So, as in 0.5.0, a CI that selects by that diff runs nothing in a control of main. Those two cases of `test_a_ci_that_selects_by_a_diff_runs_the_suspects_tests_in_a_control` are expected failures.
 
 **Test.** `test_a_control_has_all_of_mains_history`.
+
+**Cost.** Not measured.

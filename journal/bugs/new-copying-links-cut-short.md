@@ -6,6 +6,4 @@
 
 **Cause.** `worker/sandbox/programs.py` looks only at loaded modules to decide whether anything must be copied.
 
-**Fix.** It is open. A mark that stays until the copying has ended has not been tried.
-
-**Test.** It has no expected failure yet.
+**Fix.** [The entry on a killed worker](new-killed-while-unsharing.md) has the fix, its test and its cost.

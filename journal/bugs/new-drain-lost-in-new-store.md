@@ -9,3 +9,5 @@
 **Fix.** The store keeps a second row, which backups have. It counts only where the first is missing. A drain that came after the backup still reaches the others only once its own gate has caught up.
 
 **Test.** `test_a_new_store_has_the_backups_drains_before_their_gate_leads`.
+
+**Cost.** One more row for each gate.

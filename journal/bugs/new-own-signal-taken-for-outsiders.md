@@ -15,3 +15,5 @@ Taking every such signal for a doubt was weighed. Three signalled trees would th
 **The inner namespace is open again.** A first fix took only the worker's namespace and the machine's first for outside. Another tester then ran a worker in a container on a host that is itself one, as on LXC or WSL 2. That host's SIGTERM went unseen, and a broken change landed. A false pass is worse than lost builds, so that fix was undone. `test_a_signal_counts_from_a_namespace_between_the_workers_and_the_machines` shows it, and `test_a_job_passes_though_it_signals_its_group_from_a_namespace_that_it_made` is the expected failure. Release 0.5.0 passed such a job.
 
 **Left to try.** Tell the job's own threads by descent, in a table that `sched_process_fork` fills. That tracepoint gives addresses, and a program without the GPL knows a sender only by its id, so another must link the two.
+
+**Cost.** Not measured.

@@ -9,3 +9,5 @@
 **Fix.** It now looks at those too. Such a verdict waits for the landing, and its change is then tried again.
 
 **Test.** `test_it_waits_too_if_the_outage_went_on_after_its_first_failure_was_taken_for_a_flake` in `tests/stories/test_shared_pushes.py` failed without the fix.
+
+**Cost.** Such a change is built again before its verdict. That was not timed.

@@ -9,3 +9,5 @@
 **Fix.** They wait for that look, for at most a second (`signin/sign_outs.py`). So while the store is down, each read of a signed-in person can take a second longer. [A later fix](new-signed-out-reads-in-a-stall.md) replaced this.
 
 **Test.** `test_a_read_that_comes_during_a_look_waits_for_it`.
+
+**Cost.** Up to a second for each such read while the store was down.

@@ -9,3 +9,5 @@
 **Fix.** The rule rests while main is red, when the first change can get no verdict anyway. A build that hangs then keeps its workers until its timeout, as in 0.5.0.
 
 **Test.** `test_on_a_red_main_a_slow_build_behind_it_may_be_the_fix`.
+
+**Cost.** On a red main, a build that hangs keeps its workers until its timeout. That was not timed.

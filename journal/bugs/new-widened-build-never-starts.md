@@ -9,3 +9,5 @@
 **Fix.** A push that a build waits for goes before the read, as one that an answer waits for does (`Outbox.is_awaited`).
 
 **Test.** `test_a_widened_build_starts_though_each_read_of_main_outlasts_its_retry`.
+
+**Cost.** A read of main can wait for one push. That was not timed.
