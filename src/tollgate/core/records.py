@@ -30,7 +30,7 @@ from tollgate.core.thresholds import Thresholds
 from tollgate.core.verdicts.ladder_model import Cited, Setback, Setup, Witness
 
 # Of records, snapshots and archive rows. Raise it, with a migration, when an old one would be misread.
-FORMAT = 6
+FORMAT = 7
 
 
 def _snake_case(name: str) -> str:
