@@ -105,6 +105,9 @@ class Job(Section, frozen=True, kw_only=True):
         Annotated[str, form(r"^[A-Za-z_][A-Za-z0-9_]*\Z", "a variable's name, not its value")], ...
     ] = ()
     runner: Name = "shell"
+    # A sealed job has its own network, temporary folders and home. Any other runs alone on its host. Unset
+    # means true, but a gate that an earlier release has led waits until each job says which.
+    sealed: bool | None = None
     # Every build runs every test, with no selection and no cached results. If all jobs say so, no base is
     # made and no change owes tests. It is off since a job that does select could then land a broken change.
     # Turn it on for any job of which it is true. See journal/jobs-that-run-everything.md.
@@ -123,6 +126,10 @@ class Job(Section, frozen=True, kw_only=True):
     # It may use a fixed port through a container engine or io_uring, so it runs alone if it uses either. Turn
     # it off if it does not, and a machine runs as many as it has workers. See journal/fixed-ports.md.
     unseen_ports: bool = True
+
+    @property
+    def asks_for_seal(self) -> bool:
+        return self.sealed is not False
 
     @property
     def can_focus(self) -> bool:
