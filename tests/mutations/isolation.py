@@ -32,10 +32,8 @@ LISTED = {
         ("tests/worker/test_result_caches.py",),
         ("Go's results expire", 'test -d "$cache" &&', "false &&"),
         ("also in a cache that the job chooses", "GOFLAGS=-count=1 %s", "GOFLAGS=%s"),
-        ("or that its scripts choose", "_MOVES_GO.search(said) or ", ""),
-        ("and so do Gradle's", "_MOVES_GRADLE.search(said) or ", ""),
-        ("a replay by Go is noticed", "self.tools.add(GO)", "pass"),
-        ("and one by Gradle", "self.tools.add(GRADLE)", "pass"),
+        ("or that its scripts choose", "if _MOVES_GO.search(said):", "if False:"),
+        ("and so do Gradle's", "if _MOVES_GRADLE.search(said):", "if False:"),
         ("only a job's own settings are edited", " and launch.is_own(settings):", ":"),
     ),
     "worker/shard.py": (

@@ -4,7 +4,7 @@ import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
-from tests.worker.test_result_caches import DOWN, REMEDY, assert_only_main_sees_an_outage
+from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
 
@@ -69,19 +69,10 @@ CACHED_TASK = """tasks.register('t') {
 }"""
 
 
-@pytest.mark.parametrize(
-    ("command", "said"),
-    [
-        (". $OUTSIDE/outside.sh; gradle", DOWN),
-        ("GRADLE_USER_HOME=$OUTSIDE/gradle gradle --build-cache", REMEDY),
-        (". $OUTSIDE/outside.sh; gradle --$(test $TOLLGATE_KIND = main && echo no-)build-cache", DOWN),
-    ],
-)
-async def test_gradle_replays_nothing_on_main_from_a_home_of_the_jobs_own(tmp_path, command, said):
+async def test_gradle_replays_nothing_on_main_from_a_home_of_the_jobs_own(tmp_path):
     (checkout := tmp_path / "worker/checkout").mkdir(parents=True)
     (checkout / "build.gradle").write_text(CACHED_TASK)
     (checkout / "gradle.properties").write_text("org.gradle.caching=true")
     (tmp_path / "outside.sh").write_text("export GRADLE_USER_HOME=$OUTSIDE/gradle")
-    await assert_only_main_sees_an_outage(
-        tmp_path, f"rm -rf build; {command} --no-daemon t", Isolation(), said
-    )
+    command = ". $OUTSIDE/outside.sh; gradle --$(test $TOLLGATE_KIND = main && echo no-)build-cache"
+    await assert_only_main_sees_an_outage(tmp_path, f"rm -rf build; {command} --no-daemon t", Isolation())

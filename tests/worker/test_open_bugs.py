@@ -29,12 +29,6 @@ async def test_a_cache_that_the_worker_does_not_know_hides_no_outage_from_main(t
     assert not await passes(tmp_path, command, "main")
 
 
-async def test_a_quoted_line_fails_no_build_of_main_though_gradle_has_run(tmp_path):
-    (tmp_path / "java").symlink_to("/bin/sh")
-    command = "$OUTSIDE/java -c true org.gradle.launcher.GradleMain; echo '> Task :fixture FROM-CACHE'"
-    assert await passes(tmp_path, command, "main")
-
-
 async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, monkeypatch):
     (tmp_path / "home").mkdir()
     monkeypatch.setenv("HOME", str(tmp_path / "home"))

@@ -2,17 +2,14 @@
 
 import json
 import os
-import re
 import shutil
 import subprocess
 
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
-from tollgate.core.model import Focus
-from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.sandbox import Isolation
-from tollgate.worker.shell.result_caches import MARKER, STILL_REPLAYS, Replays
+from tollgate.worker.shell.result_caches import MARKER, ShortRunSigns
 
 # Go takes no notice of a file outside the module, as it takes none of a service.
 GO_TEST = """package a
@@ -22,7 +19,7 @@ func TestIt(t *testing.T) {
     if _, err := os.Stat("%s"); err == nil { t.Fatal("the service is down") }
 }
 """
-DOWN, REMEDY = "the service is down", STILL_REPLAYS.decode()
+DOWN = "the service is down"
 WORKSPACE = {"name": "all", "private": True, "packageManager": "npm@10.0.0", "workspaces": ["a"]}
 TURBO = {
     "package.json": WORKSPACE,
@@ -72,12 +69,12 @@ async def build(folder, command, isolation, kind):
     return verdict.passed, output
 
 
-async def assert_only_main_sees_an_outage(folder, command, isolation, said=DOWN):
+async def assert_only_main_sees_an_outage(folder, command, isolation):
     assert (result := await build(folder, command, isolation, "chain"))[0], result
     (folder / "down").touch()
     assert (result := await build(folder, command, isolation, "chain"))[0], result
     passed, output = await build(folder, command, isolation, "main")
-    assert not passed and said in output
+    assert not passed and DOWN in output
 
 
 @pytest.mark.parametrize("wrapper", ["", "GOFLAGS=-tags=own", 'env -i "HOME=$HOME" "PATH=$PATH"'])
@@ -111,49 +108,28 @@ async def test_or_that_any_job_names_in_its_own_words(
     await assert_only_main_sees_an_outage(tmp_path, command, isolation)
 
 
-@pytest.mark.parametrize(
-    ("command", "said"),
-    [
-        ("go test ./...", DOWN),
-        ("go test -json ./...", DOWN),
-        ("GODEBUG=own=1 go test ./...", REMEDY),
-        ("GODEBUG=own=1 go test $(test $TOLLGATE_KIND = main && echo -count=1) ./...", DOWN),
-        ("go test ./... >log || ! cat log", DOWN),
-    ],
-)
-async def test_or_that_a_script_outside_the_tree_names_with_its_own_flags(
-    tmp_path, home, module, command, said
+async def test_a_script_outside_the_tree_with_its_own_cache_and_flags_goes_by_the_kind(
+    tmp_path, home, module
 ):
     (home / ".cache/go-build").rename(tmp_path / "elsewhere")
+    command = "go test $(test $TOLLGATE_KIND = main && echo -count=1) ./..."
     (tmp_path / "outside.sh").write_text(f"cd a; GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere {command}")
-    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation(), said)
+    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation())
 
 
-@pytest.mark.parametrize(
-    ("printed", "tools"),
-    [
-        (b"ok  \ta\t0.01s\nok  \tb\t(cached)\n", {"go"}),
-        (b"ok  \ta\t0.01s\nok  \ta\t(cached)\n", set()),
-        (b"> Task :a:test FROM-CACHE\n", {"gradle"}),
-        (b"> Task :a:test\n> Task :a:classes UP-TO-DATE\n", set()),
-        (b"> Task :test\n\nT > a STANDARD_OUT\n    > Task :fixture FROM-CACHE\n", set()),
-        (b"> Task :a:test\n    > Task :fixture FROM-CACHE\n> Task :b:test FROM-CACHE\n", {"gradle"}),
-        (b"    > Task :classes\n    > Task :test FROM-CACHE\n", {"gradle"}),
-        (b"> Task :classes\napp-1 | > Task :test FROM-CACHE\n", {"gradle"}),
-    ],
-)
-def test_only_an_earlier_jobs_result_is_a_replay_wherever_the_chunks_end(printed, tools):
+def test_a_short_runs_line_is_found_wherever_the_chunks_end():
+    printed = b"first\n[tollgate] This short run leaves out the other tests\n"
     for cut in range(len(printed)):
-        replays = Replays()
-        replays.feed(printed[:cut])
-        replays.feed(printed[cut:])
-        assert replays.tools == tools
+        signs = ShortRunSigns()
+        signs.feed(printed[:cut])
+        signs.feed(printed[cut:])
+        assert signs.has_short_run and not signs.insists_on_cache
 
 
-@pytest.mark.parametrize(("kind", "options"), [("chain", [""]), ("main", ["", "-Dorg.gradle.caching=false"])])
-async def test_a_line_like_gradles_has_only_main_run_again_and_fails_nothing(tmp_path, home, kind, options):
-    passed, output = await build(tmp_path, 'echo "> Task :test FROM-CACHE <$GRADLE_OPTS>"', Isolation(), kind)
-    assert (passed, re.findall("<(.*)>", output)) == (True, options)
+async def test_a_quoted_line_fails_no_build_of_main_though_gradle_has_run(tmp_path, home):
+    (tmp_path / "java").symlink_to("/bin/sh")
+    command = "$OUTSIDE/java -c true org.gradle.launcher.GradleMain; echo '> Task :fixture FROM-CACHE'"
+    assert await build(tmp_path, command, Isolation(), "main") == (True, "> Task :fixture FROM-CACHE\n")
 
 
 async def test_a_test_of_go_may_print_a_line_like_gos(tmp_path, module):
@@ -161,33 +137,6 @@ async def test_a_test_of_go_may_print_a_line_like_gos(tmp_path, module):
     (module / "a_test.go").write_text(GO_TEST.replace('t.Log("the test runs")', line))
     passed, output = await build(tmp_path, "cd a; go test -v ./...", Isolation(), "main")
     assert passed and "(cached)" in output, output
-
-
-async def test_one_go_that_may_replay_is_enough_to_fail_main(tmp_path, home, module):
-    (home / ".cache/go-build").rename(tmp_path / "elsewhere")
-    script = "cd a; export GOFLAGS=-tags=own GOCACHE=$OUTSIDE/elsewhere; go test -run None . >/dev/null"
-    (tmp_path / "outside.sh").write_text(f"{script}; GODEBUG=own=1 go test .")
-    await assert_only_main_sees_an_outage(tmp_path, "sh $OUTSIDE/outside.sh", Isolation(), REMEDY)
-
-
-@pytest.fixture
-def replay(tmp_path):
-    (tmp_path / "java").symlink_to("/bin/sh")
-    return """$OUTSIDE/java -c "echo '> Task :test FROM-CACHE'" org.gradle.launcher.GradleMain"""
-
-
-async def test_a_build_of_main_fails_if_gradle_keeps_replaying(tmp_path, home, replay):
-    verdict, output = await run_to_the_end(shell_runner(tmp_path, replay, kind="main"))
-    assert verdict == Verdict(False) and REMEDY in output
-
-
-@pytest.mark.parametrize("kind", ["scout", "main"])
-async def test_a_short_run_that_still_replays_blames_nobody_and_confirms_nothing(
-    tmp_path, home, replay, kind
-):
-    command = f"echo '[tollgate] PASSED a'; {replay}"
-    verdict, _ = await run_to_the_end(shell_runner(tmp_path, command, kind=kind, focus=Focus(("a",), False)))
-    assert verdict == Verdict(True)
 
 
 MOVES = "export GOCACHE=/x GRADLE_USER_HOME=/y"
@@ -253,11 +202,3 @@ async def test_only_main_has_the_files_for_bazel_and_gradle(tmp_path, home, isol
     is_marked, said = await build(tmp_path, command, isolation, "main")
     assert is_marked and "test --nocache_test_results\n" in said and "buildCacheEnabled = false" in said
     assert (home / ".bazelrc").read_text() == "build --mine"
-
-
-@pytest.mark.parametrize("has_sources", [False, True])
-async def test_a_line_from_out_of_sight_is_believed_only_if_the_tool_has_sources(tmp_path, has_sources):
-    (tmp_path / "docker").symlink_to("/bin/sh")
-    command = "touch build.gradle; " * has_sources + """$OUTSIDE/docker -c 'echo "> Task :test FROM-CACHE"'"""
-    verdict, output = await run_to_the_end(shell_runner(tmp_path, command, kind="main"))
-    assert verdict.passed != has_sources, output

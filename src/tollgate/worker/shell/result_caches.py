@@ -3,32 +3,26 @@
 Such a build tests a tree that has often passed before. A replay would hide an outage, and a good change could
 then fail. But it must stay the same job as the build that it is compared with. So the switches are in each
 tool's own files, which wrappers can't hide and Makefiles don't import, and not in variables such as GOFLAGS.
-Only a job that moves those files itself, as its scripts, processes or output show, gets a variable. A build
-of main that replays even then fails. See journal/same-job.md.
+Only a job that moves those files itself, as its scripts show, gets a variable. See journal/same-job.md.
 
 A short run gets the same, and must also keep no result: a whole run could replay its pass, and land a break.
 """
 
 import re
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
-from tollgate.worker.sandbox.caching_tools import GO, GRADLE, OWN_KEY
 from tollgate.worker.sandbox.sandbox import Launch
-from tollgate.worker.shell.failures import LONGEST_LINE_BYTES
 from tollgate.worker.shell.job_scripts import lines_with
 from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 
 # In the checkout. Jobs may look for it, since a wrapper may hide TOLLGATE_KIND.
 MARKER = ".git/tollgate-run-all-tests"
-# The precaution for a job that has replayed one.
+# The precaution for a job that has replayed a short run.
 SHORT_RUN = "short run"
-MOST_PACKAGES = 20_000
-STILL_REPLAYS = (
-    b"\n[tollgate: this build of main replayed cached results, which could hide an outage, so it fails. When"
-    b" TOLLGATE_KIND is main, have the job pass -count=1 to go test, and --no-build-cache to gradle]\n"
-)
+# Go ignores a word of GODEBUG that it does not know, but makes it part of each result's key.
+_OWN_KEY = "tollgate="
 # These tools read no such file, and their variables mean nothing else.
 _FORCE = "export NX_SKIP_NX_CACHE=true PANTS_TEST_FORCE=true"
 # The option `--cache` beats the first. With the second, Turborepo refuses that option and runs nothing.
@@ -54,49 +48,31 @@ _MOVES_GO = re.compile(r"(GOCACHE|XDG_CACHE_HOME) *\W?[:=]")
 _MOVES_GRADLE = re.compile(r"GRADLE_USER_HOME *\W?[:=]|gradle.user.home")
 # It may pass them to `go build`, which has no -count.
 _READS_GO_FLAGS = re.compile(r"\benv +GOFLAGS\b(?!=)")
-# A package's pass, also under `go test -json`.
-_GO_PASS = re.compile(rb"ok  (?:\t|\\t)(?P<package>[^\s\\]++)(?:\t|\\t)(?P<cached>\(cached\))?")
-_GRADLE_TASK = re.compile(rb"(?m)(?:^(?P<indent> *+))?> Task :\S++(?P<cached> FROM-CACHE)?")
-# Gradle indents what a test prints. A wrapper that indents would do so with every task.
-_TEST_INDENT = b" " * 4
 
 
-class Replays:
-    """Reads one run's output for results that a tool took from an earlier job."""
+class ShortRunSigns:
+    """Finds the two lines that the gate's own switches for a short run make a job print."""
 
     def __init__(self) -> None:
-        self.tools: set[str] = set()
         self.has_short_run = self.insists_on_cache = False
-        self._tested: set[bytes] = set()
-        self._partial = b""
-        self._has_task_at_margin = False
+        self._tail = b""
 
     def feed(self, data: bytes) -> None:
-        lines, _, partial = (self._partial + data).rpartition(b"\n")
-        self._partial = partial[-LONGEST_LINE_BYTES:]
-        self.has_short_run |= _SHORT_RUNS_LINE in lines
-        self.insists_on_cache |= _TURBO_REFUSES in lines
-        for package, cached in _GO_PASS.findall(lines):
-            if cached and package not in self._tested:
-                self.tools.add(GO)
-            elif len(self._tested) < MOST_PACKAGES:
-                self._tested.add(package)
-        for task in _GRADLE_TASK.finditer(lines) if b"> Task :" in lines else ():
-            self._has_task_at_margin |= task["indent"] == b""
-            is_quoted = self._has_task_at_margin and (task["indent"] or b"").startswith(_TEST_INDENT)
-            if task["cached"] and not is_quoted:
-                self.tools.add(GRADLE)
+        text = self._tail + data
+        self._tail = text[-max(len(_SHORT_RUNS_LINE), len(_TURBO_REFUSES)) :]
+        self.has_short_run |= _SHORT_RUNS_LINE in text
+        self.insists_on_cache |= _TURBO_REFUSES in text
 
 
-def switches(files: ToolFiles, command: str, replayed: Collection[str], *, is_short: bool) -> str:
-    """For the job's own shell, before its command. The tools in `replayed` have got past them once."""
+def switches(files: ToolFiles, command: str, *, is_short: bool) -> str:
+    """For the job's own shell, before its command."""
     said = lines_with(_WORDS, command, files.launch.checkout)
     edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE, _TURBO_KEEPS_NOTHING if is_short else "export TURBO_FORCE=true"]
-    if _MOVES_GO.search(said) or GO in replayed:
-        variables += _extend("GODEBUG", ",", f"{OWN_KEY}{time.time_ns()}", said)
-    if _MOVES_GRADLE.search(said) or GRADLE in replayed:
+    if _MOVES_GO.search(said):
+        variables += _extend("GODEBUG", ",", f"{_OWN_KEY}{time.time_ns()}", said)
+    if _MOVES_GRADLE.search(said):
         variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
     return edits + "\n".join([*variables, ""])
 

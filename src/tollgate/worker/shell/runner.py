@@ -18,7 +18,6 @@ from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
-from tollgate.worker.sandbox.caching_tools import MOVED, UNSEEN, tools_with_sources
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, name_of
 from tollgate.worker.sandbox.home import home_of
 from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
@@ -26,7 +25,7 @@ from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
 from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
-from tollgate.worker.shell.result_caches import SHORT_RUN, STILL_REPLAYS, Replays, switches
+from tollgate.worker.shell.result_caches import SHORT_RUN, ShortRunSigns, switches
 from tollgate.worker.shell.room import RoomWatch
 from tollgate.worker.shell.tool_files import ToolFiles
 
@@ -65,7 +64,7 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # Each is a number that the reaper has named, a tool that replays, `SIGNALS_ITSELF` or `ALL_THE_ROOM`.
+        # Each is a number that the reaper has named, `SHORT_RUN`, `SIGNALS_ITSELF` or `ALL_THE_ROOM`.
         self._precautions = set(assignment.precautions)
         self._job: JobProcess | None = None
         self._check = ""
@@ -127,11 +126,11 @@ class ShellRunner(Runner):
         cache = home_of(self.sandbox.user) / ".cache"
         room = RoomWatch(self.workspace.folder, Path(tempfile.gettempdir()), cache)
         watching, failed, memory_kills = asyncio.create_task(room.run()), False, _memory_kills()
-        replays = Replays()
+        signs = ShortRunSigns()
 
         def print_output(data: bytes) -> None:
             room.printed(data)
-            replays.feed(data)
+            signs.feed(data)
             log(data)
 
         try:
@@ -149,9 +148,9 @@ class ShellRunner(Runner):
                 raise self._disturbed(
                     "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
                 )
-            if verdict.passed:
-                verdict = await self._unless_replayed(verdict, replays, log)
-            elif self._is_short and replays.insists_on_cache:
+            if verdict.passed and signs.has_short_run and not self._is_short:
+                raise self._replayed_a_short_run()
+            if not verdict.passed and self._is_short and signs.insists_on_cache:
                 verdict = Verdict(True)
             failed = not verdict.passed
             return verdict
@@ -162,29 +161,12 @@ class ShellRunner(Runner):
                 failed=failed, ran_out=room.ran_out, left_much=room.left_much, may_blame=may_blame
             )
 
-    async def _unless_replayed(self, passed: Verdict, replays: Replays, log: LogSink) -> Verdict:
-        if replays.has_short_run and not self._is_short:
-            if SHORT_RUN in self._precautions:
-                raise MachineFault(
-                    "the job keeps replaying a short run: empty its cache, and unset runs_named_tests"
-                )
-            raise self._disturbed("the job replayed the result of a short run", SHORT_RUN)
-        if not (self._job and (self._is_short or self.assignment.supply.ticket.kind == "main")):
-            return passed
-        used = self._job.tools
-        moved = {tool for tool in used if tool + MOVED in used}
-        if doubted := (replays.tools | moved) - self._precautions:
-            raise self._disturbed("a build of main must not replay cached results", *doubted)
-        # Any test may print a line that looks like a tool's.
-        if replays.tools - used and UNSEEN in used:
-            used = used | await asyncio.to_thread(tools_with_sources, self._checkout, replays.tools)
-        if not replays.tools & used:
-            return passed
-        if self._is_short:
-            # It may hold a change, which is not at fault. So it passes, and confirms no test.
-            return Verdict(True)
-        log(STILL_REPLAYS)
-        return Verdict(False)
+    def _replayed_a_short_run(self) -> Exception:
+        if SHORT_RUN not in self._precautions:
+            return self._disturbed("the job replayed the result of a short run", SHORT_RUN)
+        return MachineFault(
+            "the job keeps replaying a short run: empty its cache, and unset runs_named_tests"
+        )
 
     def was_signalled(self) -> bool:
         return self._job is not None and self._job.was_signalled()
@@ -240,10 +222,7 @@ class ShellRunner(Runner):
         first = f'test -d "${{TMPDIR:-/}}" || mkdir -p "$TMPDIR"\n{first}'
         if self._kind == "main":
             command, is_short = self.assignment.job.command, self._is_short
-            first = (
-                await asyncio.to_thread(switches, files, command, self._precautions, is_short=is_short)
-                + first
-            )
+            first = await asyncio.to_thread(switches, files, command, is_short=is_short) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
