@@ -18,9 +18,9 @@ from tests.coordinator.backups import (
 from tests.coordinator.rig import Checkpoints, WatchedStore, until
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.restore.format_1 import OLD_GATE
 from tollgate.coordinator.restore.own_backup import COMPARED_ROWS, require_own_backup
 from tollgate.coordinator.storage.identity import IDENTITY_KEY
+from tollgate.migrate.format_1 import OLD_GATE
 from tollgate.store.backup import Contents
 from tollgate.store.interface import StoreUnavailable
 

@@ -16,7 +16,6 @@ from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DO
 from tollgate.coordinator.landing.held_orders import HeldOrder, HeldOrders
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.coordinator.restore.format_1 import Format1Upgrade
 from tollgate.coordinator.restore.homes import is_elsewhere
 from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.restore.lineage import Lineage, holder_of, next_change_of
@@ -36,6 +35,7 @@ from tollgate.git.origin.landings import Landings, landings_since
 from tollgate.git.origin.origin import Fenced, FenceLost, LandingCommit, Origin
 from tollgate.git.origin.pins import Pin
 from tollgate.git.origin.replicas import Lagging
+from tollgate.migrate.format_1 import Format1Upgrade
 from tollgate.runtime.notifier import Notifier
 from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
 

@@ -5,11 +5,11 @@ import zlib
 from collections.abc import Iterator
 
 from tollgate.base.errors import Conflict, TollgateError
-from tollgate.coordinator.restore.format_1 import OLD_GATE
 from tollgate.coordinator.storage.archive import FIRST_CHANGE, Archive, ChangeRow, unpack
 from tollgate.coordinator.storage.identity import IDENTITY_KEY, read_identity
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.state import State
+from tollgate.migrate.format_1 import OLD_GATE
 from tollgate.store.backup import Contents
 from tollgate.store.interface import RESTORED_KEY, Store, StoreUnavailable, StoreUnreadable
 

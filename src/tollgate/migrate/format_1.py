@@ -6,19 +6,41 @@ then takes the name of the old pins' folder, so they push no pin either. Records
 
 import contextlib
 from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 import msgspec
 
-from tollgate.coordinator.storage.engine import Engine
-from tollgate.coordinator.storage.identity import Identity
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.fence import FenceCommit, UnreadableFence, read_fence, write_fence
+from tollgate.git.origin.fence import FenceCommit, Owner, UnreadableFence, read_fence, write_fence
 from tollgate.git.origin.pins import Pins
 from tollgate.git.origin.push import PushRefused, push
 
 OLD_FENCE, OLD_PINS = "refs/tollgate/fence", "refs/tollgate/pins"
 # A store of format 1 had no identity. All get this one, so that a backup from then still finds its refs.
 OLD_GATE = "format-1"
+
+
+class Engine(Protocol):
+    """What the upgrade needs of the coordinator's engine."""
+
+    @property
+    def stored_index(self) -> int: ...
+
+    async def stored(self) -> None: ...
+
+
+class Identity(Protocol):
+    """What the upgrade needs of the store's identity."""
+
+    @property
+    def owner(self) -> Owner: ...
+
+    @property
+    def upgrading(self) -> bool: ...
+
+    async def become_copy_of(self, gate: str, *, upgrading: bool = False) -> None: ...
+
+    async def end_upgrade(self) -> None: ...
 
 
 class Format1Upgrade:

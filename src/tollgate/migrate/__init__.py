@@ -1,0 +1,1 @@
+"""Reads what earlier releases stored, in the store and on the origin."""
