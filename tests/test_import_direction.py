@@ -22,7 +22,7 @@ LAYERS = {
     "runtime": "",
     "api": "core runtime",
     "store": "runtime",
-    "git": "core runtime",
+    "git": "core runtime migrate",
     "migrate": "core git",
     "packs": "runtime git",
     "protocol": "core runtime packs",
@@ -52,6 +52,8 @@ PARTS = {
 FORBIDDEN = {
     # They form beliefs, and only the other modules act on them.
     **{f"policy.scouted.{name}": "core.planner" for name in ("evidence", "likelihood", "weighing", "blame")},
+    # It decodes old endings, and leaves the other migrations to the coordinator.
+    "git": "migrate.format_1 migrate.snapshot",
     # It must reach no code that decides.
     "audit": "api.schemas",
     # Only the leader talks to the origin and to other servers.

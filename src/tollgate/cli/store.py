@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import tempfile
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -128,30 +127,6 @@ def restore(file: Path, config_file: Path, gate_name: str | None, replace: bool,
     if not as_json:
         what, option = ("gate", f" --gate {config.gate}") if config.tenant else ("coordinators", "")
         say(f"Start the {what}, read `tollgate status{option}`, then run `tollgate resume{option}`.")
-
-
-@store.command("mend-endings")
-@config_option
-@gate_option
-def mend_endings(config_file: Path, gate_name: str | None) -> None:
-    """Make the verdicts that 0.5.0 kept on the origin readable for 0.4.0. Stop the coordinators first."""
-    from tollgate.forge.registry import git_credentials
-    from tollgate.git.mirror.mirror import Mirror
-    from tollgate.git.origin import roll_back
-
-    if (config := _one_gate(config_file, gate_name)).repo.dry_run:
-        raise TollgateError("a dry run writes nothing to the origin: use the live gate's configuration")
-
-    async def run(folder: Path) -> bool:
-        await (mirror := Mirror(folder, config.repo, git_credentials(config))).open()
-        try:
-            return await roll_back.mend_endings(mirror)
-        finally:
-            await mirror.close()
-
-    with tempfile.TemporaryDirectory(prefix="tollgate-endings-") as scratch:
-        is_mended = asyncio.run(run(Path(scratch, "mirror")))
-    say("The endings are mended." if is_mended else "No ending needed mending.")
 
 
 def _one_gate(config_file: Path, name: str | None) -> Config:

@@ -670,5 +670,3 @@ class Ending(Struct, frozen=True, omit_defaults=True):
     failed_with: tuple[Span, ...] = ()
     # Unless the gate landed it: the landings that the queue's diffs still showed, maybe for its sake.
     left_behind: tuple[Span, ...] = ()
-    # Only on the origin: the build's own, if release 0.4.0 could not read it there.
-    purpose: Purpose | None = None

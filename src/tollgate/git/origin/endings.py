@@ -9,55 +9,29 @@ from collections.abc import AsyncIterator, Container, Sequence
 
 import msgspec
 from msgspec import Struct
-from msgspec.structs import replace
 
 from tollgate.core.model import Ending
 from tollgate.git.command import Run
 from tollgate.git.objects import Objects
+from tollgate.migrate.endings import decode_endings
 
 # The id lets a reader skip, unread, the commits that tell only of older changes.
 _SUBJECT = "Tollgate's endings up to change "
 COMMITS_AT_ONCE = 1000
-# Release 0.4.0 can't catch up from a chain that has any other.
-_FIRST_PURPOSES = ("queue", "control", "fix_search", "partner")
 
 
 def write_endings(objects: Objects, parent: str | None, endings: Sequence[Ending]) -> str:
     highest = max(ending.change.id for ending in endings)
-    message = f"{_SUBJECT}{highest}\n\n{msgspec.json.encode([*map(_for_any_release, endings)]).decode()}\n"
+    message = f"{_SUBJECT}{highest}\n\n{msgspec.json.encode(endings).decode()}\n"
     return objects.write_commit(None, [parent] if parent else [], message)
 
 
 async def read_endings(git: Run, newest: str, lowest_id: int) -> list[Ending]:
     """In order of id. A change whose ending was written twice has the later one."""
-    decoder = msgspec.json.Decoder(list[Ending])
     endings: dict[int, Ending] = {}
     async for body in _bodies(git, newest, lowest_id):
-        endings |= {ending.change.id: _as_recorded(ending) for ending in decoder.decode(body)}
+        endings |= {ending.change.id: ending for ending in decode_endings(body)}
     return [endings[id] for id in sorted(endings) if id >= lowest_id]
-
-
-def _for_any_release(ending: Ending) -> Ending:
-    if not ending.build or ending.build.purpose in _FIRST_PURPOSES:
-        return ending
-    return replace(ending, build=replace(ending.build, purpose="queue"), purpose=ending.build.purpose)
-
-
-def _as_recorded(ending: Ending) -> Ending:
-    if not (ending.build and ending.purpose):
-        return ending
-    return replace(ending, build=replace(ending.build, purpose=ending.purpose), purpose=None)
-
-
-async def rewritten_for_any_release(git: Run, objects: Objects, newest: str) -> str:
-    """The same endings. The commits stay as they are up to the first that release 0.4.0 can't read."""
-    decoder, tip, is_rewritten = msgspec.json.Decoder(list[Ending]), "", False
-    commits = iter((await git("rev-list", "--reverse", newest, "--")).decode().split())
-    async for body in _bodies(git, newest, 1):
-        endings = decoder.decode(body)
-        is_rewritten = is_rewritten or endings != [*map(_for_any_release, endings)]
-        tip = write_endings(objects, tip, endings) if is_rewritten else next(commits)
-    return tip
 
 
 class _Change(Struct):

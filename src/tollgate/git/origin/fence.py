@@ -5,7 +5,7 @@ Its parents are the newest commit of the squash history, if there is one, and th
 
 import contextlib
 import secrets
-from typing import Literal
+from typing import Final, Literal
 
 import msgspec
 from msgspec import Struct, field
@@ -15,6 +15,8 @@ from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.objects import Objects
+
+VERSION: Final = 7
 
 
 class Mark(Struct, frozen=True):
@@ -67,7 +69,7 @@ class Orders(Struct, frozen=True, omit_defaults=True):
 
     # The event of the last order.
     index: int
-    # The oldest that is in force, which release 0.4.0 reads too. The others are in `more_freezes`.
+    # The oldest that is in force. The others are in `more_freezes`.
     freeze: Freeze | None = None
     drained: tuple[str, ...] = ()
     # The front of the queue, in order.
@@ -105,7 +107,8 @@ class Fence(Struct, frozen=True):
     named_since: float = 0.0
     # The host has lost pushes: where its main is, and where it belongs. It tells the next leader.
     putting_back: tuple[str, str] | None = None
-    version: Literal[1] = 1
+    # Every format before 7 wrote 1. A release refuses a fence of a later one, so none can be rolled back to.
+    version: Literal[1, 7] = VERSION
 
     @property
     def main(self) -> str | None:
@@ -121,6 +124,7 @@ class FenceCommit(Struct, frozen=True):
 
 
 def write_fence(objects: Objects, fence: Fence, squash_history: str | None) -> FenceCommit:
+    fence = msgspec.structs.replace(fence, version=VERSION)
     message = f"Tollgate's fence {secrets.token_hex(8)}\n\n{msgspec.json.encode(fence).decode()}\n"
     parents = [parent for parent in (squash_history, fence.endings) if parent]
     return FenceCommit(fence, objects.write_commit(None, parents, message), squash_history)
