@@ -4,7 +4,6 @@ import asyncio
 import itertools
 import math
 from collections import Counter
-from unittest.mock import AsyncMock
 
 import pytest
 
@@ -61,84 +60,6 @@ def test_a_ci_gets_several_builds_again_ever_more_rarely_until_it_has_run_two_at
     assert not (crowding.takes_only_one or crowding.excuses_loss("tree", was_crowded=True))
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the other's push")
-
-
-@pytest.mark.parametrize("where", ["the same repository", pytest.param("another", marks=UNSEEN)])
-async def test_runs_that_another_gates_pushes_cancel_fail_no_good_change(site, ci, where):
-    neighbours_builds = iter(range(1000, 1030))
-
-    def judge(pushed, files):
-        if "slow" not in files or not (build := next(neighbours_builds, None)):
-            return "passed"
-        if where == "the same repository":
-            site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{build}-{'0' * 12}", site.host.first)
-        return "error"
-
-    ci.judge, state = judge, (await site.elect()).leader.engine.state
-    for name in ("a", "slow", "c"):
-        await site.approve(site.host.change(name))
-    async with ci.serving():
-        await until(lambda: state.pauses or not state.queue)
-    if where == "the same repository":
-        assert state.queue and "another gate" in await site.paused()
-    ci.judge = honest
-    if state.pauses:
-        await site.ask(lambda service: service.resume(every=True))
-    assert await ci.finish(1, 2, 3) == ["merged"] * 3
-
-
-async def test_a_pass_that_is_heard_after_the_next_push_does_not_clear_the_ci(site, ci):
-    builds = itertools.count()
-
-    def neighbour_pushes():
-        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{next(builds)}-{'0' * 12}", site.host.first)
-
-    pushed, leader = await ci.begin(), site.current.leader
-    followed, state = leader.pool._follower.builds[pushed.build], leader.engine.state
-    await until(lambda: followed.pushed_at < math.inf)
-    for _ in range(2):
-        neighbour_pushes()
-        await leader.pool._list_branches()
-    leader.engine.now._offset += 600
-    await ci.report(pushed, "passed")
-    ci.judge = lambda _, files: neighbour_pushes() or ("error" if "slow" in files else "passed")
-    await site.approve(site.host.change("slow"))
-    async with ci.serving():
-        await until(lambda: state.pauses or not state.queue)
-    assert state.queue and "another gate" in await site.paused()
-    ci.judge = honest
-    await site.ask(lambda service: service.resume(every=True))
-    assert await ci.finish(1, 2) == ["merged", "merged"]
-
-
-@pytest.mark.parametrize("is_shared", [True, False])
-async def test_an_error_whose_listing_fails_counts_only_with_no_neighbour(site, ci, monkeypatch, is_shared):
-    leader = (await site.elect()).leader
-    if is_shared:
-        site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}1-{'0' * 12}", site.host.first)
-        await leader.pool._list_branches()
-    monkeypatch.setattr(leader.pool._follower, "_list_branches", AsyncMock(side_effect=TimeoutError))
-    await site.approve(site.host.change("unrunnable"))
-    async with ci.serving():
-        await until(lambda: leader.engine.state.pauses or not leader.engine.state.queue)
-    assert (await site.change(1)).state == ("queued" if is_shared else "failed")
-
-
-async def test_a_neighbour_that_pushes_only_at_times_spares_no_change_that_the_ci_cannot_run(site, ci):
-    builds = itertools.count()
-
-    def judge(pushed, files):
-        if (build := next(builds)) < 3:
-            site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{build}-{'0' * 12}", site.host.first)
-        return honest(pushed, files)
-
-    ci.judge = judge
-    await site.elect()
-    await site.approve(site.host.change("unrunnable"))
-    assert await ci.finish(1) == ["unbuildable"]
-
-
 @pytest.mark.parametrize(("first", "ending"), [("slow", "merged"), ("unrunnable", "unbuildable")])
 async def test_the_try_that_could_fail_a_change_runs_alone(site, ci, monkeypatch, first, ending):
     # As when quick passes, heard after later pushes, keep clearing the CI.
@@ -190,7 +111,6 @@ async def test_a_hang_takes_six_tries_and_a_silent_cancel_fails_nobody(site, ci,
     assert len(tries) <= 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a CI that cancels would report the same")
 async def test_an_unrunnable_change_fails_though_a_neighbour_keeps_pushing(site, ci):
     leader, builds = (await site.elect()).leader, itertools.count()
 
@@ -198,9 +118,9 @@ async def test_an_unrunnable_change_fails_though_a_neighbour_keeps_pushing(site,
         site.host.git("update-ref", f"{FOLDER}chain{NEIGHBOUR}{next(builds)}-{'0' * 12}", site.host.first)
 
     neighbour_pushes()
-    await leader.pool._list_branches()
     ci.judge = lambda pushed, files: neighbour_pushes() or honest(pushed, files)
     await site.approve(site.host.change("unrunnable"))
     async with ci.serving():
         await until(lambda: leader.engine.state.pauses or not leader.engine.state.queue)
     assert not leader.engine.state.pauses
+    assert (await site.change(1)).reason == "unbuildable"

@@ -4,7 +4,7 @@ import re
 import secrets
 import time
 from collections.abc import Container, Sequence
-from itertools import filterfalse, islice
+from itertools import islice
 from typing import NamedTuple, get_args
 
 from tollgate.base.config import Ci
@@ -43,8 +43,6 @@ class Branches:
         self._own = re.compile(rf"{CI_BRANCHES}\w+/{re.escape(mirror.repo.branch)}/(\d+|check(\d+))-\w{{12}}")
         # Oldest first.
         self.unwanted: dict[str, None] = {}
-        # Those of other gates' builds, at the last listing.
-        self.neighbours: frozenset[str] = frozenset()
         # With the host's refusal.
         self.undeletable: dict[str, str] = {}
 
@@ -72,7 +70,6 @@ class Branches:
         for name in found:
             if any(each.startswith(f"{name}/") for each in samples):
                 raise Unavailable(f"git allows no branch under the branch {name}: rename or delete that")
-        self.neighbours = frozenset(filterfalse(self._own.fullmatch, found))
         forgotten_before = time.time() - self._ci.timeout_seconds
         return {
             name: commit

@@ -65,7 +65,7 @@ class CiExecutor:
         self._state, self._listener, self._mirror, self._holds_branch = state, listener, mirror, holds_branch
         self.live = ci.max_builds if origin.takes_pushes else 0
         self._branches = Branches(ci, mirror, origin)
-        self._follower = Follower(ci, listener, self._repeats, self._list_branches)
+        self._follower = Follower(ci, listener, self._repeats)
         self.late, self.inbox = late, Inbox(ci, self._follower, late, listener)
         self._preparer, self._tasks = preparer, Background()
         self._preparing: dict[int, asyncio.Task[None]] = {}
@@ -79,7 +79,6 @@ class CiExecutor:
         self._last_tries = set[int]()
         self._woken = asyncio.Event()
         self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
-        self._listing = asyncio.Lock()
         self._trouble: str | None = None
 
     def read_from(self, forge: ForgeChecks) -> None:
@@ -209,16 +208,8 @@ class CiExecutor:
                 self._sweep_at, self._sweep_seconds = 0.0, FIRST_SWEEP_SECONDS
                 await asyncio.sleep(RETRY_SECONDS)
 
-    async def _list_branches(self) -> dict[str, str]:
-        async with self._listing:
-            known = self._branches.neighbours
-            on_origin = await self._branches.on_origin()
-            if self._branches.neighbours - known:
-                self._follower.note_neighbours_push()
-        return on_origin
-
     async def _sweep(self) -> None:
-        on_origin = await self._list_branches()
+        on_origin = await self._branches.on_origin()
         # This shows that it still led after the listing, so none of those is a later leader's.
         await self._listener.stored()
         wanted = {each.run.branch: each for each in self._follower.builds.values()}

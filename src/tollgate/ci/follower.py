@@ -4,7 +4,7 @@ import asyncio
 import functools
 import math
 import re
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -16,13 +16,13 @@ from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
 from tollgate.ci import one_run, wording
 from tollgate.ci.crowding import Crowding
-from tollgate.core.ci_runs import CI_MACHINE, DISPLACED, NOT_STARTED, UNCONFIRMED, Check, CiRun
+from tollgate.core.ci_runs import CI_MACHINE, NOT_STARTED, UNCONFIRMED, Check, CiRun
 from tollgate.core.model import MAX_SYMPTOMS, Build, ShardResult, Symptom
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import CheckResult
 
 TICK_SECONDS = 0.25
-RETRY_SECONDS = LISTING_SECONDS = 5.0
+RETRY_SECONDS = 5.0
 # A CI that reports by itself may be waiting to try again, after a time with no leader.
 ADOPTION_SECONDS = 60.0
 DOUBT_SECONDS = 30.0
@@ -70,8 +70,6 @@ class Followed:
     doubted_at: float = math.inf
     # Another build's push has begun, with its own or since.
     is_crowded: bool = False
-    # Another gate may have pushed a build since.
-    has_neighbours: bool = False
     # When the first later push had arrived.
     overtaken_at: float = math.inf
 
@@ -82,22 +80,15 @@ class Followed:
 
 
 class Follower:
-    def __init__(
-        self,
-        ci: Ci,
-        listener: CiListener,
-        repeats: Callable[[Followed], bool],
-        list_branches: Callable[[], Awaitable[object]],
-    ) -> None:
+    def __init__(self, ci: Ci, listener: CiListener, repeats: Callable[[Followed], bool]) -> None:
         """`repeats` is asked at each pass, and starts another run if the build needs one."""
         self._ci, self._listener, self._repeats = ci, listener, repeats
-        self._list_branches = list_branches
         self.forge: ForgeChecks | None = None
         # By id, until its ending is stored.
         self.builds: dict[int, Followed] = {}
         # A CI that loses every build gets new ones ever more slowly.
         self._losses_in_a_row, self.rest_until = 0, 0.0
-        self.crowding, self._has_seen_neighbours = Crowding(), False
+        self.crowding = Crowding()
         self._began_at, self._has_heard = listener.now(), False
 
     @property
@@ -114,21 +105,6 @@ class Follower:
         """Before it is made, since the CI may cancel a run sooner than the origin answers."""
         for followed in self.builds.values():
             followed.is_crowded |= any(each is not followed for each in batch)
-
-    async def look_for_neighbours(self) -> None:
-        """Before an error is judged, since another gate's push may have caused it."""
-        try:
-            async with asyncio.timeout(LISTING_SECONDS):
-                await self._list_branches()
-        except (TollgateError, TimeoutError):
-            # Sweeps have no such limit, so they show whether there is a gate that may have pushed.
-            if self._has_seen_neighbours:
-                self.note_neighbours_push()
-
-    def note_neighbours_push(self) -> None:
-        self._has_seen_neighbours = True
-        for followed in self.builds.values():
-            followed.has_neighbours = True
 
     def watch(self, followed: Followed, pushed_at: float) -> None:
         for other in self.builds.values():
@@ -212,8 +188,6 @@ class Follower:
         while True:
             await asyncio.sleep(TICK_SECONDS)
             due = [*filter(self._is_due, self.builds.values())]
-            if any(each.run.having("error") for each in due):
-                await self.look_for_neighbours()
             for followed in filter(self._is_due, due):
                 try:
                     await self._give_up(followed)
@@ -251,10 +225,6 @@ class Follower:
             self._lose(followed, strays)
 
     def _lose(self, followed: Followed, strays: list[str]) -> None:
-        # No pass shows that the CI runs two builds at once, since its run may have ended long before.
-        if followed.has_neighbours and followed.run.was_tried:
-            for each in followed.run.having("error"):
-                self._listener.check_reported(followed.build.id, replace(each, said=DISPLACED))
         why = wording.why_lost(self._ci, followed.run, followed.hang_seconds)
         why = "; ".join(filter(None, [why, *strays, followed.stray]))
         if self.crowding.excuses_loss(

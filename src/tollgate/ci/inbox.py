@@ -34,8 +34,6 @@ class Inbox:
 
     async def report(self, report: CheckReport) -> CheckReceipt:
         """It answers once the report is stored. Even a refusal needs a leader that still leads."""
-        if report.state == "error" and self._builds.get(report.commit.lower()) in self._follower.builds:
-            await self._follower.look_for_neighbours()
         try:
             return await self._take(report)
         finally:

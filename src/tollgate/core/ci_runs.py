@@ -14,10 +14,8 @@ NOT_STARTED = "not started"
 REFUSED, DEFECTIVE = "the host refused the tree", "no clone could check the tree out"
 # Begins what is said of a result that the gate can't confirm, as when a report or a webhook was lost.
 UNCONFIRMED = "unconfirmed: "
-# Said afterwards of an error that came once another gate had pushed a build.
-DISPLACED = "perhaps cancelled for a build of another gate"
 # A filter, a newer run or a person leaves a check so, whatever the tree holds.
-_NOT_RUN = (NOT_STARTED, DISPLACED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
+_NOT_RUN = (NOT_STARTED, "skipped", "neutral", "cancelled", "stale", "action_required", "rerun")
 
 
 class Check(Struct, frozen=True, gc=False):
@@ -77,7 +75,6 @@ class CiRun(Struct, frozen=True, gc=False, omit_defaults=True):
         """A failure or an error stands for good, so that a rerun by hand can't make a pass of it."""
 
         def yields(each: Check) -> bool:
-            is_explained = report.said == DISPLACED and report == replace(each, said=DISPLACED)
-            return is_explained or (each.name == report.name and each.state not in ("failed", "error"))
+            return each.name == report.name and each.state not in ("failed", "error")
 
         return replace(self, checks=tuple(report if yields(each) else each for each in self.checks))

@@ -14,7 +14,7 @@ builds of main. Such losses end in a pause. See journal/existing-ci.md.
 
 import math
 
-from tollgate.core.ci_runs import CI_MACHINE, DISPLACED
+from tollgate.core.ci_runs import CI_MACHINE
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.records import Paused
 from tollgate.core.state import State
@@ -125,12 +125,6 @@ def pause_if_ignored(state: State, build: Build, now: float) -> Paused | None:
         reason = (
             f"the gate can't confirm the CI's results on change {candidate.change}: {build.note}."
             " Mend that and resume, or withdraw the change"
-        )
-    elif build.ci and any(check.said == DISPLACED for check in build.ci.checks):
-        reason = (
-            f"the CI keeps losing the builds of change {candidate.change}: {build.note}."
-            " If it cancels older runs, have it do that only within one branch, and resume."
-            " Otherwise withdraw the change"
         )
     return Paused(now, reason, candidate.change)
 
