@@ -100,6 +100,8 @@ LISTED = {
     ],
     "store/guard/rules.py": [
         ("an invitation names one start", "me.nonce in other.invitation.nonces", "other.invitation.nonces"),
+        ("a replaced start is not taken back", 'me.state != "running" or', "True or"),
+        ("a founder has seen both others", "nonces and may_start", "nonces"),
         ("both others must answer", "    if len(others) < len(now):\n", "    if False:\n"),
         ("rejoining needs both in a quorum", "all(other.quorum for", "any(other.quorum for"),
         ("rejoining needs the same cluster", "other.cluster != me.log.cluster", "False"),

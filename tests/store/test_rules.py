@@ -13,6 +13,7 @@ from tollgate.store.guard.rules import (
     Start,
     Wait,
     decide,
+    may_learn,
     may_pause,
     should_step_back,
 )
@@ -127,3 +128,15 @@ def test_members_defragment_one_at_a_time():
     assert may_pause(b, survey(a, c), 90)
     assert not may_pause(c, survey(a, b), 90)
     assert not may_pause(b, {"a": "no answer", "c": c}, 90)
+
+
+def test_a_running_member_learns_no_start_that_already_runs():
+    assert not may_learn(serving("a"), serving("b"))
+    assert may_learn(serving("a"), waiting("b"))
+    assert may_learn(waiting("a"), serving("b"))
+
+
+def test_a_founder_starts_only_once_it_has_seen_both_others():
+    host = serving("a", invitation=Invitation(("bb", "cc"), founding="aa"))
+    assert isinstance(decide(waiting("b"), {"a": host, "c": "no answer"}, {}), Wait)
+    assert isinstance(decide(waiting("b"), survey(host, waiting("c")), {}), Start)

@@ -46,7 +46,6 @@ async def write_through(trio, **reachable):
         await backend.close()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a member takes a replaced one back")
 async def test_the_old_machine_and_the_new_never_both_make_a_quorum(tmp_path):
     trio = Trio(tmp_path)
     urls = trio.config.cluster.stores | {"new": reserve_url()}

@@ -222,7 +222,7 @@ class Member:
     async def _look_around(self) -> Survey:
         self._survey = await peers.survey(self._members, self._others)
         for name, report in self._survey.items():
-            if isinstance(report, Report):
+            if isinstance(report, Report) and rules.may_learn(self.report, report):
                 self.tunnels.nonces[name] = report.nonce
         self._publish(knows=tuple(self.tunnels.nonces.values()))
         return self._survey

@@ -86,7 +86,9 @@ def decide(me: Report, now: Survey, before: Survey) -> Wait | Rejoin | Start:
     """What a waiting member does. `before` was complete before `now` was asked for."""
     others = _reports(now)
     for other in others:
-        if other.state == "running" and me.nonce in other.invitation.nonces:
+        # Founders all start at once, so each must have seen both others by then. See `may_learn`.
+        may_start = len(others) == len(now) or not other.invitation.founding
+        if other.state == "running" and me.nonce in other.invitation.nonces and may_start:
             return Start(Invitation(founding=other.invitation.founding))
     if len(others) < len(now):
         silent = ", ".join(f"{name}: {why}" for name, why in now.items() if isinstance(why, str))
@@ -114,6 +116,15 @@ def should_step_back(me: Report, now: Survey, out_of_patience: bool) -> bool:
         return False
     waiting = _waiting_nonces(others) - set(me.invitation.nonces)
     return len(waiting) == len(others) or (out_of_patience and bool(waiting))
+
+
+def may_learn(me: Report, other: Report) -> bool:
+    """Whether this member may carry traffic for that start of another, in place of the one that it knows.
+
+    A start runs only once both others have seen it. So if it runs, and a running member knows another
+    start under its name, that one came later and has replaced it.
+    """
+    return me.state != "running" or other.state != "running"
 
 
 def can_be_spared(now: Survey) -> bool:
