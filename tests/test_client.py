@@ -4,7 +4,7 @@ import contextlib
 import pytest
 from aiohttp import web
 
-from tollgate.api.client import ApiError, Client
+from tollgate.api.client import MOST_REQUESTS, ApiError, Client
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.local.ports import reserve_url
@@ -136,3 +136,21 @@ async def test_a_coordinator_that_answers_other_requests_is_not_left_for_a_late_
             await client.get("/v1/status")
         late.cancel()
     assert seen[0].status == 200
+
+
+async def test_a_burst_is_sent_so_many_at_a_time_and_all_of_it_is_answered(coordinator):
+    under_way, counts, is_full = set(), [], asyncio.Event()
+
+    async def answer_once_full(request):
+        under_way.add(id(request))
+        counts.append(len(under_way))
+        if len(under_way) == MOST_REQUESTS:
+            is_full.set()
+        await is_full.wait()
+        await asyncio.sleep(0.01)
+        under_way.remove(id(request))
+        return json_response({})
+
+    async with Client([await coordinator(answer_once_full)], "secret", patience=0) as client:
+        await asyncio.gather(*(client.call("POST", "/v1/changes") for _ in range(MOST_REQUESTS + 200)))
+    assert (len(counts), max(counts)) == (MOST_REQUESTS + 200, MOST_REQUESTS)

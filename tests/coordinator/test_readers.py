@@ -11,7 +11,7 @@ from aiohttp.test_utils import make_mocked_request
 from tests.coordinator.rig import loop_runs_dry
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.coordinator.http import read_budget
-from tollgate.coordinator.http.read_budget import LONGEST_WAIT_SECONDS, Budget
+from tollgate.coordinator.http.read_budget import LONGEST_WAIT_SECONDS, Budget, Lane
 from tollgate.coordinator.http.reply import Reply
 from tollgate.runtime.shared_reads import SharedReads
 
@@ -129,6 +129,16 @@ async def test_readers_who_would_wait_too_long_are_refused(clock):
     answers = await crowd(clock, Budget(0.25, lambda: True), 1000, 0.01)
     assert answers.count(None) == pytest.approx(0.25 * LONGEST_WAIT_SECONDS / 0.01, abs=2)
     assert isinstance(answers[-1], Unavailable)
+
+
+async def test_a_reader_who_gets_no_place_in_time_is_refused_and_takes_none(monkeypatch):
+    monkeypatch.setattr(read_budget, "LONGEST_WAIT_SECONDS", 0.01)
+    lane = Lane(2)
+    for _ in range(2):
+        async with lane.place(), lane.place():
+            with pytest.raises(Unavailable, match="try again"):
+                async with lane.place():
+                    pytest.fail("a third had a place")
 
 
 async def test_metered_work_can_raise_and_be_cancelled():

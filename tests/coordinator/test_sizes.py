@@ -14,6 +14,7 @@ from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import lander
+from tollgate.coordinator.service import queries
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.model import Approval
@@ -210,3 +211,18 @@ async def test_more_keys_than_a_row_holds_from_an_older_release_are_all_kept(sit
     await until(lambda: change.id not in leader.leader.engine.state.changes or leader.task.done())
     for key in (keys[0], keys[-1]):
         assert (await site.approve(commit, key)).id == change.id
+
+
+async def test_a_story_that_would_be_too_large_keeps_its_deciding_build_and_the_latest(site, monkeypatch):
+    await site.elect()
+    change = await site.verdict((await site.approve(site.host.change("broken"))).id)
+
+    async def shown():
+        return [each.id for each in (await site.ask(lambda service: service.story(change.id))).builds]
+
+    whole = await shown()
+    monkeypatch.setattr(queries, "STORY_BYTES", 1)
+    monkeypatch.setattr(queries, "BUILDS_AT_ONCE", 2)
+    few = await shown()
+    assert len(whole) > len(few) == 2
+    assert change.build in few and max(few) >= max(whole)

@@ -44,8 +44,8 @@ LISTED = {
         "tests/installation",
         (
             "a request whose sender has gone is dropped",
-            'request.method != "GET" and has_hung_up(request)',
-            "False",
+            "require_caller(request)",
+            "pass",
         ),
     ),
 }

@@ -4,6 +4,8 @@ from tests.mutations.mutation import Mutation
 
 LISTED = {
     "store/fenced.py": [
+        ("a reader's page has no gap", "records[0][0] != found[-1][0] + 1", "False"),
+        ("a reader's page is cut by bytes", "size <= PAGE_BYTES", "True"),
         ("a write needs its term", "[_fence(term), *same_store", "[*same_store"),
         ("a write needs the same store", "*same_store, *write.expect", "*write.expect"),
         (
@@ -76,6 +78,7 @@ LISTED = {
         ),
     ],
     "store/etcd.py": [
+        ("a large read is not repeated", "if not may_repeat:", "if False:"),
         ("a read needs two members", "len(self._names) == 1 or found in answers.values()", "True"),
         ("an outvoted member is told", "await self._outvote(odd)", "pass"),
         ("a write is compared", '{"compare": compare, ', "{"),

@@ -10,9 +10,9 @@ import pytest_asyncio
 from tests.store.rig import Trio, config_with, eventually, lead, read_all, running
 from tollgate.base.config import Cluster
 from tollgate.store import layout
-from tollgate.store.backend import EVERY_KEY, MAX_VALUE_BYTES, Write
+from tollgate.store.backend import BATCH_BYTES, EVERY_KEY, MAX_VALUE_BYTES, PAGE_BYTES, Write
 from tollgate.store.connect import open_backend
-from tollgate.store.fenced import FencedStore
+from tollgate.store.fenced import BROWSED_ROWS, FencedStore
 from tollgate.store.interface import Deposed, StoreUnavailable
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -145,6 +145,52 @@ async def test_the_log_reads_back_from_any_index_in_pages_of_any_size(store):
             assert 0 < len(page) <= limit
             assert page == numbered[after : after + len(page)]
     assert await store.read(310, 5) == await store.read(10**30, 5) == []
+
+
+async def test_a_reader_gets_the_whole_log_in_pages_and_scans_of_bounded_size(backend):
+    store, scanned = FencedStore(watched := Lossy(backend), LONG_LEASE), []
+
+    async def scan(*arguments):
+        rows = await backend.scan(*arguments)
+        scanned.append([len(value) for _, value in rows])
+        return rows
+
+    term, records, watched.scan = await lead(store), [], scan
+    appends = [[9]] * 70 + [[BATCH_BYTES // 50] * 50] * 12 + [[PAGE_BYTES + 1], [9] * 300, [9]]
+    for sizes in appends:
+        await store.append(term, len(records) + 1, batch := [*map(os.urandom, sizes)])
+        records += batch
+    for limit in (97, 10_000):
+        found = []
+        while page := await store.browse(len(found), limit):
+            assert len(page) == 1 or sum(len(data) for _, data in page) <= PAGE_BYTES
+            assert len(page) <= limit
+            found += page
+        assert found == list(enumerate(records, 1))
+    assert max(map(len, scanned)) <= BROWSED_ROWS
+
+
+async def test_a_readers_page_has_no_gap_if_the_log_is_trimmed_meanwhile(store, backend):
+    term, reader = await lead(store), FencedStore(watched := Lossy(backend), LONG_LEASE)
+    for index in range(1, 21):
+        await store.append(term, index, [b"record"])
+
+    async def scan(*arguments):
+        rows = await backend.scan(*arguments)
+        await store.trim(term, 15)
+        return rows
+
+    watched.scan = scan
+    assert [index for index, _ in await reader.browse(0, 100)] == [1, 2, 3, 4]
+    assert [index for index, _ in await reader.browse(4, 100)] == [16, 17, 18, 19, 20]
+
+
+async def test_a_dump_of_a_log_of_full_appends_comes_a_few_at_a_time(store, backend):
+    term = await lead(store)
+    for index in range(1, 21):
+        await store.append(term, index, [bytes(BATCH_BYTES)])
+    sizes = [sum(len(value) for _, value in page) async for page in backend.dump()]
+    assert max(sizes) < 5 * BATCH_BYTES < 20 * BATCH_BYTES < sum(sizes)
 
 
 async def test_the_log_takes_no_gap_and_no_rewrite(store):

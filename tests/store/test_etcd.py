@@ -123,6 +123,27 @@ async def test_a_slow_part_of_a_snapshot_is_not_slowed_further_by_copies():
     assert large == ["a"]
 
 
+@pytest.mark.parametrize(
+    "read", [lambda store: store.scan(b"a", b"z", 100), lambda store: store.get([b"key"] * 100)]
+)
+async def test_no_member_is_asked_twice_for_a_large_read_that_is_slow(read, monkeypatch):
+    monkeypatch.setattr("tollgate.store.etcd.HEDGE_SECONDS", 0.001)
+    under_way, copies = [], []
+
+    class Slow:
+        async def ask(self, name, path, body, reply, *_):
+            under_way.append(name)
+            copies.append(under_way.count(name))
+            try:
+                await asyncio.sleep(0.2)
+            finally:
+                under_way.remove(name)
+            return reply()
+
+    await read(EtcdBackend(Slow(), NAMES))
+    assert max(copies) == 1
+
+
 async def test_a_restore_gives_its_scans_and_writes_the_time_that_a_large_store_needs(
     trio, backend, connect, tmp_path
 ):

@@ -17,6 +17,8 @@ from tollgate.runtime.net import client_session
 SUSPECT_SECONDS = 0.5
 PROBE_SECONDS = 1.0
 ATTEMPT_SECONDS = 90.0
+# More wait their turn, which costs none of their patience. These fill a leader's batches.
+MOST_REQUESTS = 500
 # An order that was held up by a landing has this long for a push of its own.
 AFTER_A_PUSH_SECONDS = 10.0
 NO_ANSWER = (aiohttp.ClientError, TimeoutError)
@@ -93,6 +95,7 @@ class Client:
             self._headers[SEEN_HEADER] = "0"
         self._patience = patience
         self._session = client_session(tls_ca)
+        self._under_way = asyncio.Semaphore(MOST_REQUESTS)
         self._current: str | None = None
         self._probes: dict[str, asyncio.Task[bool]] = {}
         # When a probe of each last ran out of time, and when each last answered a request.
@@ -126,12 +129,18 @@ class Client:
         on_attempt: Callable[[Reply], None] = lambda reply: None,
     ) -> Reply:
         """The first definite answer, whatever its status."""
+        async with self._under_way:
+            return await self._until_definite(method, path, body, query or {}, on_attempt)
+
+    async def _until_definite(
+        self, method: str, path: str, body: object, query: Query, on_attempt: Callable[[Reply], None]
+    ) -> Reply:
         deadline = time.monotonic() + self._patience
         url = self._current = self._current or await self._first_alive()
         failures: list[Reply] = []
         while True:
             sent_with = self._headers.get(SEEN_HEADER)
-            reply = await self._attempt(url, method, path, body, query or {})
+            reply = await self._attempt(url, method, path, body, query)
             if reply.status == UNDATED and self._learns_from(reply, sent_with):
                 continue
             on_attempt(reply)

@@ -13,13 +13,13 @@ from tollgate.api.schemas import SIGN_IN_PATH
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound, Unavailable
 from tollgate.base.gates import FOR_WORKERS, GATE_ROUTE, repository_of
-from tollgate.coordinator.http.forwarding import ANSWER_SECONDS
+from tollgate.coordinator.http.forwarding import ANSWER_SECONDS, require_caller
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
 from tollgate.runtime.lateness import watch_freezes
-from tollgate.runtime.net import gate_in, has_hung_up, json_errors, json_response
+from tollgate.runtime.net import gate_in, json_errors, json_response
 from tollgate.runtime.tokens import Tokens
 
 # A gate that is frozen must not hold up the answer about the others. Gitea waits 5 s for a webhook's.
@@ -60,9 +60,7 @@ class Front:
             other = next(name for name, each in self.gates.items() if not each.repo.stopped)
             raise web.HTTPFound(f"gates/{other}/")
         self._require_running(gate)
-        if request.method != "GET" and has_hung_up(request):
-            # Its sender has given up, and may have asked for the opposite since.
-            raise Unavailable("the caller has hung up")
+        require_caller(request)
         if "gate" in request.match_info:
             path = "/" + path.split("/", 3)[3]
         async with self._doors.send(

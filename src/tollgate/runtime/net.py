@@ -7,17 +7,21 @@ import select
 import socket
 import ssl
 import urllib.request
+from collections import defaultdict
 from collections.abc import AsyncIterator
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from aiohttp.connector import Connection
+from aiohttp.tracing import Trace
 from aiohttp.typedefs import Handler
 from yarl import URL
 
 from tollgate.base.config import Security
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
+from tollgate.runtime.unsent import limit_unsent_replies
 
 # A request's head must arrive within this time, which also bounds an idle connection. It is longer than
 # aiohttp's clients keep one. Its body must then grow by LEAST_BODY_BYTES in each such period.
@@ -27,6 +31,12 @@ LEAST_BODY_BYTES = 1024
 LISTENERS = 32
 # An ID token may list hundreds of groups.
 MOST_HEADER_BYTES = 2**15
+CONNECT_SECONDS = 3.0
+# A busy peer's kernel takes a connection at once, but the handshake waits for the peer itself. To give that
+# up and begin again would only add to its work.
+HANDSHAKE_SECONDS = 30.0
+# Under way with one peer.
+MOST_HANDSHAKES = 32
 
 
 def is_loopback(host: str) -> bool:
@@ -76,6 +86,7 @@ async def serve(
     host = listen_host(url, security)
     context = server_context(security) if url.startswith("https") else None
     app.middlewares.insert(0, _drop_stalled_bodies)
+    limit_unsent_replies(app)
     runner = web.AppRunner(
         app,
         access_log=None,
@@ -100,7 +111,8 @@ async def serve(
 
 @contextlib.asynccontextmanager
 async def serve_locally(app: web.Application, socket_file: str) -> AsyncIterator[None]:
-    """For a server behind another, which guards it against slow callers."""
+    """For a server behind another, which guards it against slow requests."""
+    limit_unsent_replies(app)
     runner = web.AppRunner(app, access_log=None, shutdown_timeout=1, max_field_size=MOST_HEADER_BYTES)
     await runner.setup()
     try:
@@ -144,11 +156,28 @@ async def _drop_stalled_bodies(request: web.Request, handler: Handler) -> web.St
         watching.cancel()
 
 
+class _PacedConnector(aiohttp.TCPConnector):
+    """A crowd of requests makes its TLS connections a few at a time. A probe stands in no line."""
+
+    def __init__(self, tls_ca: str | None) -> None:
+        super().__init__(ssl=client_context(tls_ca), limit=0)
+        self._handshakes = defaultdict[URL, asyncio.Semaphore](lambda: asyncio.Semaphore(MOST_HANDSHAKES))
+
+    async def connect(
+        self, req: aiohttp.ClientRequest, traces: list[Trace], timeout: aiohttp.ClientTimeout
+    ) -> Connection:
+        if not req.is_ssl():
+            return await super().connect(req, traces, timeout)
+        is_probe = req.url.name == "healthz"
+        async with contextlib.nullcontext() if is_probe else self._handshakes[req.url.origin()]:
+            return await super().connect(req, traces, aiohttp.ClientTimeout(sock_connect=HANDSHAKE_SECONDS))
+
+
 def client_session(tls_ca: str | None = None) -> aiohttp.ClientSession:
     """A session with no overall deadline: each caller states its own."""
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=client_context(tls_ca), limit=0),
-        timeout=aiohttp.ClientTimeout(total=None, sock_connect=3),
+        connector=_PacedConnector(tls_ca),
+        timeout=aiohttp.ClientTimeout(total=None, sock_connect=CONNECT_SECONDS),
     )
 
 

@@ -20,7 +20,10 @@ PIECE_BYTES = 64 * 2**10
 MAX_VALUE_BYTES = 4 * 2**20
 DELETE_ROWS = 2000
 EVERY_KEY = (b"\x00", b"\xff")
-# Where each part of a dump ends, and its rows to a page: archive rows are small, and snapshot chunks large.
+# What a scan of a walk aims at. etcd can limit only its rows, so those are chosen by the size of the last.
+PAGE_BYTES = 2**20
+FIRST_ROWS, LEAST_ROWS = 4, 2
+# Where each part of a dump ends, and the most rows of its pages.
 DUMP_PARTS = ((log_key(0), 2000), (LOG_END, 200), (EVERY_KEY[1], 4))
 
 
@@ -73,11 +76,12 @@ def just_after(key: bytes) -> bytes:
 
 
 async def pages(
-    scan: Scan, start: bytes, end: bytes, rows: int, prefix: bytes = b""
+    scan: Scan, start: bytes, end: bytes, most_rows: int, prefix: bytes = b""
 ) -> AsyncIterator[list[Row]]:
     """Walks a range. etcd visits every key that a scan spans, whatever its limit, and holds up writes
     meanwhile. So each scan spans only the keys with the prefix that the last full page had in common.
     """
+    rows = min(most_rows, FIRST_ROWS)
     while start < end:
         # Keys are UTF-8, so no byte is 0xff.
         stop = min(end, prefix + b"\xff")
@@ -87,6 +91,9 @@ async def pages(
             start, prefix = just_after(page[-1][0]), _common_prefix(page[0][0], page[-1][0])
         else:
             start, prefix = stop, prefix[:-1]
+        if page:
+            largest = max(len(key) + len(value) for key, value in page)
+            rows = min(most_rows, max(LEAST_ROWS, PAGE_BYTES // largest))
 
 
 async def every_page(scan: Scan, prefix: bytes) -> AsyncIterator[list[Row]]:

@@ -25,6 +25,8 @@ Begun = Callable[[], object]
 # A request with no answer after this long is also sent to the next member. The first answer wins.
 HEDGE_SECONDS = 0.5
 RETRY_SECONDS = 0.03
+# A request for more rows than this, or a scan, may be slow for its size. No member works on two copies of it.
+FEW_ROWS = 4
 # For an answer to begin, and then for each silence in it. So a long one may take as long as its link needs.
 CALL_SECONDS = 4.0
 # After a call that was this slow, the next has longer. On a distant link a new connection alone may take most
@@ -166,7 +168,7 @@ class EtcdBackend:
         def body(revision: int) -> object:
             return {"success": [{"request_range": {"key": key, "revision": revision}} for key in keys]}
 
-        return await self._read("/v3/kv/txn", body, TxnReply, _values)
+        return await self._read("/v3/kv/txn", body, TxnReply, _values, is_small=len(keys) <= FEW_ROWS)
 
     async def scan(
         self, start: bytes, end: bytes, limit: int, values: bool = True, *, is_bulk: bool = False
@@ -210,7 +212,7 @@ class EtcdBackend:
     async def call(
         self, path: str, body: object, reply: type[Answer], seconds: float = CALL_SECONDS
     ) -> Answer:
-        return (await self._first_answer((), path, body, reply, seconds))[1]
+        return (await self._first_answer((), path, body, reply, seconds, may_repeat=True))[1]
 
     async def _read(
         self,
@@ -219,12 +221,16 @@ class EtcdBackend:
         reply: type[Answer],
         content: Callable[[Answer], T],
         seconds: float = CALL_SECONDS,
+        *,
+        is_small: bool = False,
     ) -> T:
         """What two members have at one revision. etcd keeps no checksums, so one may serve a damaged row."""
         answers: dict[str, T] = {}
         revision = 0
         while len(answers) < len(self._names):
-            name, answer = await self._first_answer(answers, path, body(revision), reply, seconds)
+            name, answer = await self._first_answer(
+                answers, path, body(revision), reply, seconds, may_repeat=is_small
+            )
             revision, found = revision or answer.header.revision, content(answer)
             if len(self._names) == 1 or found in answers.values():
                 for odd in (other for other in answers if answers[other] != found):
@@ -242,11 +248,19 @@ class EtcdBackend:
         self._in_turn.sort(key=names.__contains__)
 
     async def _first_answer(
-        self, besides: Collection[str], path: str, body: object, reply: type[Answer], seconds: float
+        self,
+        besides: Collection[str],
+        path: str,
+        body: object,
+        reply: type[Answer],
+        seconds: float,
+        *,
+        may_repeat: bool,
     ) -> tuple[str, Answer]:
         """Asks members in turn for `seconds`. A slow one is not given up, as all may be that slow.
 
         Nor is one asked again while its answer is on the way, since copies would share a slow link.
+        With `may_repeat`, a silent one is asked again: etcd drops requests when its leader changes.
         """
         names = [name for name in self._in_turn if name not in besides]
         reasons = {name: NO_ANSWER for name in self._names if name not in besides}
@@ -259,6 +273,8 @@ class EtcdBackend:
                 if left > 0 and (name := next(turns)) not in answering:
                     begun = functools.partial(answering.add, name)
                     asked[asyncio.create_task(self._ask(name, path, body, reply, left, begun))] = name
+                    if not may_repeat:
+                        begun()
                 done, _ = await asyncio.wait(asked, timeout=hedge_seconds, return_when="FIRST_COMPLETED")
                 for task in done:
                     answering.discard(name := asked.pop(task))

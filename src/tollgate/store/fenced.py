@@ -6,6 +6,7 @@ decides when a standby tries to replace that row, so no clock can cause a wrong 
 
 import asyncio
 import hashlib
+import itertools
 import time
 from collections.abc import Collection, Mapping, Sequence
 
@@ -16,12 +17,14 @@ from tollgate.store.backend import (
     BATCH_BYTES,
     BATCH_ROWS,
     MAX_VALUE_BYTES,
+    PAGE_BYTES,
     PIECE_BYTES,
     Backend,
     Row,
     Write,
     batches,
     just_after,
+    pages,
     spans_to_delete,
 )
 from tollgate.store.interface import Deposed, StoreReplaced, StoreUnavailable, StoreUnreadable, Term
@@ -45,6 +48,10 @@ ATTEMPTS = 5
 EXPIRED_KEPT_SECONDS = 24 * 3600
 # Of a snapshot, in one request.
 MOST_CHUNKS = BATCH_BYTES // PIECE_BYTES
+# The most rows of a reader's scan. Were each a full append, they would hold 16 MiB.
+BROWSED_ROWS = 32
+# A page of small rows takes many scans, so from a distant store it is cut short.
+BROWSE_SECONDS = 2.0
 
 
 class FencedStore:
@@ -111,9 +118,24 @@ class FencedStore:
         # etcd visits every key of a range whatever the limit, so the narrow range goes first.
         rows = await self._backend.scan(start, layout.log_key(after + 1 + limit), limit)
         rows = rows or await self._backend.scan(start, layout.LOG_END, 1)
-        found = (decode(value, type=layout.Batch) for _, value in rows)
-        records = (item for batch in found for item in enumerate(batch.records, batch.first_index))
-        return [item for item in records if item[0] > after][:limit]
+        return _records_in(rows, after)[:limit]
+
+    async def browse(self, after: int, limit: int) -> list[tuple[int, bytes]]:
+        start, end = layout.log_key(after + 1), layout.log_key(after + 1 + limit)
+        found: list[tuple[int, bytes]] = []
+        room, deadline = PAGE_BYTES, time.monotonic() + BROWSE_SECONDS
+        async for rows in pages(self._backend.scan, start, end, BROWSED_ROWS):
+            records = _records_in(rows, after)
+            # The log was trimmed between two scans. A page has no gap.
+            if found and records[0][0] != found[-1][0] + 1:
+                break
+            found += records
+            room -= sum(len(data) for _, data in records)
+            if room <= 0 or time.monotonic() > deadline:
+                break
+        found = found or _records_in(await self._backend.scan(start, layout.LOG_END, 1), after)
+        sizes = itertools.accumulate(len(data) for _, data in found[:limit])
+        return found[: max(1, sum(size <= PAGE_BYTES for size in sizes))]
 
     async def trim(self, term: Term, through: int) -> None:
         await self._delete(term, layout.log_key(0), layout.log_key(max(through, 0) + 1))
@@ -285,6 +307,12 @@ async def _get_all(backend: Backend, keys: Sequence[bytes]) -> list[bytes | None
     for first in range(0, len(keys), BATCH_ROWS):
         values += await backend.get(keys[first : first + BATCH_ROWS])
     return values
+
+
+def _records_in(rows: Sequence[Row], after: int) -> list[tuple[int, bytes]]:
+    found = (decode(value, type=layout.Batch) for _, value in rows)
+    records = (item for batch in found for item in enumerate(batch.records, batch.first_index))
+    return [item for item in records if item[0] > after]
 
 
 def _fence(term: Term) -> Row:

@@ -54,6 +54,9 @@ class Store(Protocol):
     async def read(self, after: int, limit: int) -> list[tuple[int, bytes]]:
         """The first kept records above index `after`. Empty only at the log's end."""
 
+    async def browse(self, after: int, limit: int) -> list[tuple[int, bytes]]:
+        """As `read`, for a reader outside the gate. It stops at 1 MiB, and asks for a few rows at a time."""
+
     async def trim(self, term: Term, through: int) -> None:
         """Lets records up to index `through` go."""
 

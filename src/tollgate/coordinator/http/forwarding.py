@@ -22,6 +22,8 @@ FORWARDED = "Tollgate-Forwarded"
 # A request that arrives during a failover waits this long for the new leader.
 ELECTION_SECONDS = 3.0
 ANSWER_SECONDS = 80.0
+# Passed on at once. Reads have their own limits, in `readers.py`, and wait behind none of these.
+MOST_WRITES = 500
 _NOT_FORWARDED = {
     *("host", "connection", "expect", "content-length"),
     *("accept-encoding", "content-encoding", "transfer-encoding"),
@@ -34,9 +36,16 @@ T = TypeVar("T")
 OnLeader = Callable[[Leader], Coroutine[Any, Any, T]]
 
 
+def require_caller(request: web.Request) -> None:
+    """The sender of a write who has given up may have asked for the opposite since."""
+    if request.method != "GET" and has_hung_up(request):
+        raise Unavailable("the caller has hung up")
+
+
 class Forwarder:
     def __init__(self, session: aiohttp.ClientSession, election: Election) -> None:
         self._session, self._election = session, election
+        self._writes = asyncio.Semaphore(MOST_WRITES)
 
     async def via_leader(self, request: web.Request, answer: OnLeader[T]) -> T | Reply:
         election = self._election
@@ -48,9 +57,7 @@ class Forwarder:
     async def dispatch(self, request: web.Request, answer: OnLeader[T], seconds: float) -> T | Reply:
         await thin_out()
         election = self._election
-        if request.method != "GET" and has_hung_up(request):
-            # Its sender has given up, and may have asked for the opposite since.
-            raise Unavailable("the caller has hung up")
+        require_caller(request)
         if election.leader:
             work: Coroutine[Any, Any, T | Reply] = answer(election.leader)
         elif election.other and FORWARDED not in request.headers:
@@ -70,6 +77,15 @@ class Forwarder:
         raise Unavailable(election.why_leaderless)
 
     async def _forward(self, request: web.Request, term: Term) -> Reply:
+        if request.method == "GET":
+            return await self._send(request, term, None)
+        # A slow sender must not hold a place.
+        body = await request.read()
+        async with self._writes:
+            require_caller(request)
+            return await self._send(request, term, body)
+
+    async def _send(self, request: web.Request, term: Term, body: bytes | None) -> Reply:
         headers = {
             name: value for name, value in request.headers.items() if name.lower() not in _NOT_FORWARDED
         }
@@ -77,7 +93,7 @@ class Forwarder:
             async with self._session.request(
                 request.method,
                 term.url + request.raw_path,
-                data=None if request.method == "GET" else await request.read(),
+                data=body,
                 headers=headers
                 | {FORWARDED: "1", AGE_HEADER: str(possible_age(request)), "Accept-Encoding": "identity"},
                 allow_redirects=False,

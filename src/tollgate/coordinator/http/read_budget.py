@@ -1,9 +1,10 @@
-"""Keeps a crowd of readers to a share of the leader's time, so that approvals and verdicts get the rest."""
+"""Keeps a crowd of readers to a share of a coordinator's time and memory, so that writes get the rest."""
 
 import asyncio
+import contextlib
 import time
 import types
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator
 from typing import Any, TypeVar
 
 from tollgate.base.errors import Unavailable
@@ -13,6 +14,26 @@ T = TypeVar("T")
 # How much work may be done at a stretch, after a quiet spell.
 BURST_SECONDS = 0.005
 LONGEST_WAIT_SECONDS = 10.0
+TOO_MANY = "the gate has more readers than it has time for: try again"
+
+
+class Lane:
+    """Lets so many reads of one kind be under way. The others wait in line, and hold nothing meanwhile."""
+
+    def __init__(self, places: int) -> None:
+        self._places = asyncio.Semaphore(places)
+
+    @contextlib.asynccontextmanager
+    async def place(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(LONGEST_WAIT_SECONDS):
+                await self._places.acquire()
+        except TimeoutError:
+            raise Unavailable(TOO_MANY) from None
+        try:
+            yield
+        finally:
+            self._places.release()
 
 
 class Budget:
@@ -28,7 +49,7 @@ class Budget:
         async with self._line:
             while (wait := self._paid_at - time.monotonic()) > 0:
                 if self._paid_at > deadline:
-                    raise Unavailable("the leader has more readers than it has time for: try again")
+                    raise Unavailable(TOO_MANY)
                 await asyncio.sleep(wait + BURST_SECONDS)
 
     def charge(self, seconds: float) -> None:

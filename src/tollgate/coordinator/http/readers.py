@@ -9,9 +9,18 @@ from tollgate.api.schemas import Status, Workers
 from tollgate.base.config import Config
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.forwarding import Forwarder, OnLeader
-from tollgate.coordinator.http.read_budget import Budget
+from tollgate.coordinator.http.read_budget import Budget, Lane
 from tollgate.coordinator.http.reply import Reply
-from tollgate.coordinator.http.routes import Route, get_overview, get_status
+from tollgate.coordinator.http.routes import (
+    Page,
+    Parameters,
+    Route,
+    get_log,
+    get_overview,
+    get_status,
+    get_story,
+    list_events,
+)
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.service.overview import Overview
@@ -26,6 +35,10 @@ PATIENCE_SECONDS = {get_status: 6.0, get_overview: 12.0}
 FEW = 16
 # What it costs to take a request and send a reply that is ready.
 HTTP_SECONDS = 0.0002
+# How many reads of each kind a coordinator has under way: the larger its answers can be, the fewer.
+# No kind waits behind another. See journal/bounded-reads.md.
+PLACES = {"events": 2, "long lists": 2, "lists": 8, "stories": 16, "logs": 32, "summaries": 64, "items": 128}
+SHORT_LIST = 100
 
 
 class Readers:
@@ -36,16 +49,28 @@ class Readers:
         self._http, self._summaries, self._items, self._lists = (
             Budget(share, self._is_crowded) for share in (0.2, 0.1, 0.15, 0.15)
         )
+        self._lanes = {kind: Lane(places) for kind, places in PLACES.items()}
 
     def _is_crowded(self) -> bool:
         return self._count > FEW and self._election.leader is not None
 
-    async def read(self, route: Route, request: web.Request, answer: OnLeader[Reply]) -> web.Response:
+    async def read(
+        self, route: Route, parameters: Parameters, request: web.Request, answer: OnLeader[Reply]
+    ) -> web.Response:
+        async def fetch() -> Reply:
+            try:
+                async with self._lanes[_kind_of(route, parameters)].place():
+                    reply = await self._fetch(route, request, answer)
+                    await reply.prepare_for(request)
+                    return reply
+            except Unavailable as error:
+                return self.without_leader(route, error)
+
         self._count += 1
         try:
             await self._http.wait_turn()
             self._http.charge(HTTP_SECONDS)
-            reply = await self._share(route, request, lambda: self._fetch(route, request, answer))
+            reply = await self._share(route, request, fetch)
             response = reply.to(request)
             if self._is_crowded():
                 response.headers[CROWDED] = "1"
@@ -75,10 +100,7 @@ class Readers:
 
         if not patience:
             return await self._forwarder.via_leader(request, in_its_turn)
-        try:
-            return await self._forwarder.dispatch(request, in_its_turn, patience)
-        except Unavailable as error:
-            return self.without_leader(route, error)
+        return await self._forwarder.dispatch(request, in_its_turn, patience)
 
     def without_leader(self, route: Route, error: Unavailable) -> Reply:
         """Raises `error`, unless the route is one that is always answered."""
@@ -99,3 +121,12 @@ class Readers:
             gate=config.gate if config.tenant else None,
             api=config.cluster.coordinators,
         )
+
+
+def _kind_of(route: Route, parameters: Parameters) -> str:
+    if route.answer in PATIENCE_SECONDS:
+        return "summaries"
+    if isinstance(parameters, Page) and parameters.limit > SHORT_LIST:
+        return "long lists"
+    kinds = {list_events: "events", get_story: "stories", get_log: "logs"}
+    return kinds.get(route.answer, "items" if "{id}" in route.path else "lists")

@@ -1,12 +1,14 @@
 """An answer of the API, which any number of readers may be sent."""
 
+import asyncio
 import gzip
 from dataclasses import dataclass
-from functools import cached_property
 
 from aiohttp import web
 
 LEAST_COMPRESSED_BYTES = 4096
+# To compress this much takes a millisecond.
+LEAST_BYTES_FOR_A_THREAD = 64 * 2**10
 
 
 @dataclass
@@ -14,14 +16,24 @@ class Reply:
     status: int
     body: bytes
     content_type: str = "application/json"
+    _compressed: bytes | None = None
 
-    @cached_property
-    def _compressed(self) -> bytes:
-        return gzip.compress(self.body, 3)
+    async def prepare_for(self, request: web.Request) -> None:
+        """So that `to` does not hold up the loop."""
+        if len(self.body) >= LEAST_BYTES_FOR_A_THREAD and _takes_gzip(request):
+            await asyncio.to_thread(self._compress)
 
     def to(self, request: web.Request) -> web.Response:
         response = web.Response(body=self.body, status=self.status, content_type=self.content_type)
-        if len(self.body) >= LEAST_COMPRESSED_BYTES and "gzip" in request.headers.get("Accept-Encoding", ""):
-            response.body = self._compressed
+        if len(self.body) >= LEAST_COMPRESSED_BYTES and _takes_gzip(request):
+            response.body = self._compress()
             response.headers.update({"Content-Encoding": "gzip", "Vary": "Accept-Encoding"})
         return response
+
+    def _compress(self) -> bytes:
+        self._compressed = self._compressed or gzip.compress(self.body, 3)
+        return self._compressed
+
+
+def _takes_gzip(request: web.Request) -> bool:
+    return "gzip" in request.headers.get("Accept-Encoding", "")

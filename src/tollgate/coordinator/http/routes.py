@@ -167,7 +167,7 @@ async def revert(service: GateService, path: Id, body: views.RevertRequest, by: 
 
 @route("GET /v1/changes/{id}/story", READ, views.Story)
 async def get_story(service: GateService, path: Id, _: None) -> object:
-    """A change with its last 100 builds, the cause of each, and the evidence against it."""
+    """A change with its last 100 builds, or fewer if they pass 1 MiB, their causes, and its evidence."""
     return await service.queries.story(path.id)
 
 
@@ -289,5 +289,5 @@ async def get_report(service: GateService, span: Span, _: None) -> object:
 
 @route("GET /v1/events", READ, views.EventPage)
 async def list_events(service: GateService, place: EventPlace, _: None) -> object:
-    """The record, in pages. An empty page is its end."""
+    """The record, in pages of up to 1 MiB. Only an empty page is its end: ask again from `next`."""
     return await service.queries.events(place.after, place.limit)

@@ -99,7 +99,7 @@ class Api:
 
         with self._context.metrics.requests.labels(f"{route.method} {route.path}").time():
             if route.method == "GET":
-                return await self._readers.read(route, request, answer)
+                return await self._readers.read(route, parameters, request, answer)
             return (await self._forwarder.via_leader(request, answer)).to(request)
 
     async def _webhook(self, request: web.Request) -> web.StreamResponse:

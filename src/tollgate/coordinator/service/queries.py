@@ -7,6 +7,8 @@ from bisect import insort
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+import msgspec
+
 from tollgate.api.schemas import (
     BuildView,
     ChangePage,
@@ -34,7 +36,7 @@ from tollgate.pool.executor import Executor
 from tollgate.pool.pool import LogChunk
 from tollgate.pool.roster import MachineSummary
 
-STORY_BUILDS = 100
+STORY_BUILDS, STORY_BYTES, BUILDS_AT_ONCE = 100, 2**20, 10
 # A page of events stops short of one of these until the origin has it. A landing takes its own along.
 ENDINGS = ("rejected", "withdrawn", "arrived")
 
@@ -162,8 +164,7 @@ class Queries:
         async with self._guard.confirmed():
             change = await self._guard.saved_change(id)
             view = self._views.change(change)
-            ids = sorted({*change.builds[-STORY_BUILDS:], *filter(None, [change.build])})
-            builds = [self._views.build(row) for row in await self._archive.builds(ids)]
+            builds = await self._builds_of(change)
             causes = list(map(self._views.change, await self._archive.changes(view.because_of)))
             return Story(
                 change=view,
@@ -175,6 +176,16 @@ class Queries:
                 if view.state in ("queued", "merged")
                 else await self._later_approval(change),
             )
+
+    async def _builds_of(self, change: Change) -> list[BuildView]:
+        """The deciding one, and as many of the latest as fit."""
+        ids = [*dict.fromkeys([*filter(None, [change.build]), *reversed(change.builds[-STORY_BUILDS:])])]
+        builds, room = list[BuildView](), STORY_BYTES
+        while ids and room > 0:
+            found = [self._views.build(row) for row in await self._archive.builds(ids[:BUILDS_AT_ONCE])]
+            builds, ids = builds + found, ids[BUILDS_AT_ONCE:]
+            room -= len(msgspec.json.encode(found))
+        return sorted(builds, key=lambda each: each.id)
 
     async def _later_approval(self, change: Change) -> int | None:
         # The page must load without the catalog too.

@@ -143,7 +143,7 @@ class Archive:
         return await self._get(_row(kind, id) for id in ids for kind in ("decider", "build"))
 
     async def events(self, after: int, limit: int) -> list[dict[str, Any]]:
-        page = await self._store.read(self._state.last_record_through(after), limit)
+        page = await self._store.browse(self._state.last_record_through(after), limit)
         return [
             {"index": self._state.event_index(index), **msgspec.json.decode(data)} for index, data in page
         ]

@@ -1,5 +1,6 @@
 """The `store` role: one member's port, in front of its guard."""
 
+import asyncio
 import contextlib
 import os
 from pathlib import Path
@@ -19,6 +20,8 @@ from tollgate.store.guard.process import check_members, find_etcd, lock_folder
 
 # The only parts of etcd's API that can be reached from outside the member's directory.
 FORWARDED = ("kv/range", "kv/txn", "kv/deleterange", "maintenance/status", "maintenance/transfer-leadership")
+# Each gate has few under way, but there may be hundreds of gates. Writes and leases are no scans.
+MOST_SCANS = 8
 
 
 async def run_store(config: Config, name: str, folder: Path, init: bool) -> None:
@@ -51,6 +54,8 @@ def _move_into(folder: Path, name: str) -> None:
 
 
 def _app(member: Member, tokens: Tokens) -> web.Application:
+    scans = asyncio.Semaphore(MOST_SCANS)
+
     @web.middleware
     async def authenticate(request: web.Request, handler: Handler) -> web.StreamResponse:
         if request.path != "/healthz":
@@ -69,6 +74,13 @@ def _app(member: Member, tokens: Tokens) -> web.Application:
         member.note_outvoted()
         return net.json_response({})
 
+    async def scan(request: web.Request) -> web.Response:
+        async with scans:
+            # Another member has answered meanwhile, or the coordinator has given up.
+            if net.has_hung_up(request):
+                raise Unavailable("the caller has hung up")
+            return await forward(request)
+
     async def forward(request: web.Request) -> web.Response:
         if member.report.state != "running" or not member.report.cluster:
             raise Unavailable(member.report.summary)
@@ -83,5 +95,5 @@ def _app(member: Member, tokens: Tokens) -> web.Application:
     app.router.add_post(OUTVOTED_PATH, outvoted)
     app.router.add_get(tunnel.PATH, member.tunnels.accept)
     for path in FORWARDED:
-        app.router.add_post(f"/v3/{path}", forward)
+        app.router.add_post(f"/v3/{path}", scan if path == "kv/range" else forward)
     return app
