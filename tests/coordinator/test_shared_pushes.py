@@ -95,6 +95,26 @@ async def test_its_failures_need_no_other_push_after_a_lost_reply(site, monkeypa
     assert not state_of(site).unsaved
 
 
+@pytest.mark.parametrize("trouble", ["the reply is lost", "the leader dies"])
+async def test_an_earlier_failure_that_it_took_along_is_shown_no_later_than_its_landing(
+    site, monkeypatch, trouble
+):
+    # As under a pace, whose next turn is far off.
+    monkeypatch.setattr(QueuePins, "needs_push", False)
+    leader = await site.elect()
+    await site.approve(site.host.change("broken"))
+    await until(lambda: state_of(site).unsaved)
+    error = lost_reply("push") if trouble == "the reply is lost" else None
+    leader.checkpoints.traps.append(trap := Trap("after push main", error))
+    await site.approve(site.host.change("B"))
+    await until(lambda: trap.sprung)
+    if not error:
+        await leader.kill()
+        await site.elect()
+    await until(lambda: site.current.leader and not state_of(site).queue)
+    assert endings_on_origin(site) == {1: "failed", 2: "merged"} and not state_of(site).unsaved
+
+
 async def test_after_a_refusal_a_change_that_it_would_have_failed_can_be_withdrawn(site):
     await all_decided(site)
     hook = site.host.hook("pre-receive", REFUSE_MAIN)

@@ -249,6 +249,8 @@ class Simulation:
             world.learn_outcome()
         else:
             world.read_main()
+            world.step()
+            world.try_host()
         if not self._calm and self._chance.random() < 0.02:
             self._origin.down, self._origin.refuses = False, set()
 

@@ -645,7 +645,6 @@ def test_a_step_of_the_search_lays_out_only_a_part_of_a_deep_stack(begin, monkey
     gate.play()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a parent lands before its child is judged")
 def test_a_parent_does_not_land_in_a_pause_for_an_urgent_change_that_fails(gate):
     gate.pause()
     gate.approve("A")
@@ -656,3 +655,29 @@ def test_a_parent_does_not_land_in_a_pause_for_an_urgent_change_that_fails(gate)
     gate.resume()
     gate.play()
     assert state == "queued"
+
+
+def test_a_stack_deeper_than_the_window_lands_in_a_pause_once_its_urgent_top_has_passed(begin, policy):
+    gate = begin(policy, window_start=1, window_floor=1, window_ceiling=1, max_carry=1)
+    gate.pause()
+    gate.approve("A")
+    gate.approve("B", after="A")
+    gate.approve("C", after="B")
+    gate.promote("C", urgent=True)
+    gate.play()
+    gate.expect(merged="ABC")
+    gate.resume()
+
+
+def test_a_parent_waits_in_a_pause_while_the_forge_holds_its_urgent_child(gate):
+    gate.pause()
+    gate.approve("A")
+    gate.approve("B", after="A")
+    gate.promote("B", urgent=True)
+    gate.world.gate.pauses.forge_answered({gate.ids["B"]: "a check is pending"}, "")
+    gate.play()
+    gate.expect(queued="AB")
+    gate.world.gate.pauses.forge_answered({}, "")
+    gate.settle()
+    gate.expect(merged="AB")
+    gate.resume()

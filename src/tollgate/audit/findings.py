@@ -32,6 +32,7 @@ CHECKS = {
     "conflict": 3,
     "parent": 3,
     "unbuildable": 3,
+    "refused": 3,
     "control": 3,
     "ladder": 3,
     "void": 4,

@@ -287,6 +287,10 @@ class History:
         if candidate := self.candidates.get(event["candidate"]):
             candidate.broken = "conflict"
 
+    def _on_refused(self, event: Event) -> None:
+        if candidate := self.candidates.get(event["candidate"]):
+            candidate.broken = "refused"
+
     def _on_voided(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
             # What has landed stays, however a new leader would have merged it.
@@ -386,7 +390,8 @@ class History:
                 build, onto = self.builds.get(step["build"]), commit
                 self.root = build.planned["candidate"] if build else None
             self.confirmed += later_parts(landing)
-        self._see_main(event["commits"][-1])
+        if event["commits"]:
+            self._see_main(event["commits"][-1])
 
     def _on_paused(self, event: Event) -> None:
         if event.get("restored"):

@@ -220,12 +220,14 @@ class _Checker:
     def _intent(self, landing: Event) -> None:
         history, name = self._history, f"landing {landing['id']}"
         ids, landed = list[int](), list[int]()
+        moves_main = any("tree" in part for part in (*landing["steps"], *later_parts(landing)))
+        self._require("intent", moves_main, f"{name} does not move main")
         for part in (*landing["steps"], *later_parts(landing)):
             if "tree" in part:
                 self._selection(part)
                 landed += part["changes"]
             else:
-                self._rejection(part, landed, {*ids} - {*landed})
+                self._rejection(part, landed, {*ids} - {*landed}, before_a_step=not landed and moves_main)
             ids += ended_by(part)
         self._at_the_front(ids)
         self._on_top_of_main(landing)
@@ -286,7 +288,14 @@ class _Checker:
                 self._require("tree", step["tree"] == build.tree, f"{what}, which tested another tree")
                 self._exact("same-base", build, earlier, what)
 
-    def _rejection(self, event: Event, landing: Sequence[int] = (), failing: Container[int] = ()) -> None:
+    def _rejection(
+        self,
+        event: Event,
+        landing: Sequence[int] = (),
+        failing: Container[int] = (),
+        *,
+        before_a_step: bool = False,
+    ) -> None:
         """`landing` and `failing` are the changes ahead of it in the same push."""
         history, id = self._history, event["change"]
         what = f"change {id} was failed by build {event['build']}"
@@ -311,6 +320,10 @@ class _Checker:
         self._exact("prefix", build, [*landing, id], what)
         if build.candidate.broken == "parent":
             self._lost_parent(id, failing, what)
+        if build.candidate.broken == "refused":
+            self._require(
+                "refused", before_a_step, f"{what} as refused, by no push that moves main without it"
+            )
         if event.get("whole_results") or (history.whole_results and not (aborted or build.candidate.broken)):
             check_proof(history, self._findings, event, build)
         # The rest are the proofs of earlier releases.

@@ -7,10 +7,9 @@ from tollgate.base.errors import TollgateError
 
 def require_rewinds_on_record(evidence: Evidence) -> None:
     """Raises if main has lost the last commit that the record has it at. The gate pushed nothing since."""
-    last = next(
-        (each for each in reversed(evidence.events) if each["type"] in ("main_moved", "landed")), None
-    )
-    if not last:
+    moves = (each for each in reversed(evidence.events) if each["type"] in ("main_moved", "landed"))
+    # A push that begins with a refused change has its commit in a later record.
+    if not (last := next((each for each in moves if each.get("commits") != []), None)):
         return
     origin, is_landing = Origin(evidence.git), last["type"] == "landed"
     commit = last["commits"][-1] if is_landing else last["commit"]

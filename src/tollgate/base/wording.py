@@ -9,6 +9,7 @@ FAILURES = {
     "conflict": "it conflicts with what has landed",
     "parent": "a change that it depends on did not land",
     "unbuildable": "it can't be checked out, or its runs keep ending without a result",
+    "refused": "the git host refuses it",
 }
 MOST_LISTED = 5
 

@@ -81,6 +81,10 @@ def apply(state: State, record: r.Record) -> None:
             candidate.broken, candidate.conflicts = "conflict", record.paths
             candidate.rivals, candidate.note = record.rivals, record.note
             _void(state, candidate.children.values(), f"change {candidate.change} does not merge there")
+        case r.Refused():
+            candidate = state.candidates[record.candidate]
+            candidate.broken, candidate.note = "refused", record.note
+            _void(state, candidate.children.values(), f"the host refuses change {candidate.change}")
         case r.Voided():
             _void(state, [record.candidate], record.why)
         case r.Approved():

@@ -34,11 +34,13 @@ from tollgate.core.model import (
     Pause,
     Seat,
     ShardResult,
+    Step,
     Symptom,
 )
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
+from tollgate.core.refusals import HostTrial
 from tollgate.core.requests import Requests
 from tollgate.core.state import State
 from tollgate.core.thresholds import THRESHOLDS
@@ -52,7 +54,7 @@ REACHED_AT_ONCE = 5000
 # The last builds of main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
 # After these the policy is made anew.
-_UPHEAVALS = {r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Restored, r.Recovered, r.Arrived}
+_UPHEAVALS = {r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Refused, r.Restored, r.Recovered, r.Arrived}
 
 
 class Ready(Struct):
@@ -229,8 +231,12 @@ class Gate:
         assert landing is not None
         self._at(now).write(r.LandingCancelled(now, landing.id, why))
         if refused:
-            self.pauses.push_refused(now, why, landing)
-            self._build_carried(landing)
+            self._push_refused(why, landing)
+
+    def _push_refused(self, message: str, landing: Landing) -> None:
+        self._build_carried(landing)
+        if set_aside := self.planner.refusals.push_refused(message, landing):
+            self.planner.start(set_aside, "chain", FIRST, "The host refuses this tree")
 
     def push_lost(self, now: float, trouble: str | None) -> None:
         """As `not_landed`, for one that got no answer. `trouble` is known only to the leader that sent it."""
@@ -241,8 +247,20 @@ class Gate:
         if trouble:
             self._build_carried(landing)
 
-    def host_passed_trial(self, now: float, untried_refusal: int) -> None:
-        self.pauses.host_passed_trial(untried_refusal)
+    def host_tried(self, now: float, trial: HostTrial, taken: Step | None = None, refusal: str = "") -> None:
+        """Against expectation, one of its refused steps may be `taken`, or its control get a `refusal`."""
+        refusals = self.planner.refusals
+        self._at(now)
+        if taken:
+            refusals.would_be_taken(taken)
+        elif not refusal:
+            refusals.held(trial)
+        elif trial.landing and trial == refusals.trial and not self._is_void(trial.landing):
+            self._push_refused(refusal, trial.landing)
+
+    def _is_void(self, landing: Landing) -> bool:
+        state = self.state
+        return any(state.candidates[state.builds[part.build].candidate].void for part in landing.parts)
 
     def _build_carried(self, failed: Landing) -> None:
         if self.pauses.may_build and self._is_configured():

@@ -3,6 +3,7 @@
 from typing import Protocol
 
 from tollgate.core.model import Change, Pause, PauseKind
+from tollgate.core.refusals import HostTrial
 from tollgate.core.state import State
 from tollgate.core.verdicts.hangs import HangLimit
 
@@ -19,12 +20,17 @@ class PausesView(Protocol):
 
     def may_decide(self, *, urgent: bool) -> bool: ...
     def in_words(self, pause: Pause) -> str: ...
-    @property
-    def untried_refusal(self) -> int | None: ...
     def find(self, *kinds: PauseKind) -> Pause | None: ...
 
 
+class RefusalsView(Protocol):
+    @property
+    def trial(self) -> HostTrial | None: ...
+
+
 class PlannerView(Protocol):
+    @property
+    def refusals(self) -> RefusalsView: ...
     @property
     def capacity(self) -> int: ...
     @property

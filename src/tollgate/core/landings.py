@@ -7,6 +7,7 @@
 All is decided at the intent, and nothing counts until the push is confirmed. The first `Landed` says so for
 the whole. Each sequel then gets the records that it would have had by itself, so a reader of the record needs
 to know of no other way in which a change ends. If the leader dies among those, the next one writes the rest.
+A push that begins with a refused change has no steps of its own: see `refusals`.
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -16,32 +17,34 @@ from msgspec.structs import asdict, replace
 
 from tollgate.base.config import Config
 from tollgate.core import records as r
-from tollgate.core import rules
+from tollgate.core import rules, urgency
 from tollgate.core.effects import Push, ReadMain
 from tollgate.core.hand_merges import HandMerges
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Candidate, Change, Landing, Rejection, Sequel, Step
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
+from tollgate.core.refusals import Refusals, cant_pass_apart
 from tollgate.core.state import State
 from tollgate.core.verdicts.explanation import explanation
 
-# A carried change that fails this often by itself may need the one that carries it.
-TRIES_APART = 2
 # The forge is asked about them in one go, which must be quick. A push ends with the step that reaches this.
 # GitHub allows few pushes, and tells of these in three queries. Gitea needs several calls for each.
 MAX_PULL_REQUESTS_PER_PUSH, MAX_ON_GITHUB = 20, 54
 
 
 class Landings:
-    def __init__(self, config: Config, ledger: Ledger, pauses: Pauses, hand_merges: HandMerges) -> None:
+    def __init__(
+        self, config: Config, ledger: Ledger, pauses: Pauses, hand_merges: HandMerges, refusals: Refusals
+    ) -> None:
         self._ledger, self._state, self._pauses = ledger, ledger.state, pauses
         self._max_pull_requests = MAX_ON_GITHUB if config.github else MAX_PULL_REQUESTS_PER_PUSH
         self._main_is_fresh = False
         self.is_reading_main = False
-        self._hand_merges = hand_merges
+        self._hand_merges, self._refusals = hand_merges, refusals
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._main_is_fresh = main_is_fresh
+        self._refusals.begin_pass()
         if main_is_fresh or self._pauses.find(*MAIN_IN_DOUBT):
             self.is_reading_main = False
 
@@ -56,14 +59,16 @@ class Landings:
         state, ledger, pauses = self._state, self._ledger, self._pauses
         if not self.may_begin:
             return False
-        builds = builds[: pauses.parts_per_push]
+        if not state.refused_front:
+            builds = builds[: pauses.parts_per_push]
         parts = self._not_held_back(rules.landing_parts(state, builds, max_carry, pauses.machines, capacity))
         first, *sequels = _in_sequels(parts)
-        if first.steps:
-            landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, first.steps, tuple(sequels))
-            ledger.write(r.LandingIntended(ledger.now, landing))
-            ledger.effects.append(Push(landing))
-        return bool(first.steps)
+        landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, first.steps, tuple(sequels))
+        if not landing.all_steps or self._refusals.holds_back(landing):
+            return False
+        ledger.write(r.LandingIntended(ledger.now, landing))
+        ledger.effects.append(Push(landing))
+        return True
 
     def _not_held_back(self, parts: Iterable[Step | Rejection]) -> Iterator[Step | Rejection]:
         changes, pauses, pull_requests = self._state.changes, self._pauses, 0
@@ -73,6 +78,8 @@ class Landings:
                 return
             if isinstance(part, Step):
                 if pull_requests >= self._max_pull_requests or pauses.held.keys() & part.changes:
+                    return
+                if is_paused and not urgency.may_land_in_a_pause(self._state, part, pauses.held):
                     return
                 pull_requests += sum(bool(changes[id].pull) for id in part.changes)
             elif self._hand_merges.holds_back(part):
@@ -102,19 +109,15 @@ class Landings:
 
 def to_land_apart(state: State, failed: Landing) -> list[Candidate]:
     """A push of one commit gets smaller only once the changes that it carries have passes of their own."""
-    if len(failed.parts) > 1:
+    if not (step := failed.lone_step):
         return []
 
     def needs_build(candidate: Candidate) -> bool:
         builds = state.chain_builds(candidate)
         is_served = state.passed(candidate) or any(each.live for each in builds)
-        return (
-            not (is_served or candidate.void) and sum(each.state == "failed" for each in builds) < TRIES_APART
-        )
+        return not (is_served or candidate.void or cant_pass_apart(state, candidate))
 
-    _, *carried = state.lineage(
-        state.candidates[state.builds[failed.steps[0].build].candidate], state.root.depth
-    )
+    _, *carried = state.lineage(state.candidates[state.builds[step.build].candidate], state.root.depth)
     return list(filter(needs_build, reversed(carried)))
 
 
@@ -125,7 +128,7 @@ def _in_sequels(parts: Iterable[Step | Rejection]) -> list[Sequel]:
         last = sequels[-1]
         if isinstance(part, Step):
             sequels[-1] = replace(last, steps=(*last.steps, part))
-        elif last.steps:
+        elif last.steps or len(sequels) == 1:
             sequels.append(Sequel((part,)))
         else:
             sequels[-1] = Sequel((*last.rejections, part))

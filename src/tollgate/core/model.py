@@ -24,7 +24,7 @@ BuildKind = Literal["chain", "scout", "main"]
 # Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
 Purpose = Literal["queue", "control", "fix_search", "partner", "ladder", "sentry"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
-Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable"]
+Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused"]
 PauseKind = Literal[
     "admin",
     "deadly_builds",
@@ -315,11 +315,11 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     depth: int
     # None until it is assembled.
     tree: str | None = None
-    # Why it can't be assembled, with the paths that conflict.
-    broken: Literal["conflict", "parent"] | None = None
+    # Why it can't be assembled, with the paths that conflict. One that the host has refused keeps its tree.
+    broken: Literal["conflict", "parent", "refused"] | None = None
     conflicts: tuple[str, ...] = ()
     rivals: tuple[int, ...] = ()
-    # As in the record `Conflicted`.
+    # As in the records `Conflicted` and `Refused`.
     note: str = ""
     # Why it can no longer become main, or decide anything. Empty while it can.
     void: str = ""
@@ -629,7 +629,8 @@ class Landing(Struct, frozen=True, omit_defaults=True, gc=False):
 
     id: str
     base: str
-    # Never empty: git checks the lease on main only if main moves.
+    # Empty only if the host refuses the first change. Git checks the lease on main only if main moves, so
+    # a sequel then has a step.
     steps: tuple[Step, ...]
     sequels: tuple[Sequel, ...] = ()
 
@@ -641,6 +642,11 @@ class Landing(Struct, frozen=True, omit_defaults=True, gc=False):
     @property
     def all_steps(self) -> list[Step]:
         return [part for part in self.parts if isinstance(part, Step)]
+
+    @property
+    def lone_step(self) -> Step | None:
+        """Set if the push ends with its first commit, and so can't be made smaller by leaving parts out."""
+        return first if (first := self.all_steps[0]) == self.parts[-1] else None
 
     @property
     def changes(self) -> list[int]:

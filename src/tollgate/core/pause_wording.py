@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from tollgate.core.id_lists import listed
 from tollgate.core.model import Pause, PauseKind
 
 SENTENCES: dict[PauseKind, str] = {
@@ -36,6 +37,7 @@ UNTRACED = (
     "The origin has no trace of these, which may have been withdrawn: {ids}. Withdraw those that must not"
     " land, and name the rest in `tollgate resume --confirm IDS{flag}`."
 )
+SET_ASIDE = "It fails once the origin takes a later change without it"
 # Every queued change repeats the reason, so it tells of no more further pauses than this.
 MOST_TOLD = 3
 RED_ON_A_CI = "main itself does not pass on the CI: repair the CI, or promote a fix or push one"
@@ -54,6 +56,12 @@ def pause_in_words(pause: Pause) -> str:
         return pause.detail
     more = RED_FOR_A_CHANGE if pause.kind == "red_main" and pause.change else ""
     return (SENTENCES[pause.kind] + more).format(detail=pause.detail, change=pause.change)
+
+
+def refusal_in_words(changes: Sequence[int], message: str) -> str:
+    """`changes` are those that are known to be the cause."""
+    what = f"to take change{'s' * (len(changes) > 1)} {listed(sorted(changes))}" if changes else "a landing"
+    return f"the origin refused {what}: {message}"
 
 
 def pauses_by_id(pauses: Sequence[Pause]) -> str:

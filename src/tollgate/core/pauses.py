@@ -11,8 +11,15 @@ from tollgate.base.config import Config
 from tollgate.base.gates import gate_flag
 from tollgate.core.id_lists import listed
 from tollgate.core.limits import MAX_PARTS_PER_PUSH
-from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind
-from tollgate.core.pause_wording import RED_ON_A_CI, UNTRACED, pause_in_words, with_others
+from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind, Step
+from tollgate.core.pause_wording import (
+    RED_ON_A_CI,
+    SET_ASIDE,
+    UNTRACED,
+    pause_in_words,
+    refusal_in_words,
+    with_others,
+)
 from tollgate.core.state import State
 from tollgate.core.verdicts.controls import first_failing
 
@@ -72,7 +79,9 @@ class Pauses:
         self._refusals = 0
         # What the first commit of the refused push would have made main. It may carry the first change.
         self._refused_candidate = 0
-        # Whether the host has passed a trial, with no change in it, since it refused that.
+        # That commit, if the host refused a push of nothing more.
+        self._refused_step: Step | None = None
+        # Whether a trial has shown since that the host refuses that, and not every landing.
         self._is_host_well = False
         # After a refusal, to find the commit that the host objects to.
         self._goes_one_by_one = False
@@ -111,13 +120,13 @@ class Pauses:
         if outage:
             self.begin(Pause("forge", outage))
 
-    def push_refused(self, now: float, message: str, landing: Landing) -> None:
-        """It names changes only if the host refused just those, passed a trial, and refused them again."""
+    def push_refused(self, now: float, message: str, landing: Landing) -> Step | None:
+        """Returns the step that is the cause: the host refused just that, before and after a trial."""
         self._goes_one_by_one = True
-        ids, what = sorted(landing.changes), "a landing"
-        if self._is_host_well and len(landing.parts) == 1 and self._is_the_refused(landing):
-            what = f"to take change{'s' * (len(ids) > 1)} {listed(ids)}"
-        self._push_failed(now, f"the origin refused {what}: {message}", landing)
+        cause = landing.lone_step if self._is_host_well and self._is_the_refused(landing) else None
+        self._push_failed(now, refusal_in_words(cause.changes if cause else (), message), landing)
+        self._refused_step = landing.lone_step
+        return cause
 
     def push_lost(self, now: float, trouble: str | None, landing: Landing) -> None:
         """It may have been too large for a hook or a proxy."""
@@ -134,19 +143,25 @@ class Pauses:
         return 1 if self._goes_one_by_one else self._parts_in_time
 
     @property
-    def untried_refusal(self) -> int | None:
-        """The refused candidate, until a trial shows that the host does not refuse every landing."""
-        return self._refused_candidate if self._goes_one_by_one and not self._is_host_well else None
+    def untried_refusal(self) -> Step | None:
+        """The refused commit, until a trial shows that the host does not refuse every landing."""
+        return None if self._is_host_well else self._refused_step
 
-    def host_passed_trial(self, untried_refusal: int) -> None:
+    def host_passed_trial(self, untried_refusal: Step) -> None:
         self._is_host_well |= untried_refusal == self.untried_refusal
 
+    def trial_showed_nothing(self, untried_refusal: Step) -> None:
+        """The refusal has ended, or is one that no trial meets, such as a lock on the branch."""
+        if untried_refusal == self._refused_step:
+            self._refused_step = None
+
     def _is_the_refused(self, landing: Landing) -> bool:
-        return self._refused_candidate == self._state.builds[landing.steps[0].build].candidate
+        return self._refused_candidate == self._state.builds[landing.all_steps[0].build].candidate
 
     def _push_failed(self, now: float, message: str, landing: Landing) -> None:
         self._is_host_well &= self._is_the_refused(landing)
-        self._refused_candidate = self._state.builds[landing.steps[0].build].candidate
+        self._refused_candidate = self._state.builds[landing.all_steps[0].build].candidate
+        self._refused_step = None
         self.begin(Pause("push_refused", message, change=self._state.queue[0]))
         self.retry_at = now + min(2.0 ** min(self._refusals, 10), MAX_BACKOFF_SECONDS)
         self._refusals += 1
@@ -161,7 +176,7 @@ class Pauses:
         refused = state.candidates.get(self._refused_candidate)
         if not (refused and not refused.void and state.passed(refused) and refusal.change in state.queue[:1]):
             self.end("push_refused")
-            self._refusals, self.retry_at = 0, 0.0
+            self._refusals, self.retry_at, self._refused_step = 0, 0.0, None
             self._goes_one_by_one = self._is_host_well = False
 
     def _holding(self) -> dict[PauseKind, Pause]:
@@ -169,6 +184,9 @@ class Pauses:
         holding = self._of_this_term.copy()
         for pause in reversed(self._state.pauses):
             holding[pause.kind] = pause
+        if "push_refused" not in holding and (front := self._state.refused_front):
+            words = refusal_in_words([front.change or 0], front.note)
+            holding["push_refused"] = Pause("push_refused", f"{words}. {SET_ASIDE}", change=front.change)
         if self._state.health == "red":
             change = first_failing(self._state)
             holding["red_main"] = Pause("red_main", self._red_words, change=change.id if change else None)

@@ -1,6 +1,7 @@
 """All that a policy can do. `rules` checks each verb, and raises `RuleViolation` if it is not allowed."""
 
 from collections.abc import Collection, Sequence
+from itertools import takewhile
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from tollgate.core.landings import Landings, explain
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Purpose, shows
 from tollgate.core.pauses import Pauses
+from tollgate.core.refusals import Refusals
 from tollgate.core.state_view import StateView
 from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
@@ -45,7 +47,8 @@ class Planner:
         self.ladders = LadderPlanner(ledger, pauses, config.shards)
         self.hand_merges = HandMerges(ledger, has_forge=bool(config.forge))
         self._pass_began = 0
-        self._landings = Landings(config, ledger, pauses, self.hand_merges)
+        self.refusals = Refusals(ledger, pauses)
+        self._landings = Landings(config, ledger, pauses, self.hand_merges, self.refusals)
         # By candidate: when to call `suspect` again, and with which priority and copies.
         self._put_off: dict[int, tuple[float, int, int | None]] = {}
 
@@ -66,6 +69,17 @@ class Planner:
     def verdict_is_near(self) -> bool:
         """A rejection waits only for the origin's main to be read."""
         return self._landings.is_reading_main
+
+    @property
+    def waiting_places(self) -> int:
+        """So many changes at the front may not end until a later one passes. A window begins behind them."""
+        state = self._state
+        if state.refused_front:
+            on_main = (state.child(state.root, id) for id in state.queue)
+            return len([*takewhile(lambda each: each and self.failures(each), on_main)])
+        if state.head and state.head.taken_along:
+            return len([*takewhile(lambda id: state.changes[id].urgent, state.queue)])
+        return 0
 
     @property
     def capacity(self) -> int:
@@ -324,6 +338,7 @@ class Planner:
         """Begins one push of these builds, in the queue's order. False: not now, so propose it again.
 
         Each pass lands on top of the last. A failure behind one fails its change. The push may stop short.
+        It may begin with a failure only if that has the reason `refused`, which `reject` does not take.
         """
         return self._landings.begin(builds, self.max_carry, self.capacity)
 

@@ -271,6 +271,14 @@ class Conflicted(Fact, frozen=True):
     note: str = ""
 
 
+class Refused(Fact, frozen=True):
+    """The host won't take the candidate, so those on top of it are void. Its change has not failed yet."""
+
+    candidate: int
+    # The host's message.
+    note: str
+
+
 class Voided(Fact, frozen=True):
     """The candidate must be merged and built again, and so must those on top of it."""
 
@@ -526,6 +534,7 @@ Record = (
     | Extended
     | Assembled
     | Conflicted
+    | Refused
     | Voided
     | Planned
     | Prioritized

@@ -105,15 +105,19 @@ def landing_parts(
 ) -> list[Step | Rejection]:
     """What one push would end: a commit on main for each pass, and a change for each failure behind one.
 
-    It stops at a failure that is not proven yet.
+    It stops at a failure that is not proven yet. Failures come first only behind a change that the host
+    refuses. Such a push ends with its first commit, and there is none without one.
     """
     require(state.landing is None, "another landing is under way")
     require(builds, "a landing needs a build")
     parts, onto, ended = list[Step | Rejection](), state.root, 0
     flakes = _flakes(state, onto)
     for build in builds:
-        if parts and build.state == "failed":
+        if build.state == "failed" and (parts or build.reason == "refused"):
             _check_blame(state, build, onto, ended, machines)
+            # The host is asked about a refused change on main itself.
+            if build.reason == "refused" and onto is not state.root:
+                break
             found = verdict_by(state, build, machines, capacity)
             if not found or _may_be_excused(state, found, flakes):
                 break
@@ -124,7 +128,9 @@ def landing_parts(
             flakes += (flake for each in path for flake in _flakes(state, each))
             onto = path[-1]
         ended += len(parts[-1].changes)
-    return parts
+        if isinstance(parts[0], Rejection) and onto is not state.root:
+            break
+    return [] if onto is state.root else parts
 
 
 def _step(
@@ -173,6 +179,8 @@ def failures(state: State, candidate: Candidate, machines: int) -> list[Build]:
         build
         for build in state.chain_builds(candidate)
         if build.state == "failed" and not build.excused
+        # A tree that the host refuses has passed, so its other failures were flakes.
+        if candidate.broken != "refused" or build.reason == "refused"
         if not controls.was_only_slow(state, build)
         if build.reason != "unbuildable" or losses.stands(state, build, machines)
     ]
@@ -191,6 +199,7 @@ def _hung_seat(build: Build) -> Seat | None:
 
 def check_rejection(state: State, build: Build, machines: int) -> None:
     require(state.landing is None, "a landing is under way")
+    require(build.reason != "refused", "only a push that moves main can fail a change that the host refuses")
     _check_blame(state, build, state.root, 0, machines)
 
 
@@ -219,7 +228,7 @@ class Verdict(NamedTuple):
             first, control, _, last, by_ladder = self.proof
             second = build.id if by_ladder else None
             return Rejection(change, build.id, control.id, "", first.id, last.id, second, whole_results=True)
-        return Rejection(change, build.id, note=build.note if build.reason == "conflict" else "")
+        return Rejection(change, build.id, note=build.note if build.reason in ("conflict", "refused") else "")
 
 
 def _affords_ladder(state: State, suspect: Candidate, capacity: int) -> bool:

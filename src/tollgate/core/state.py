@@ -200,6 +200,11 @@ class State(Struct, kw_only=True, dict=True):
         return self.child(self.root, self.queue[0]) if self.queue and self.root_id else None
 
     @property
+    def refused_front(self) -> Candidate | None:
+        """The same, if it has been set aside because the host refuses it."""
+        return front if (front := self.front) and front.broken == "refused" else None
+
+    @property
     def head(self) -> Change | None:
         return self.changes[self.queue[0]] if self.queue else None
 
@@ -388,7 +393,7 @@ class State(Struct, kw_only=True, dict=True):
 
         A pass must not be outvoted either.
         """
-        if build.state == "passed" and self.is_outvoted(candidate):
+        if candidate.broken or (build.state == "passed" and self.is_outvoted(candidate)):
             return False
         return self._selects_what_failed(build, candidate)
 

@@ -1,8 +1,8 @@
 """Which changes may pass an admin's pause: those that were named, and the parents that they still need."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 
-from tollgate.core.model import Change
+from tollgate.core.model import Candidate, Change, Step
 from tollgate.core.state import State
 
 
@@ -19,6 +19,28 @@ def parents_among(state: State, changes: Sequence[int]) -> tuple[int, ...]:
 def begin_format_6(state: State) -> None:
     for id in parents_among(state, [each.id for each in _urgent(state)]):
         state.changes[id].taken_along = True
+
+
+def may_land_in_a_pause(state: State, step: Step, held: Container[int]) -> bool:
+    """A parent that was taken along waits for the pass of a named change that needs it and is not `held`."""
+    if not (parents := {id for id in step.changes if state.changes[id].taken_along}):
+        return True
+    top = state.candidates[state.builds[step.build].candidate]
+    for change in filter(was_named, _urgent(state)):
+        if change.id not in held and (change.id in step.changes or _has_passed_on(state, change, top)):
+            parents.difference_update(member.id for member in state.with_parents(change))
+    return not parents
+
+
+def _has_passed_on(state: State, change: Change, below: Candidate) -> bool:
+    """By a build of its own, or by one that can carry it."""
+    for candidate in filter(None, map(state.candidates.get, change.candidates)):
+        is_on_top = not candidate.void and any(
+            each.parent == below.id for each in state.lineage(candidate, below.depth)
+        )
+        if is_on_top and (state.passed(candidate) or state.passes_on_top(candidate, 1)):
+            return True
+    return False
 
 
 def drop_needless(state: State) -> bool:

@@ -40,10 +40,10 @@ class Classic:
     def plan(self, planner: Planner) -> None:
         state = self._state
         tip, deciding = state.root, list[Build]()
-        self._failing = {}
+        self._failing, waiting = {}, planner.waiting_places
         for position, id in enumerate(state.queue):
             # Builds that a shrunken window left outside go on, but no new ones start there.
-            inside = position < self.window
+            inside = position < waiting + self.window
             if planner.spent or not (inside or state.child(tip, id)):
                 break
             candidate = planner.extend(tip, state.changes[id])
@@ -66,7 +66,7 @@ class Classic:
                 planner.suspect(candidate, position)
                 # Zuul reports the head, and so halves its window, before it rebuilds what is behind.
                 # Here the verdict may wait a run for main to be cleared, so the window can't wait for it.
-                if position == 0:
+                if position == 0 and candidate.broken != "refused":
                     self._shrink_for(id)
                     if planner.reject(failures[0]) or planner.verdict_is_near:
                         return

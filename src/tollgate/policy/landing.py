@@ -32,9 +32,10 @@ def end_front(
             lambda each: each.state == "failed" or is_enough(each), _front(planner, to_blame, straggling)
         )
         first = next(front, None)
-        if first and first.state == "passed":
+        if first and (first.state == "passed" or first.reason == "refused"):
             planner.land([first, *islice(front, MAX_PARTS_PER_PUSH - 1)])
-        if not (first and first.state == "failed" and planner.reject(first)):
+            return
+        if not (first and planner.reject(first)):
             return
 
 

@@ -22,7 +22,7 @@ _ROUTINE = (r.Planned, r.Started, r.ShardEnded, r.Extended, r.Assembled, r.Landi
 class Wide:
     def __init__(self, config: Config, state: StateView, memory: Memory) -> None:
         self._settings, self._state = config.queue, state
-        self.window = config.queue.window_floor
+        self.window = self._window_end = config.queue.window_floor
         self._failing: dict[int, Build] = {}
         self._changed, self._walked_at = True, -math.inf
 
@@ -33,7 +33,7 @@ class Wide:
     def observe(self, record: r.Record) -> None:
         state = self._state
         change = state.changes.get(record.approval.id) if isinstance(record, r.Approved) else None
-        outside = change and change.state == "queued" and state.position(change) > self.window
+        outside = change and change.state == "queued" and state.position(change) > self._window_end
         self._changed |= not (outside or isinstance(record, _ROUTINE))
 
     def plan(self, planner: Planner) -> float | None:
@@ -62,9 +62,10 @@ class Wide:
     def _walk(self, planner: Planner) -> None:
         state = self._state
         tip, wanted, failing = state.root, set(), {}
+        self._window_end = planner.waiting_places + self.window
         why = "a change ahead is back in the chain"
         for position, id in enumerate(state.queue):
-            may_start = position < self.window and not planner.spent
+            may_start = position < self._window_end and not planner.spent
             candidate = state.child(tip, id) or (
                 planner.extend(tip, state.changes[id]) if may_start else None
             )

@@ -142,7 +142,7 @@ class Lander:
 
     def _work(self) -> str:
         if landing := self._state.landing:
-            return f"the landing that begins with change {landing.steps[0].changes[0]}"
+            return f"the landing that begins with change {landing.changes[0]}"
         return "the work with the origin"
 
     async def _turn(self) -> None:

@@ -141,13 +141,17 @@ class Outbox:
             self._saved_withdrawals.clear()
             self._must_look.set()
 
-    async def note_restore(self) -> None:
-        """The origin may have taken an ending after the backup. It was then shown, and must stay so."""
+    async def note_taken(self) -> None:
+        """The origin may have taken endings in a push whose answer is not on record, or after a backup."""
         state = self._state
         endings = await self._origin.read_endings(min(state.unsaved)) if state.unsaved else ()
         told = {(each.change.id, each.change.commit, each.change.state) for each in endings}
         unsaved = await self._archive.changes(sorted(state.unsaved))
-        self.were_in_push(each.id for each in unsaved if (each.id, each.commit, each.state) in told)
+        self.were_in_push(
+            taken := [each.id for each in unsaved if (each.id, each.commit, each.state) in told]
+        )
+        # They may have been explained since.
+        self.write_again(taken)
 
     def were_in_push(self, ids: Iterable[int]) -> None:
         """The origin has these endings from a push whose answer is not on record."""

@@ -256,6 +256,7 @@ class Takeover:
         self._replacing = None
         if not self._state.last_endings:
             await self._store.put(self._term, {WAS_LIVE_KEY: b"1"})
+        await self._pins.outbox.note_taken()
         if landing := self._state.landing:
             await self._settle(landing, fence)
 
@@ -518,7 +519,6 @@ class Takeover:
         # Read again: an old leader could drop pins until the fence moved.
         pins, fence = await origin.read_pins(), await origin.last_fence()
         if state.known_below is not None:
-            await self._pins.outbox.note_restore()
             pins_tell_all = self._format_1.origin_lacks_endings and not (
                 self._fence_was_missing or fence.endings
             )

@@ -105,6 +105,7 @@ class Leader:
         self.pool = self._make_executor(context, term, archive)
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
+        self._mirror = mirror
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._dispatcher = Dispatcher(
@@ -269,7 +270,7 @@ class Leader:
             self._snapshots.run(),
             self._indexer.run(),
             self.condition.check_host(),
-            host_trials.try_after_refusals(self.engine, self.origin.host),
+            host_trials.try_refusals(self.engine, self._mirror, self.origin.host, self._assembler),
             host_trials.drop_leftovers(self.engine, self.origin.host),
             self._report_content_outages(),
             self._ask_forge(),

@@ -260,7 +260,8 @@ class Assembler:
     async def _merge(self, onto: Merged, candidate: Candidate) -> Merged | None:
         """One step of any kind, by itself."""
         change = self._state.changes.get(candidate.change or 0)
-        if candidate.broken or change is None:
+        # The host is asked again about a tree that it has refused.
+        if (candidate.broken and candidate.broken != "refused") or change is None:
             return None
         if not self._merger.has(change.commit) and await self._kept.gone([change]):
             self._engine.submit(Gate.conflicted, candidate.id, (), (), GONE_COMMIT)

@@ -59,6 +59,8 @@ def standing(gate: GateView, view: ChangeView, change: Change, build: Build | No
         turn = f"the pause to end: {paused}" if paused else ""
     if build and build.state == "passed":
         return "passed", turn or "the push to main"
+    if build and build.reason == "refused":
+        return "failing", turn
     if build and build.reason in ("conflict", "parent"):
         return "failing", turn or "a last look at main"
     if build and view.suspect:

@@ -39,6 +39,12 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             ]
             if because_of:
                 facts.append(f"The other side of the conflict comes from {named_changes(because_of)}.")
+        elif change.reason == "refused":
+            because_of, said = (), ()
+            facts = [
+                "Its tree passed, but the git host refused each push of it, on what had landed ahead of it.",
+                "Between two of those refusals, the host would take the next change without it. It then did.",
+            ]
         elif change.reason == "unbuildable":
             because_of, said = (), ()
             aborted = [each for each in state.chain_builds(candidate) if each.aborted_on]

@@ -80,7 +80,7 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
 def _make_up_passes(state: State, planner: Planner, head: Candidate) -> None:
     """Failures that blame nobody may still outvote its pass. A policy would try one build at a time."""
     own = state.chain_builds(head)
-    if any(each.state == "passed" for each in own):
+    if not head.broken and any(each.state == "passed" for each in own):
         for _ in range(min(state.passes_lacking(head), planner.capacity) - sum(each.live for each in own)):
             planner.start(head, "chain", FIRST, "It must pass as often as it has failed")
 

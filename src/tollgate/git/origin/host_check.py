@@ -6,8 +6,10 @@ import secrets
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 
 from tollgate.base.errors import Unavailable
+from tollgate.git.commits import LandingStep
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.origin.landing_commits import write_landing
 from tollgate.git.origin.push import PushRefused, push
 from tollgate.git.origin.replicas import until_shown
 
@@ -100,8 +102,27 @@ class HostCheck:
         """What the host would say to a landing that has these as parents, whatever their files."""
         return await self._try_landing(commits)
 
-    async def _try_landing(self, merging: Sequence[str] = (), *, signed: bool = True) -> PushRefused | None:
-        """None if the host would take it.
+    async def landing_trial(self, base: str) -> Callable[[LandingStep], Awaitable[PushRefused | None]]:
+        """Gives a way to ask what the host would say to a step's own commit on `base`, which must be main.
+
+        Its answers are comparable: a host that has begun to refuse everything since this call takes nothing.
+        """
+        refusal_of = await self._doomed_landings()
+
+        async def ask(step: LandingStep) -> PushRefused | None:
+            main = await self._read_main()
+            refusal = None
+            if main.commit == base:
+                (commit,), _ = await write_landing(self._mirror, main, [step])
+                refusal = await refusal_of(commit, base)
+            if (await self._read_main() if refusal else main).commit != base:
+                raise Unavailable(f"{self._mirror.repo.branch} moved during a trial of the host")
+            return refusal
+
+        return ask
+
+    async def _doomed_landings(self) -> Callable[[str, str], Awaitable[PushRefused | None]]:
+        """Gives a way to ask about a commit and its base. The answer is None if the host would take it.
 
         Two refs whose names clash can't both be made. A push that holds them runs the host's checks, and
         then fails as a whole.
@@ -113,13 +134,22 @@ class HostCheck:
             with contextlib.suppress(PushRefused):
                 await push(self._mirror, [f":{name}", f":{name}-b"])
             raise PushRefused("the origin took part of a push that it claimed to treat as atomic")
+
+        async def refusal_of(commit: str, base: str) -> PushRefused | None:
+            refusal = await self._doomed_push([f"{commit}:{branch}", *clash], {branch: base})
+            return None if not refusal or refusal.states <= usual.states else refusal
+
+        return refusal_of
+
+    async def _try_landing(self, merging: Sequence[str] = (), *, signed: bool = True) -> PushRefused | None:
+        """None if the host would take it."""
+        refusal_of = await self._doomed_landings()
         for _ in range(CHECK_TRIES):
             # The turn comes first, or the landing ahead in the line would outdate what is read.
             async with self._mirror.pace.turn():
                 main = await self._read_main()
                 child = await self._trial_commit(main, merging, self._objects.signed if signed else str)
-                refusal = await self._doomed_push([f"{child}:{branch}", *clash], {branch: main.commit})
-                if not refusal or refusal.states <= usual.states:
+                if not (refusal := await refusal_of(child, main.commit)):
                     return None
                 # A landing that got in between explains any refusal.
                 if (await self._read_main()).commit == main.commit:

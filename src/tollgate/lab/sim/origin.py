@@ -11,6 +11,7 @@ from tollgate.core.model import Landing
 
 RECENT_LANDINGS = 8
 MOST_ADDED = 12
+DECLINED = "hook declined"
 
 
 @dataclass
@@ -211,9 +212,12 @@ class Origin(ABC, Generic[AnyPatch]):
             return "down"
         if self.fence.epoch != epoch or self.main != landing.base:
             return "stale"
-        before, after = self.content(), self.trees[landing.all_steps[-1].tree]
-        declined = any(name == "*" or (name in after and name not in before) for name in self.refuses)
-        return "hook declined" if declined else None
+        return DECLINED if self.declines(landing.all_steps[-1].tree) else None
+
+    def declines(self, tree: str) -> bool:
+        """Whether its own rules keep main from moving to that tree."""
+        before, after = self.content(), self.trees[tree]
+        return any(name == "*" or (name in after and name not in before) for name in self.refuses)
 
     def land(self, landing: Landing) -> None:
         commits = tuple(self.commit(step.tree) for step in landing.all_steps)

@@ -87,6 +87,8 @@ class Referee:
         # What a confirmed push held that has yet to get its own records, with the commits of those steps.
         self._confirmed: deque[Json] = deque()
         self._confirmed_commits: deque[str] = deque()
+        # Main, a tree that the host refused on it, and another that it would take at that same moment.
+        self._told_apart: set[tuple[str, str, str | None]] = set()
         self._urgent: set[int] = set()
         # The change whose builds each pause is over: 0 for bare main, and None for an admin's.
         self._pauses: Counter[int | None] = Counter()
@@ -113,6 +115,9 @@ class Referee:
 
     def withdrawal_acknowledged(self, change: int) -> None:
         promise(2, self.endings.get(change) == "withdrawn", f"change {change} can still land")
+
+    def host_told_apart(self, refused: list[str], taken: str | None) -> None:
+        self._told_apart.update((self._origin.main, tree, taken) for tree in refused)
 
     def pushed(self, landing: str) -> None:
         """The origin has just taken this landing."""
@@ -402,7 +407,8 @@ class Referee:
     def _on_landing_intended(self, record: Json) -> None:
         promise(1, not self._intent, "two landings at once")
         landing = self._intent = record["landing"]
-        promise(1, landing["base"] == self._main and landing["steps"], "a landing is not on main")
+        moves_main = any("tree" in part for part in (*landing["steps"], *_later_parts(landing)))
+        promise(1, landing["base"] == self._main and moves_main, "a landing is not on main")
         ahead = _Prefix(self._landed, self._origin.content(landing["base"]))
         for part in (*landing["steps"], *_later_parts(landing)):
             (self._check_step if "tree" in part else self._check_verdict)(part, ahead)
@@ -472,7 +478,9 @@ class Referee:
                 self._prospects.land(id)
                 self._end(id, "merged")
         self._bases.update(record["commits"])
-        self._main, self._intent, self._main_has_failed = record["commits"][-1], None, False
+        self._intent = None
+        if record["commits"]:
+            self._main, self._main_has_failed = record["commits"][-1], False
 
     def _check_confirmed(self, record: Json) -> None:
         """All that a push held takes effect, in its order, before anything else is decided."""
@@ -579,6 +587,11 @@ class Referee:
             main, commit = ahead.content, self._commit(change)
             lost = origin.brings_back(main, commit, self._covers(change))
             promise(3, lost or origin.conflicts(main, commit), "there is no conflict")
+        elif build.reason == "refused":
+            tree = ahead.content.plus(origin.ancestry(self._commit(change))).tree
+            taken = [part["tree"] for part in _later_parts(self._intent or {}) if "tree" in part]
+            is_own = len(taken) == 1 and (self._main, tree, taken[0]) in self._told_apart
+            promise(3, is_own and not ahead.landed, f"an outage of the host may have failed change {change}")
         elif build.reason == "unbuildable":
             promise(3, any(run.aborted_on for run in self._runs(build)), "no shard was aborted")
             promise(3, len(self._runs_like(build)) > 2, f"change {change} had too few tries")

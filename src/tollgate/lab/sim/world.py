@@ -28,7 +28,7 @@ from tollgate.core.requests import same_approval
 from tollgate.core.state import State
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.lab.sim.attempts import promise
-from tollgate.lab.sim.origin import Fence, Origin
+from tollgate.lab.sim.origin import DECLINED, Fence, Origin
 from tollgate.lab.sim.referee import Referee, Terms
 from tollgate.lab.sim.workers import Node, Workers
 from tollgate.packs.ticket import Ticket
@@ -382,10 +382,25 @@ class World:
         if fence.landing == landing.id:
             self.gate.landed(self.now, fence.commits)
         else:
-            self.gate.not_landed(self.now, leader.answer, refused=leader.answer == "hook declined")
+            self.gate.not_landed(self.now, leader.answer, refused=leader.answer == DECLINED)
             self.gate.doubt_main()
             leader.wants_main = True
         leader.answer = None
+
+    def try_host(self) -> bool:
+        """Makes the trial of the host that the gate asks for. Returns whether there was one."""
+        origin, trial = self.origin, self.gate.planner.refusals.trial
+        if not trial or origin.down or origin.main != trial.base:
+            return False
+        if taken := next((step for step in trial.refused if not origin.declines(step.tree)), None):
+            self.gate.host_tried(self.now, trial, taken)
+        elif origin.declines(trial.control.tree if trial.control else origin.commits[origin.main]):
+            self.gate.host_tried(self.now, trial, refusal=DECLINED)
+        else:
+            control = trial.control.tree if trial.control else None
+            self.referee.host_told_apart([step.tree for step in trial.refused], control)
+            self.gate.host_tried(self.now, trial)
+        return True
 
     # The pool.
 

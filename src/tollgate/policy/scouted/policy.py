@@ -183,7 +183,7 @@ class Scouted:
         yield from self._read(job)
         is_deaf = self._listen(job, now, since)
         yield from self.blame.weigh(Likelihood(self.evidence, job, self._heard_until), now)
-        window_end = self._column_at(self.window)
+        window_end = self._column_at(planner.waiting_places + self.window)
         horizon = max(window_end, self._column_at(int(PLACES * planner.capacity) + SPARE_PLACES))
         round = Round(planner, tuning, job, line, self.evidence, self.blame, window_end, horizon)
         yield from self._trials.heed(round)
