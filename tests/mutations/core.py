@@ -25,6 +25,7 @@ def requirements(file: str) -> Iterator[Mutation]:
 LISTED = {
     "core/rules.py": [
         ("a result needs a running build", 'build.state == "running"', "bool(build.seats)"),
+        ("no flake fails a refused tree", 'candidate.broken != "refused" or', "True or"),
         ("a result names a real shard", "result.shard in build.shard_numbers", "True"),
         (
             "a result comes from the shard's worker",
@@ -96,7 +97,9 @@ LISTED = {
     "core/landings.py": [
         ("a landing waits for the last", "state.landing is not None or self._ledger", "self._ledger"),
         ("a landing obeys pauses", "return pauses.may_decide(urgent=bool(", "return dict(urgent=bool("),
-        ("only the urgent front passes a pause", "if is_paused and not", "if False and not"),
+        ("only the urgent front passes a pause", "if is_paused and not all", "if False and not all"),
+        ("a parent waits for its urgent child", "if is_paused and not urgency", "if False and not urgency"),
+        ("a refused change fails only after a trial", " or self._refusals.holds_back(landing):", ":"),
         ("a verdict waits for a landing", "if state.landing is not None:", "if False:"),
         ("a verdict obeys pauses", " or not self.may_begin:", ":"),
         ("a verdict needs main read just now", "if not self._main_is_fresh:", "if False:"),

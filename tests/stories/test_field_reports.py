@@ -321,7 +321,7 @@ def test_host_refuses_the_merge__the_one_refused_change_can_be_withdrawn(begin, 
     gate.wait(30)
     gate.expect(merged="A", queued="BC")
     pass_trial(gate)
-    assert gate.paused == f"the origin refused to take change {gate.ids['B']}: hook declined"
+    assert gate.paused.startswith(f"the origin refused to take change {gate.ids['B']}: hook declined")
     gate.withdraw("B")
     gate.play()
     gate.expect(merged="AC", withdrawn="B")

@@ -79,7 +79,7 @@ class Pauses:
         self._refusals = 0
         # What the first commit of the refused push would have made main. It may carry the first change.
         self._refused_candidate = 0
-        # That commit, if the host refused a push of nothing more.
+        # That commit, if the push was refused, and not lost.
         self._refused_step: Step | None = None
         # Whether a trial has shown since that the host refuses that, and not every landing.
         self._is_host_well = False
@@ -125,7 +125,7 @@ class Pauses:
         self._goes_one_by_one = True
         cause = landing.lone_step if self._is_host_well and self._is_the_refused(landing) else None
         self._push_failed(now, refusal_in_words(cause.changes if cause else (), message), landing)
-        self._refused_step = landing.lone_step
+        self._refused_step = landing.all_steps[0]
         return cause
 
     def push_lost(self, now: float, trouble: str | None, landing: Landing) -> None:
