@@ -54,9 +54,6 @@ LISTED = {
         ("nor one that git signs in with", "if name not in given_to_git", ""),
         ("no variable holds a token", "holds_any(value, secrets) or ", ""),
         ("nor another gate's", ", *token_folders()}", "}"),
-        ("a job has its own processes", '"--unshare-pid", ', ""),
-        ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
-        ("a job can't signal bubblewrap", '["setsid", "--wait"]', "[]"),
         ("other checkouts are hidden", "{dir, tokens_dir,", "{tokens_dir,"),
         ("the configuration's files are hidden", "*gate_paths(config_file, config), ", ""),
         ("other gates are hidden", " | private_paths()", ""),
@@ -73,6 +70,12 @@ LISTED = {
         ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
         ("other slots are hidden", "mounts.allow(Access.HIDDEN, slot.others)", "pass"),
         ("changed settings are read again", "credentials.refresh()", "pass"),
+    ),
+    "worker/sandbox/isolation.py": (
+        (SANDBOX, SHELL),
+        ("a job has its own processes", '"--unshare-pid", ', ""),
+        ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
+        ("a job can't signal bubblewrap", ', "setsid", "--wait"]', "]"),
     ),
     "worker/sandbox/credentials.py": (
         (SANDBOX, CREDENTIALS),

@@ -11,7 +11,7 @@ from tests.pool.rig import until
 from tollgate.base.errors import TollgateError
 from tollgate.local.ports import reserve_url
 from tollgate.worker.main import run_workers
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 
 async def test_a_cell_refuses_bad_requests_and_goes_on_working(rig):

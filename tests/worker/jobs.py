@@ -8,7 +8,8 @@ from tollgate.packs.ticket import Supply, Ticket
 from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Assignment, Disturbed
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shell.runner import ShellRunner
 
 ISOLATED = Isolation()

@@ -6,7 +6,7 @@ from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
 from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.timeout(600)
 GRADLE = {

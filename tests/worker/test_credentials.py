@@ -14,7 +14,8 @@ from tollgate.base.config import parse_config
 from tollgate.base.errors import TollgateError
 from tollgate.local.preflight import check_isolation
 from tollgate.worker.sandbox.credentials import Credentials
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 
 needs_ssh = pytest.mark.skipif(not shutil.which("ssh"), reason="needs ssh")
 STORE = "[credential]\nhelper = store --file $HOME/keys/login\n"

@@ -17,7 +17,8 @@ from tollgate.packs.room import is_nearly_full
 from tollgate.protocol.messages import Held, Start
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shard import Host, Shard
 
 pytestmark = [needs_root, pytest.mark.usefixtures("no_retries")]

@@ -21,7 +21,7 @@ from tollgate.worker.cache import repository
 from tollgate.worker.checkout import workspace
 from tollgate.worker.checkout.slots import Slot
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.shell import room
 
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can mount, and make another's files")

@@ -23,7 +23,7 @@ from tollgate.packs.faults import ServerFault
 from tollgate.packs.publish import blame
 from tollgate.worker.checkout import clone_times, lfs_files
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.usefixtures("no_retries")
 PYTHON = sys.executable

@@ -19,7 +19,7 @@ from tests.worker.test_leftovers import small_disk
 from tollgate.worker.checkout.slots import Slot
 from tollgate.worker.runner import Disturbed, Verdict
 from tollgate.worker.sandbox.claims import MACHINE
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
 JOBS = {

@@ -17,7 +17,8 @@ from tollgate.worker import known_secrets, masking
 from tollgate.worker.job_log import JobLog
 from tollgate.worker.known_secrets import KnownSecrets
 from tollgate.worker.masking import Mask
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 
 SECRETS = ["made-up-token", "two words", "two words more", "test-secret", "/ends+as+it+begins/"]
 

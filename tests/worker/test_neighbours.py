@@ -24,8 +24,9 @@ from tollgate.worker.runner import Disturbed, Verdict
 from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import MACHINE, Claims
 from tollgate.worker.sandbox.home_watch import HomeWatch
+from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.ports import AddressWatch
-from tollgate.worker.sandbox.sandbox import Isolation, claims_file
+from tollgate.worker.sandbox.sandbox import claims_file
 from tollgate.worker.sandbox.tracer import Tracer
 
 # How a server is made, and how a client calls it.

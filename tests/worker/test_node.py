@@ -18,7 +18,8 @@ from tollgate.worker import shard
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
 from tollgate.worker.runner import Disturbed, Runner, Verdict
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shell.runner import ShellRunner
 
 

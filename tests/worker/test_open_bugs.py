@@ -8,7 +8,7 @@ import pytest
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.packs.faults import DiskFull, TreeFault
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 

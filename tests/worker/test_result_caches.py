@@ -8,7 +8,7 @@ import subprocess
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.shell.result_caches import MARKER, ShortRunSigns
 
 # Go takes no notice of a file outside the module, as it takes none of a service.

@@ -19,8 +19,9 @@ from tollgate.base.errors import TollgateError
 from tollgate.git.command import environment
 from tollgate.runtime.private_paths import gate_paths, outermost, private_paths, remember_private
 from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.namespaces import INIT, _Mounter
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.sandbox import Sandbox
 
 SECRET = "hush-0123456789abcdef"
 
@@ -414,7 +415,7 @@ async def test_a_job_cannot_change_the_gates_python_through_the_cache_that_it_ca
 
 
 async def test_a_job_fails_though_the_machines_shell_has_job_control(tmp_path, monkeypatch):
-    monkeypatch.setattr("tollgate.worker.sandbox.sandbox.INIT", ("/bin/bash", *INIT[1:]))
+    monkeypatch.setattr("tollgate.worker.sandbox.isolation.INIT", ("/bin/bash", *INIT[1:]))
     monkeypatch.setenv("SHELLOPTS", "monitor")
     assert await start(tmp_path, "sleep 0.2; exit 1")[0] == Verdict(False)
 

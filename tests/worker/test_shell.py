@@ -18,7 +18,7 @@ from tests.worker.jobs import run, shell_runner, start
 from tollgate.base.errors import TollgateError
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.shell import reaper, runner
 
 # A child that ignores SIGTERM, and a daemon in a session of its own whose parent has gone.

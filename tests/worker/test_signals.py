@@ -17,7 +17,7 @@ from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import needs_root
 from tollgate.packs.faults import TreeFault
 from tollgate.worker.runner import Disturbed, Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 BOTH_WAYS = pytest.mark.parametrize(
     "isolation",

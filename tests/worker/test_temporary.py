@@ -6,7 +6,7 @@ import pytest
 
 from tests.worker.jobs import start
 from tollgate.worker.runner import Verdict
-from tollgate.worker.sandbox.sandbox import Isolation
+from tollgate.worker.sandbox.isolation import Isolation
 
 SHARED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="jobs share these folders")
 

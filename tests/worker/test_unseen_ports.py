@@ -12,7 +12,8 @@ from tests.worker.test_neighbours import ADDRESSES, neighbour, own_turns, python
 from tollgate.local.ports import reserve_ports
 from tollgate.worker.runner import Disturbed, Verdict
 from tollgate.worker.sandbox.claims import Claims
-from tollgate.worker.sandbox.sandbox import Isolation, claims_file
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import claims_file
 
 SERVER, CLIENT = ADDRESSES["tcp"]
 MAKES_A_RING = """import ctypes, mmap, struct

@@ -121,7 +121,7 @@ def worker(
     from tollgate.worker.link.channel import Door
     from tollgate.worker.main import run_switchboard, run_workers
     from tollgate.worker.runner import load_runners
-    from tollgate.worker.sandbox.sandbox import Isolation
+    from tollgate.worker.sandbox.isolation import Isolation
 
     urls = [url.strip().rstrip("/") for given in cells for url in given.split(",")]
     for url in urls:

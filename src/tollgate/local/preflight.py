@@ -34,7 +34,8 @@ from tollgate.runtime.tokens import WEBHOOK_SECRET, Right, Tokens
 from tollgate.store.guard.process import check_members, find_etcd
 from tollgate.worker.runner import runner_named
 from tollgate.worker.sandbox.home import require_separate_homes
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 
 # A running gate shares the host's limit on pushes, so a check that meets it waits a minute and starts over.
 LIMIT_SECONDS, LIMIT_TRIES = 60, 3

@@ -21,7 +21,8 @@ from tollgate.worker.link.switchboard import Switchboard
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
 from tollgate.worker.quarters import CACHE, GATES
-from tollgate.worker.sandbox.sandbox import Isolation, Sandbox
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shard import Host
 
 ISOLATED = Isolation()

@@ -63,6 +63,16 @@ def furnish(
         line.shutdown(socket.SHUT_WR)
 
 
+def owner_unless_ours(namespace: int) -> int | None:
+    """The user namespace that must be joined first. Root's sandbox has none of its own."""
+    owner = fcntl.ioctl(namespace, NS_GET_USERNS)
+    return None if os.path.samestat(os.fstat(owner), Path("/proc/self/ns/user").stat()) else owner
+
+
+def join(namespace: int) -> None:
+    _check(_libc.setns(namespace, 0), "setns")
+
+
 def _in_child(work: Callable[[], bool], errors: int) -> bool:
     if child := os.fork():
         return os.waitpid(child, 0)[1] == 0
@@ -78,10 +88,10 @@ def _in_child(work: Callable[[], bool], errors: int) -> bool:
 def _join(init: int, steps: Sequence[Step], errors: int) -> bool:
     last_pid = os.open("/proc/sys/kernel/ns_last_pid", os.O_WRONLY)
     mounts, processes = (os.open(f"/proc/{init}/ns/{kind}", os.O_RDONLY) for kind in ("mnt", "pid"))
-    owner = fcntl.ioctl(mounts, NS_GET_USERNS)
-    is_ours = os.path.samestat(os.fstat(owner), Path("/proc/self/ns/user").stat())
-    for namespace in (mounts, processes) if is_ours else (owner, mounts, processes):
-        _check(_libc.setns(namespace, 0), "setns")
+    if (owner := owner_unless_ours(mounts)) is not None:
+        join(owner)
+    join(mounts)
+    join(processes)
 
     def inside() -> bool:
         _Mounter(steps).run()

@@ -10,7 +10,6 @@ import copy
 import os
 import pwd
 import re
-import shutil
 import stat
 import subprocess
 import tempfile
@@ -47,32 +46,22 @@ from tollgate.worker.sandbox.home import (
     require_separate_homes,
     swap_caches,
 )
+from tollgate.worker.sandbox.isolation import (
+    WITHOUT_ISOLATION,
+    Isolation,
+    bubblewrap_command,
+    find_bubblewrap,
+    root_capabilities,
+)
 from tollgate.worker.sandbox.job_secrets import is_anothers
 from tollgate.worker.sandbox.mounts import Access, Mounts
-from tollgate.worker.sandbox.namespaces import INIT, Step, furnish, line_to_init
+from tollgate.worker.sandbox.namespaces import Step, furnish, line_to_init
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
+from tollgate.worker.sandbox.sealing import why_unsealed
 
 log = structlog.get_logger()
 
-# What root needs to own files and switch accounts. It can't mount, trace, make devices or read the wire.
-ROOT_CAPABILITIES = {"CHOWN": 0, "DAC_OVERRIDE": 1, "FOWNER": 3, "FSETID": 4, "KILL": 5, "SETGID": 6}
-ROOT_CAPABILITIES |= {"SETUID": 7, "SETPCAP": 8, "NET_BIND_SERVICE": 10, "IPC_LOCK": 14, "SYS_CHROOT": 18}
-ROOT_CAPABILITIES |= {"SYS_NICE": 23, "SYS_RESOURCE": 24, "AUDIT_WRITE": 29, "SETFCAP": 31}
-WITHOUT_ISOLATION = (
-    "To run jobs without isolation, where they can read the gate's tokens, pass --no-isolation to"
-    " `tollgate up` or `tollgate worker` (for `up`, that sets security.isolate_jobs = false)"
-)
 OWN_FOLDER = re.compile(r"XDG_(\w+_HOME|RUNTIME_DIR)")
-
-
-class Isolation(Struct, frozen=True, kw_only=True):
-    """What the operator has asked for."""
-
-    enabled: bool = True
-    # The account that jobs run as. Unset: the worker's.
-    user: str | None = None
-    hide: tuple[Path, ...] = ()
-    show: tuple[Path, ...] = ()
 
 
 class Launch(Struct, frozen=True):
@@ -120,12 +109,15 @@ class Sandbox:
         require_separate_homes(self.user)
         if not isolation.enabled:
             return
-        self._bwrap = _find_bubblewrap()
-        self._capabilities = _root_capabilities() if os.geteuid() == 0 else []
         self._credentials = Credentials(origin)
-        self._own_programs = own_programs(self._bwrap)
+        self._own_programs = own_programs(find_bubblewrap())
         self._programs = None if self.user else account_programs()
         self._disks = list(_open_disks())
+
+    @property
+    def why_unsealed(self) -> str | None:
+        """The cause and its remedy, if not even a job that asks for a seal gets one here."""
+        return why_unsealed(self._isolation)
 
     def for_gate(self, gate: str, tenant: Tenant, dir: Path, own_caches: Path | None) -> "Sandbox":
         """Both folders are inside this sandbox's own, and so are hidden from jobs."""
@@ -244,20 +236,13 @@ class Sandbox:
                 own_places(mounts, self.user),
                 [*mounts.not_copied(), str(slot.folder)],
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
-                in_slot and not opens and not self.user and "SETUID" in self._capabilities,
+                in_slot and not opens and not self.user and "SETUID" in root_capabilities(),
             )
         finally:
             await to_the_end(leave)
 
     def _launcher(self, checkout: Path) -> list[str]:
-        command = []
-        if self._isolation.enabled:
-            command += [self._bwrap, "--unshare-pid", "--as-pid-1", "--die-with-parent", "--cap-drop", "ALL"]
-            command += [word for name in self._capabilities for word in ("--cap-add", f"CAP_{name}")]
-            command += ["--dev-bind", "/", "/", "--proc", "/proc", "--chdir", "/", *INIT, str(checkout)]
-            # In a session of its own, the job can't signal bubblewrap through their process group.
-            # It forks if the shell has job control, and would then report 0 for any job.
-            command += ["setsid", "--wait"]
+        command = bubblewrap_command(checkout) if self._isolation.enabled else []
         if self.user:
             account = pwd.getpwnam(self.user)
             command += ["setpriv", f"--reuid={account.pw_uid}", f"--regid={account.pw_gid}"]
@@ -289,10 +274,10 @@ class Sandbox:
             mounts.allow(Access.HIDDEN, credentials.paths_kept_from(home_of(self.user)))
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
         mounts.allow(Access.HIDDEN, [claims_file().parent])
-        mounts.allow(Access.WRITE, self._isolation.show)
+        mounts.allow(Access.WRITE, self._isolation.shown)
         # A link in place of one would show the next job whatever it leads to.
-        mounts.fix_folders(self._isolation.show)
-        mounts.fix_links(link for path in self._isolation.show for link in links_to(path.absolute()))
+        mounts.fix_folders(self._isolation.shown)
+        mounts.fix_links(link for path in self._isolation.shown for link in links_to(path.absolute()))
         mounts.allow(Access.READ, shared)
         return mounts
 
@@ -307,21 +292,6 @@ def _delete(scratch: Path) -> None:
         remove(scratch)
     except OSError:
         clear(scratch.parent, [scratch])
-
-
-def _find_bubblewrap() -> str:
-    if found := shutil.which("bwrap"):
-        return str(Path(found).resolve())
-    raise TollgateError(
-        f"can't isolate jobs without bubblewrap: install it, as with `apt-get install bubblewrap`."
-        f" {WITHOUT_ISOLATION}"
-    )
-
-
-def _root_capabilities() -> list[str]:
-    """Asked for one that the worker lacks, bubblewrap would silently leave the job all of the worker's."""
-    held = int(Path("/proc/self/status").read_text().partition("CapEff:")[2].split()[0], 16)
-    return [name for name, bit in ROOT_CAPABILITIES.items() if held >> bit & 1]
 
 
 def _open_disks() -> Iterator[Path]:

@@ -1,0 +1,138 @@
+"""Finds where the machine's own services listen.
+
+A sealed job's servers are in a network of their own, and so are never among them. The reaper imports this
+module, which therefore needs only the standard library.
+"""
+
+import contextlib
+import ipaddress
+import os
+import socket
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, DUMP_REQUEST = 4, 20, 0x301
+NLMSG_ERROR, NLMSG_DONE, INET_DIAG_SKV6ONLY = 2, 3, 11
+LISTENING, UNCONNECTED = 10, 7
+_HEADER = struct.Struct("=IHHII")
+_REQUEST = struct.Struct("=BBxxI48x")
+_SOCKET = struct.Struct("=4x2s2x16s40xI4x")
+_ATTRIBUTE = struct.Struct("=HH")
+DNS_PORT, FIRST_ORDINARY_PORT = 53, 1024
+# A container would be outside the seal.
+DOCKER_PORTS = (2375, 2376)
+ACCEPTS_CONNECTIONS = 1 << 16
+
+
+class Service(NamedTuple):
+    family: int
+    kind: int
+    address: tuple[str, int] | bytes
+    is_ipv6_only: bool = False
+
+
+def port_services() -> set[Service]:
+    found = set(_name_servers())
+    for family in (socket.AF_INET, socket.AF_INET6):
+        for host, port, _, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
+            if port not in DOCKER_PORTS:
+                found.add(Service(family, socket.SOCK_STREAM, (host, port), is_ipv6_only))
+        for host, port, owner, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
+            # When another job sends a datagram, its pasta binds that job's port on every address.
+            may_be_pastas = host in ("0.0.0.0", "::") and owner == os.getuid() and port >= FIRST_ORDINARY_PORT
+            if not may_be_pastas:
+                found.add(Service(family, socket.SOCK_DGRAM, (host, port), is_ipv6_only))
+    return found
+
+
+def abstract_services() -> set[Service]:
+    """Unix sockets that have no file belong to a network, as ports do."""
+    return {
+        Service(socket.AF_UNIX, socket.SOCK_STREAM, name.replace(b"@", b"\0"))
+        for name, kind in _unix_listeners()
+        if name.startswith(b"@") and kind == socket.SOCK_STREAM
+    }
+
+
+def socket_files() -> set[Path]:
+    """The kernel knows those of this network. Another container's are found if they are in /run."""
+    names = {Path(os.fsdecode(name)) for name, _ in _unix_listeners() if name.startswith(b"/")}
+    # Some servers bind a passing name, and then link the socket into its place beside that.
+    folders = {Path("/run"), *(name.parent for name in names if not os.path.lexists(name))}
+    folders |= {Path(entry) for entry in _entries(Path("/run")) if entry.is_dir(follow_symlinks=False)}
+    for folder in folders:
+        names |= {Path(entry) for entry in _entries(folder) if not (entry.is_dir() or entry.is_file())}
+    return set(filter(_is_socket, names))
+
+
+def _entries(folder: Path) -> list[os.DirEntry[str]]:
+    with contextlib.suppress(OSError):
+        return list(os.scandir(folder))
+    return []
+
+
+def _is_socket(path: Path) -> bool:
+    with contextlib.suppress(OSError):
+        return path.is_socket()
+    return False
+
+
+def _unix_listeners() -> Iterator[tuple[bytes, int]]:
+    for line in Path("/proc/net/unix").read_bytes().split(b"\n")[1:]:
+        if len(fields := line.split(maxsplit=7)) == 8:
+            kind = int(fields[4], 16)
+            if int(fields[3], 16) & ACCEPTS_CONNECTIONS or kind == socket.SOCK_DGRAM:
+                yield fields[7], kind
+
+
+def _name_servers() -> Iterator[Service]:
+    """Docker's has no socket at its address: the firewall sends its queries to another port."""
+    with contextlib.suppress(OSError):
+        for line in Path("/etc/resolv.conf").read_text(errors="replace").splitlines():
+            with contextlib.suppress(ValueError):
+                key, host, *_ = line.split()
+                if key == "nameserver" and (address := ipaddress.ip_address(host)).is_loopback:
+                    family = socket.AF_INET if address.version == 4 else socket.AF_INET6
+                    yield Service(family, socket.SOCK_DGRAM, (host, DNS_PORT))
+                    yield Service(family, socket.SOCK_STREAM, (host, DNS_PORT))
+
+
+def _bound(family: int, protocol: int, state: int) -> Iterator[tuple[str, int, int, bool]]:
+    """Each socket's address, port and owner, and whether it refuses IPv4. /proc/net/tcp is far slower."""
+    request = _REQUEST.pack(family, protocol, 1 << state)
+    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
+        kernel.send(
+            _HEADER.pack(_HEADER.size + len(request), SOCK_DIAG_BY_FAMILY, DUMP_REQUEST, 0, 0) + request
+        )
+        for message in _answers(kernel):
+            port, address, owner = _SOCKET.unpack_from(message)
+            host = socket.inet_ntop(family, address[:4] if family == socket.AF_INET else address)
+            attributes = dict(_attributes(message[_SOCKET.size :]))
+            yield host, int.from_bytes(port), owner, attributes.get(INET_DIAG_SKV6ONLY) == b"\1"
+
+
+def _answers(kernel: socket.socket) -> Iterator[bytes]:
+    while True:
+        data = kernel.recv(2**16)
+        while data:
+            length, kind, *_ = _HEADER.unpack_from(data)
+            message, data = data[_HEADER.size : length], data[_aligned(length) :]
+            if kind not in (NLMSG_ERROR, NLMSG_DONE):
+                yield message
+            elif error := -struct.unpack_from("=i", message)[0]:
+                raise OSError(error, f"the kernel does not list its sockets: {os.strerror(error)}")
+            else:
+                return
+
+
+def _attributes(data: bytes) -> Iterator[tuple[int, bytes]]:
+    while data:
+        length, kind = _ATTRIBUTE.unpack_from(data)
+        yield kind, data[_ATTRIBUTE.size : length]
+        data = data[_aligned(length) :]
+
+
+def _aligned(length: int) -> int:
+    return (length + 3) & ~3
