@@ -6,14 +6,14 @@ from unittest import mock
 import pytest
 
 from tests.coordinator.test_cut_off import ask_to_take_over, is_refused, one_queued
-from tollgate.coordinator.landing import takeover
+from tollgate.coordinator.restore import comparison
 from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.storage.identity import Identity
 
 
 @pytest.fixture
 async def old(site, monkeypatch):
-    monkeypatch.setattr(takeover, "gate_at", lambda _: "rel")
+    monkeypatch.setattr(comparison, "gate_at", lambda _: "rel")
     with mock.patch.object(Identity, "move_to"):
         await one_queued(site)
         await site.current.kill()

@@ -177,12 +177,6 @@ LISTED = {
         ("the fence names this landing", "fence.landing == landing.id", "fence.landing"),
         ("main says so if the fence is gone", "await self._found_on_main(landing)", "()"),
         ("a deposed leader leaves the fence alone", "successor.\n        await self._engine.stored()", ""),
-        (
-            "an old store is noticed",
-            "if self._is_ahead(fence, pins) or await self._is_m",
-            "if await self._is_m",
-        ),
-        ("so is one that only main is ahead of", " or await self._is_main_ahead()", ""),
         ("its own fence is no sign of a restore", "if self._branch in UNCOMPARED:", "if True:"),
         ("a deleted fence is put back", "if isinstance(error, FenceLost):", "if False:"),
         (
@@ -191,14 +185,16 @@ LISTED = {
             "return True",
         ),
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
-        (
-            "only a restored copy replaces its original",
-            "(is_replaced or await self._read_mark()) and holder.gate",
-            "holder.gate",
-        ),
-        ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),
-        ("a store with changes does not take over", "self._lineage.other_gate() if next", "None if next"),
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
+    ],
+    "coordinator/restore/comparison.py": [
+        ("main shows that a store is old", "await self.is_main_ahead()", "False"),
+        ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),
+        ("a store with changes does not take over", "clash = self._lineage.other_gate()", "pass"),
+    ],
+    "coordinator/restore/standing.py": [
+        ("an old store is noticed", "facts.mark or refs.are_ahead_of(facts.start) or", "facts.mark or"),
+        ("only a restored copy replaces its original", " and (is_replaced or facts.mark is not None)", ""),
     ],
     "coordinator/restore/recovery.py": [
         ("a cherry-picked trailer is no landing", "not is_cherry_picked(self._mirror, landed)", "True"),

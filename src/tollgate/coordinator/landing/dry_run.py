@@ -117,7 +117,7 @@ class DryRunTakeover(Takeover):
             return
         if self._branch in UNCOMPARED and not self._state.landing:
             await self._require_own_repository()
-        if await self._is_restored():
+        if await self._comparison.is_restored():
             # It has never been live, so the origin knows nothing of it.
             await self._skip_ids(Trace(refs="gone"))
             await self._recovery.catch_up(Trace())
@@ -131,8 +131,8 @@ class DryRunTakeover(Takeover):
     async def _require_own_repository(self) -> None:
         """Or it would show the queue to another's jobs, and vouch for that one when the gate goes live."""
         was_live = self._state.newest_endings
-        if not self._identity.is_repository_assumed or was_live or await self._first_origins():
-            self._other_repository = await self._doubt_of_repository(await self._origin.last_fence())
+        if not self._identity.is_repository_assumed or was_live or await self._comparison.first_origins():
+            self._other_repository = await self._comparison.other_repository(await self._origin.last_fence())
         if self._other_repository and not self._asked_to_take_over:
             self._refuse(None)
         await self._identity.move_to(repository_of(self._repo.url))
@@ -142,15 +142,15 @@ class DryRunTakeover(Takeover):
         if self._branch not in UNCOMPARED:
             return False
         was_live = self._identity.upgrading or self._state.landing or self._state.newest_endings
-        if was_live and await self._is_restored():
+        if was_live and await self._comparison.is_restored():
             return True
         pins, fence = await self._origin.read_pins(), await self._origin.read_fence()
         own = self._identity.owner
         if not (fence.mark.epoch or pins):
-            return await self._is_restored() and await self._lineage.store_lacks(await self._landings())
-        if (holder := holder_of(fence, pins, own)) == own and self._is_ahead(fence, pins):
+            return await self._comparison.is_restored() and await self._comparison.is_main_ahead()
+        if (holder := holder_of(fence, pins, own)) == own and self._comparison.is_ahead(fence, pins):
             await self._note_restored()
-        return holder.gate == own.gate and (holder != own or await self._is_restored())
+        return holder.gate == own.gate and (holder != own or await self._comparison.is_restored())
 
 
 class DryRunLfs(ForkLfs):

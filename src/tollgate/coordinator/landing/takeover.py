@@ -4,44 +4,38 @@ It runs at the start of a term, after a landing with no answer, and when the fen
 """
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 import msgspec
 
 from tollgate.base.errors import Conflict, Unavailable
-from tollgate.base.gates import DEFAULT_GATE, gate_at, repository_of
+from tollgate.base.gates import repository_of
 from tollgate.coordinator.landing.branch_state import ANSWERING, NEXT, NOT_IN_DOUBT, UNCOMPARED, BranchState
 from tollgate.coordinator.landing.held_orders import HeldOrder, HeldOrders
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.queue_pins import QueuePins
-from tollgate.coordinator.restore.homes import is_elsewhere
-from tollgate.coordinator.restore.last_seen import Sighting
-from tollgate.coordinator.restore.lineage import Lineage, holder_of, next_change_of
+from tollgate.coordinator.restore.comparison import WAS_LIVE_KEY, Comparison
+from tollgate.coordinator.restore.lineage import Lineage
 from tollgate.coordinator.restore.recovery import Recovery, Trace
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
-from tollgate.coordinator.restore.unfinished import Start, UnfinishedTakeover
+from tollgate.coordinator.restore.standing import Behind, Foreign, Refused, classify
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.identity import Identity
 from tollgate.core.gate import Gate
 from tollgate.core.model import Landing
-from tollgate.git.commits import LandedChange
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.origin.fence import Fence, Owner, read_fence
-from tollgate.git.origin.landings import Landings, landings_since
-from tollgate.git.origin.origin import Fenced, FenceLost, LandingCommit, Origin
+from tollgate.git.origin.fence import Fence, Owner
+from tollgate.git.origin.origin import Fenced, FenceLost, Origin
 from tollgate.git.origin.pins import Pin
 from tollgate.git.origin.replicas import Lagging
 from tollgate.migrate.format_1 import Format1Upgrade
 from tollgate.runtime.notifier import Notifier
 from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
 
-# An archive row. Unlike a dry run, the gate has had a fence and pins.
-WAS_LIVE_KEY = "was-live"
-# Another. The last comparison with the origin ended in a refusal.
+# An archive row. The last comparison with the origin ended in a refusal.
 REFUSED_KEY = "refused"
 
 
@@ -69,13 +63,9 @@ class Takeover:
         may_be_first: bool,
         may_be_copy: bool,
     ) -> None:
-        """`may_be_first`: this process has seen no leader at work, so the store may have been swapped.
-
-        `may_be_copy`: it has seen none renew a lease in this store.
-        """
+        """See `Comparison` for the last two."""
         self._store, self._term, self._origin, self._pins = store, term, origin, pins
         self._engine, self._state, self._repo, self._identity = engine, engine.state, mirror.repo, identity
-        self._mirror, self._notes = mirror, notes
         self._format_1 = Format1Upgrade(engine, mirror, identity, last_epoch)
         archive = Archive(store, engine.state)
         self._lineage = Lineage(engine.state, archive, mirror, merger, origin, identity)
@@ -83,9 +73,21 @@ class Takeover:
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
         self._held = HeldOrders(store, term, engine)
         self.barred_ids = self._held.barred_ids
-        self._last_epoch, self._last_index = last_epoch, engine.stored_index
-        self._unfinished = UnfinishedTakeover(store, term, Start(last_epoch, self._began_at))
-        self._branch, self._may_be_first, self._may_be_copy = BranchState.COMPARING, may_be_first, may_be_copy
+        self._comparison = Comparison(
+            store,
+            term,
+            engine,
+            mirror,
+            origin,
+            identity,
+            self._lineage,
+            notes.last_seen,
+            last_epoch,
+            may_be_first,
+            may_be_copy,
+        )
+        self._unfinished = self._comparison.unfinished
+        self._branch = BranchState.COMPARING
         self._changed, self.loaded = Notifier(), asyncio.Event()
         self._asked_to_take_over = self._fence_was_missing = self._fence_was_lost = False
         self._must_move_fence, self._was_refused = True, False
@@ -129,7 +131,7 @@ class Takeover:
     @property
     def is_known_to_be_behind(self) -> bool:
         if self._branch is BranchState.COMPARING:
-            return not self._looks_current and self._has_seen_more
+            return not self._looks_current and self._comparison.has_seen_more
         return self._branch not in NOT_IN_DOUBT | ANSWERING
 
     @property
@@ -171,25 +173,19 @@ class Takeover:
         """Call before the term stores any record."""
         await self._unfinished.begin()
         self._was_refused = bool((await self._store.get([REFUSED_KEY]))[0])
-        if self._was_refused or await self._is_restored():
+        if self._was_refused or await self._comparison.is_restored():
             self._move_to(BranchState.BEHIND)
         if not await self._identity.load():
             new_gate = self._identity.become_new_gate
-            await (self._format_1.begin() if self._last_index else new_gate(self._repo.branch))
+            await (self._format_1.begin() if self._comparison.last_index else new_gate(self._repo.branch))
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url), is_assumed=self._lineage.has_own_ids)
-        self._looks_current = self._agrees_with_last_fetch() and not self._has_seen_more
+        self._looks_current = self._agrees_with_last_fetch() and not self._comparison.has_seen_more
         await self._held.load()
         self.loaded.set()
 
     def _agrees_with_last_fetch(self) -> bool:
-        """Only a fetch by this process counts, since its mirror may have gone back with the store."""
-        mirror = self._mirror
-        with contextlib.suppress(Unavailable):
-            if mirror.has_seen_fence and (commit := mirror.ref(mirror.fence_ref) or mirror.last_fence):
-                fence = read_fence(mirror.objects, mirror.fence_ref, commit).fence
-                return fence.owner == self._identity.owner and not self._is_ahead(fence, ())
-        return False
+        return self._comparison.agrees_with_last_fetch()
 
     def origin_failed(self, error: Unavailable) -> None:
         self._engine.submit(lambda gate, _: gate.origin_failed(str(error)))
@@ -274,128 +270,37 @@ class Takeover:
         pins, fence = await origin.read_pins(), await origin.read_fence()
         self._refuse_for(await self._lineage.other_branch(fence))
         if not await origin.has_fence() and await self._format_1.move_refs(
-            restored=await self._is_restored(), take_over=self._succeed_format_1
+            restored=await self._comparison.is_restored(), take_over=self._succeed_format_1
         ):
             pins, fence = await origin.read_pins(), await origin.read_fence()
-        await self._check_owner(fence, pins)
-        await self._check_repository(fence)
+        facts = await self._comparison.facts(fence, pins, was_refused=self._was_refused)
+        standing = classify(facts)
+        self._other_repository = standing.other_repository if isinstance(standing, Foreign) else None
+        match standing:
+            case Refused(obstacle):
+                self._refuse(obstacle)
+            case Foreign(holder, adopts_name):
+                await self._succeed(holder)
+                if adopts_name:
+                    await self._identity.become_copy_of(facts.refs.holder.gate)
+        self._replacing = facts.refs.holder
+        await self._identity.move_to(repository_of(self._repo.url))
         await self._identity.name_as(fence)
-        if self._is_ahead(fence, pins) or await self._is_main_ahead() or await self._may_be_old(pins):
+        if isinstance(standing, Behind):
             await self._note_restored()
         await self._unfinished.note_compared()
-        if (epoch := _epoch_of(fence, pins)) >= self._term.epoch:
-            raise EpochTooLow(epoch)
+        if facts.refs.epoch >= self._term.epoch:
+            raise EpochTooLow(facts.refs.epoch)
         await self._identity.belong_to(self._repo.branch)
-        if mark := await self._read_mark():
+        if mark := await self._comparison.mark():
             # Before the fence moves, which overwrites the ids that it knows of.
-            await self._skip_ids(await self._first_trace(fence, pins, mark))
+            await self._skip_ids(await self._comparison.first_trace(fence, pins, mark))
         self._lacked_pins = bool(self._unrecorded(pins))
-        self._move_to(BranchState.CATCHING_UP if await self._is_restored() else BranchState.TAKING)
+        self._move_to(BranchState.CATCHING_UP if await self._comparison.is_restored() else BranchState.TAKING)
 
     def _unrecorded(self, pins: Sequence[Pin]) -> list[Pin]:
         unrecorded = self._unfinished.pins_from, self._state.next_change
         return [p for p in pins if (p.epoch, p.approval.id) >= unrecorded]
-
-    async def _first_trace(self, fence: Fence, pins: Sequence[Pin], mark: RestoreMark) -> Trace:
-        has_heard_all = mark.took_over or await self._notes.last_seen.learn_from_peers(
-            self._identity.owner.gate
-        )
-        landings = await self._landings()
-        if not await self._origin.has_fence():
-            return Trace(fence, pins, landings, refs="gone")
-        went_back = await self._lineage.are_older_than(self._sighting, fence, pins)
-        if went_back or not has_heard_all or await self._lineage.is_stale(fence, pins, mark, landings):
-            return Trace(fence, pins, landings, refs="stale")
-        return Trace(fence, pins)
-
-    async def _is_main_ahead(self) -> bool:
-        """With the fence gone, only main can show that this store is an old copy."""
-        if not self._state.main or await self._origin.has_fence() or await self._is_restored():
-            return False
-        return await self._lineage.store_lacks(await self._landings())
-
-    @property
-    def _began_at(self) -> int:
-        """The last event before this term."""
-        return self._state.event_index(self._last_index)
-
-    @property
-    def _sighting(self) -> Sighting:
-        return self._notes.last_seen.read(self._identity.owner.gate)
-
-    @property
-    def _has_seen_more(self) -> bool:
-        seen = self._sighting
-        return seen.index > self._began_at or seen.is_beyond(self._state, self._unfinished.start.index)
-
-    async def _may_be_old(self, pins: Sequence[Pin]) -> bool:
-        """An old copy may have been put in place by hand, while the origin has lost what would show that."""
-        state = self._state
-        if await self._is_restored():
-            return False
-        if self._has_seen_more:
-            return True
-        gate, last_seen = self._identity.owner.gate, self._notes.last_seen
-        if (
-            self._may_be_first
-            and state.main
-            and await last_seen.has_a_peer_seen_more(gate, state, self._unfinished.start.index)
-        ):
-            return True
-        # A coordinator that ran while the fence was there has compared the store with that.
-        if self._mirror.has_seen_fence or self._identity.upgrading:
-            return False
-        was_live = state.last_endings or (await self._store.get([WAS_LIVE_KEY]))[0]
-        return bool(was_live) and not {pin.approval.id for pin in pins}.issuperset(state.queue)
-
-    def _is_ahead(self, fence: Fence, pins: Sequence[Pin]) -> bool:
-        # Whoever moved the fence has dealt with older pins. After a restore, they count the lost records.
-        index = max([fence.mark.index, *(pin.index for pin in pins if pin.epoch >= fence.mark.epoch)])
-        start = self._unfinished.start
-        return _epoch_of(fence, pins) > start.epoch or index > start.index
-
-    async def _check_owner(self, fence: Fence, pins: Sequence[Pin]) -> None:
-        holder = holder_of(fence, pins, own := self._identity.owner)
-        if holder.gate != own.gate:
-            self._refuse_for(self._lineage.other_gate() if next_change_of(fence, pins) > 1 else None)
-        elif holder != own or self._is_ahead(fence, pins) or await self._read_mark():
-            self._refuse_for(await self._lineage.fork(fence, pins))
-        # This copy has yet to move the fence that it was compared with, or someone has put that one back.
-        is_replaced = 0 < fence.mark.epoch <= self._identity.replaced_epoch
-        if holder != own and not ((is_replaced or await self._read_mark()) and holder.gate == own.gate):
-            await self._succeed(holder)
-            await self._identity.become_copy_of(holder.gate)
-        elif await self._is_unasked_copy(fence, pins):
-            await self._succeed(holder)
-        self._replacing = holder
-
-    async def _first_origins(self) -> frozenset[str]:
-        told = {self._mirror.first_origin, *await self._notes.last_seen.peers_first_origins()}
-        return await self._identity.with_first_origins(told - {""})
-
-    async def _doubt_of_repository(self, fence: Fence) -> str | None:
-        is_named = gate_at(self._term.url) != DEFAULT_GATE
-        if not self._identity.is_repository_assumed:
-            return await self._lineage.other_repository(fence, is_named=is_named)
-        return await self._lineage.unproven_repository(
-            fence, await self._first_origins(), is_named=is_named, is_restored=await self._is_restored()
-        )
-
-    async def _check_repository(self, fence: Fence) -> None:
-        self._other_repository = await self._doubt_of_repository(fence)
-        if self._other_repository:
-            await self._succeed(fence.owner if fence.mark.epoch else None)
-        await self._identity.move_to(repository_of(self._repo.url))
-
-    async def _is_unasked_copy(self, fence: Fence, pins: Sequence[Pin]) -> bool:
-        mark = await self._read_mark()
-        if mark.may_replace == fence.owner.copy if mark else fence.owner != self._identity.owner:
-            return False
-        is_older = bool(mark) or self._is_ahead(fence, pins)
-        # A standby of the leader that moved the fence is no copy, whatever has become of the addresses.
-        if fence.mark.epoch == self._last_epoch and not (is_older or self._may_be_copy or self._was_refused):
-            return False
-        return is_elsewhere(self._origin.home, fence.home, is_older=is_older)
 
     def _refuse_for(self, obstacle: str | None) -> None:
         if obstacle:
@@ -421,19 +326,10 @@ class Takeover:
         mark = RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids)
         await self._note_restored(mark, replacing=holder)
 
-    async def _is_restored(self) -> bool:
-        """Whether the store lacks records that it has yet to get back from the origin."""
-        return self._state.known_below is not None or await self._read_mark() is not None
-
-    async def _read_mark(self) -> RestoreMark | None:
-        if (row := (await self._store.get([RESTORED_KEY]))[0]) is None:
-            return None
-        return RestoreMark(self._last_index) if row == b"1" else msgspec.json.decode(row, type=RestoreMark)
-
     async def _note_restored(
         self, mark: RestoreMark | None = None, *, replacing: Owner | None = None
     ) -> None:
-        mark = await self._read_mark() or mark or RestoreMark(self._last_index)
+        mark = await self._comparison.mark() or mark or RestoreMark(self._comparison.last_index)
         if replacing:
             mark = msgspec.structs.replace(mark, may_replace=replacing.copy)
         # If this write succeeds, no later leader explains what the origin has: the store lacks records.
@@ -442,7 +338,7 @@ class Takeover:
 
     async def _skip_ids(self, trace: Trace) -> None:
         """Once for each restore, even if the backup was itself catching up."""
-        if mark := await self._read_mark():
+        if mark := await self._comparison.mark():
             await self._identity.become_copy_of(
                 self._identity.owner.gate, replaced_epoch=trace.fence.mark.epoch
             )
@@ -454,22 +350,6 @@ class Takeover:
             self._recovery.skip_ids(trace, mark)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
-
-    async def _landings(self) -> list[LandingCommit]:
-        return (await self._all_landings()).own
-
-    async def _all_landings(self) -> Landings:
-        """Those that the record lacks. A dry run may have read main long after the other gate began."""
-        state, mark = self._state, await self._read_mark()
-        took_over = mark.took_over if mark else state.took_over
-        base = None if took_over else state.main or None
-        main = await self._origin.read_main()
-        approvals = [
-            *map(state.changes.__getitem__, state.queue),
-            *(pin.approval for pin in self._origin.pins),
-        ]
-        queued = {LandedChange(each.id, each.commit, each.key) for each in approvals}
-        return await landings_since(self._mirror, self._identity.owner.gate, base, main.commit, queued)
 
     async def _settle(self, landing: Landing, fence: Fence) -> None:
         is_named = fence.landing == landing.id
@@ -526,7 +406,7 @@ class Takeover:
             lost = (first for first, end in state.lost_ids if first < end)
             pinned = (pin.approval.id for pin in pins)
             endings = await origin.read_endings(min([state.known_below, *state.queue, *lost, *pinned]))
-            landings = await self._all_landings()
+            landings = await self._comparison.landings()
             told = {each.change.id for each in endings}
             untold = [c for c in landings.own if c.changes[-1].id not in told and self._recovery.may_use(c)]
             altered = await self._lineage.altered(untold)
@@ -545,7 +425,3 @@ class Takeover:
         await self._pins.adopt(pins)
         await self._format_1.finish()
         return compared
-
-
-def _epoch_of(fence: Fence, pins: Sequence[Pin]) -> int:
-    return max([fence.mark.epoch, *(pin.epoch for pin in pins)])
