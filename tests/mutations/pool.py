@@ -275,7 +275,7 @@ LISTED = {
     "worker/shell/reaper.py": (
         "tests/worker/test_shell.py",
         ("only status 0 passes", "ENDINGS = {0: PASSED} | {", "ENDINGS = {0: PASSED, 1: PASSED} | {"),
-        ("only the shell's status counts", "child[0] == job and ", ""),
+        ("only the shell's status counts", "if child[0] == job:", "if child[0]:"),
         ("orphans come to the reaper", "PR_SET_CHILD_SUBREAPER, 1,", "PR_SET_CHILD_SUBREAPER, 0,"),
         ("a silent worker's job is killed", " or time.monotonic() >= self._deadline", ""),
         ("a stopped job gets SIGTERM", "signal_groups(groups, signal.SIGTERM)", "pass"),

@@ -21,7 +21,6 @@ from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.base.errors import TollgateError
 from tollgate.local.ports import reserve_ports
 from tollgate.worker.runner import Disturbed, Verdict
-from tollgate.worker.sandbox.caching_tools import CachingTools
 from tollgate.worker.sandbox.claims import MACHINE, Claims
 from tollgate.worker.sandbox.home_watch import HomeWatch
 from tollgate.worker.sandbox.isolation import Isolation
@@ -121,7 +120,7 @@ def test_a_call_is_looked_at_again_unless_the_jobs_own_server_took_it(port, has_
     code = f"s = {server}; {has_closed} and s.close()\nwith contextlib.suppress(OSError): {client}"
     with (
         contextlib.closing(Claims(claims_file())) as claims,
-        contextlib.closing(AddressWatch(claims, Tracer(CachingTools({}, print), list))) as watch,
+        contextlib.closing(AddressWatch(claims)) as watch,
     ):
         command, variables = python(code, port), {"OUTSIDE": tempfile.gettempdir()}
         watch.recheck = lambda until: None

@@ -8,7 +8,6 @@ import pytest
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_leftovers import needs_root, small_disk
 from tollgate.packs.faults import DiskFull, TreeFault
-from tollgate.worker.sandbox.isolation import Isolation
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
@@ -41,9 +40,3 @@ async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, m
 async def test_a_silent_want_of_room_fails_no_change(tmp_path):
     with small_disk(tmp_path / "disk") as disk, contextlib.suppress(TreeFault, DiskFull):
         assert await passes(disk, "fallocate -l 2G large 2>&-; status=$?; rm large; exit $status")
-
-
-@needs_root
-async def test_a_job_that_refuses_to_run_under_a_debugger_passes(tmp_path):
-    command = "exec grep -x 'TracerPid:.0' /proc/self/status"
-    assert await passes(tmp_path, command, isolation=Isolation(enabled=False))

@@ -1,4 +1,4 @@
-"""A job that something outside told to end has not passed. Being traced for that changes nothing else."""
+"""A job that something outside told to end has not passed. Being watched for that changes nothing else."""
 
 import contextlib
 import ctypes
@@ -13,16 +13,17 @@ import psutil
 import pytest
 
 from tests.pool.rig import until
-from tests.worker.jobs import run_to_the_end, shell_runner, start
+from tests.worker.jobs import start
 from tests.worker.test_leftovers import needs_root
 from tollgate.packs.faults import TreeFault
-from tollgate.worker.runner import Disturbed, Verdict
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox import signal_watch
 from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.shell import process as process_module
+from tollgate.worker.shell import reaper
 
 BOTH_WAYS = pytest.mark.parametrize(
-    "isolation",
-    [Isolation(), pytest.param(Isolation(enabled=False), marks=needs_root)],
-    ids=["isolated", "not isolated"],
+    "isolation", [Isolation(), Isolation(enabled=False)], ids=["isolated", "not isolated"]
 )
 PRELUDE = """import ctypes, os, signal, subprocess, threading, time
 for number in (1, 2, 3, 15): signal.signal(number, lambda *_: os._exit(0))
@@ -30,10 +31,39 @@ ptrace = ctypes.CDLL(None).ptrace
 """
 WAITS = "print('up', flush=True)\nwhile True: time.sleep(0.02)"
 BLOCKS = "signal.pthread_sigmask(signal.SIG_BLOCK, [15])"
-UNTIL_TRACED = "while 'TracerPid:\\t0' in open('/proc/self/status').read(): time.sleep(0.02)"
 INNER_NAMESPACE = "bwrap --unshare-user --unshare-pid --dev-bind / /"
 SAYS_ITS_ID = "print(os.readlink('/proc/self'), flush=True)\nwhile True: time.sleep(0.02)"
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no tracer is told of it")
+# Has one system call fail with EPERM, as a container's filter does, and runs the rest of its arguments.
+REFUSES_A_CALL = """import ctypes, os, struct, sys
+rules = [(0x20, 0, 0, 0), (0x15, 0, 1, int(sys.argv[1])), (6, 0, 0, 0x50001), (6, 0, 0, 0x7FFF0000)]
+code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *rule) for rule in rules))
+assert not ctypes.CDLL(None).prctl(22, 2, struct.pack("HP", len(rules), ctypes.addressof(code)))
+os.execv(sys.argv[2], sys.argv[2:])"""
+
+
+@pytest.fixture
+def without_the_kernels_report(monkeypatch):
+    """Reapers start as they do for an ordinary account."""
+    start_process = subprocess.Popen
+
+    def without_bpf(command, **options):
+        if command[-1] == reaper.__file__ and os.getuid() == 0:
+            number = signal_watch._BPF
+            command = [sys.executable, "-c", REFUSES_A_CALL, str(number), *command]
+        return start_process(command, **options)
+
+    monkeypatch.setattr(subprocess, "Popen", without_bpf)
+    monkeypatch.setattr(process_module, "_idle", idle := [])
+    yield
+    for each in idle:
+        each.line.close()
+        each.process.wait()
+
+
+@pytest.fixture(params=["with BPF", "without BPF"])
+def either_watch(request):
+    if request.param == "without BPF":
+        request.getfixturevalue("without_the_kernels_report")
 
 
 def python(code):
@@ -49,24 +79,71 @@ async def passes_when_signalled(folder, code, number, isolation, wrapper="", sen
                 send(process.pid, number)
     try:
         assert await job == Verdict(True), output
-    except (TreeFault, Disturbed) as fault:
+    except TreeFault as fault:
         assert "told it to end" in str(fault)
         return False
     return True
 
 
+@needs_root
 @BOTH_WAYS
 @pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT])
 async def test_status_0_after_a_signal_from_outside_is_no_pass(tmp_path, isolation, number):
     assert not await passes_when_signalled(tmp_path, WAITS, number, isolation)
 
 
+def to_its_group(process, number):
+    os.killpg(os.getpgid(process), number)
+
+
+@BOTH_WAYS
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT, signal.SIGHUP, signal.SIGQUIT])
+async def test_nor_is_it_after_a_signal_to_the_jobs_group(tmp_path, either_watch, isolation, number):
+    assert not await passes_when_signalled(tmp_path, WAITS, number, isolation, "exec", to_its_group)
+
+
+@BOTH_WAYS
+async def test_nor_after_a_signal_to_the_workers_whole_service(tmp_path, either_watch, isolation):
+    job, output = start(tmp_path, f"exec {python(WAITS)}", isolation)
+    await until(lambda: output or job.done())
+    # The job hears first, which gives it the most time to end by itself.
+    for process in reversed(psutil.Process().children(recursive=True)):
+        with contextlib.suppress(psutil.Error):
+            process.terminate()
+    with contextlib.suppress(TreeFault):
+        assert not (await job).passed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/jobs.md#signals")
+async def test_without_bpf_a_signal_to_one_process_is_seen(tmp_path, without_the_kernels_report):
+    assert not await passes_when_signalled(tmp_path, WAITS, signal.SIGTERM, Isolation())
+
+
+@needs_root
+def test_a_worker_says_when_the_kernel_will_not_report_signals():
+    asks = ["-c", f"from {signal_watch.__name__} import *; print(why_signals_go_unseen())"]
+    assert subprocess.check_output([sys.executable, *asks]) == b"None\n"
+    unprivileged = ["setpriv", "--bounding-set=-bpf,-perfmon,-sys_admin", sys.executable]
+    assert b"CAP_BPF" in subprocess.check_output([*unprivileged, *asks])
+
+
+@needs_root
+@BOTH_WAYS
+async def test_a_signal_counts_though_its_sender_has_gone(tmp_path, isolation):
+    def send(process, number):
+        subprocess.run(["sh", "-c", f"kill -{number} {process}"], check=True)
+
+    code = "signal.signal(15, lambda *_: (time.sleep(0.3), os._exit(0)))\n" + WAITS
+    assert not await passes_when_signalled(tmp_path, code, 15, isolation, send=send)
+
+
+@needs_root
 async def test_a_signal_counts_though_another_thread_takes_it(tmp_path):
     code = f"threading.Thread(target=time.sleep, args=[600]).start(); {BLOCKS}\n{WAITS}"
     assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation())
 
 
-UNTRACED = {
+WAYS_TO_TAKE_IT = {
     "sigwait": f"{BLOCKS}; print('up', flush=True); signal.sigwait([15])",
     "signalfd": f"""{BLOCKS}; line = ctypes.CDLL(None).signalfd(-1, (1 << 14).to_bytes(128, 'little'), 0)
 print('up', flush=True); os.read(line, 128)""",
@@ -78,8 +155,8 @@ while child.poll() is None: time.sleep(0.02)""",
 
 
 @needs_root
-@pytest.mark.parametrize("is_isolated", [True, pytest.param(False, marks=UNSEEN)])
-@pytest.mark.parametrize("code", UNTRACED.values(), ids=UNTRACED)
+@pytest.mark.parametrize("is_isolated", [True, False])
+@pytest.mark.parametrize("code", WAYS_TO_TAKE_IT.values(), ids=WAYS_TO_TAKE_IT)
 async def test_however_the_job_takes_the_signal(tmp_path, code, is_isolated):
     assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation(enabled=is_isolated))
     for isolation in (Isolation(enabled=False), Isolation()):
@@ -96,7 +173,7 @@ async def test_however_the_job_takes_the_signal(tmp_path, code, is_isolated):
     ids=["sigqueue", "tgkill"],
 )
 async def test_however_the_outsider_sends_it(tmp_path, send):
-    assert not await passes_when_signalled(tmp_path, UNTRACED["sigwait"], 15, Isolation(), send=send)
+    assert not await passes_when_signalled(tmp_path, WAYS_TO_TAKE_IT["sigwait"], 15, Isolation(), send=send)
 
 
 @needs_root
@@ -108,7 +185,7 @@ kill $(grep -la "$0/[m]ark" /proc/[0-9]*/cmdline | cut -d/ -f3 | sort -n | tail 
     worker = f"""import asyncio, pathlib
 from tests.worker.test_signals import *
 async def main(folder):
-    job, output = start(folder, f"{{python(UNTRACED['sigwait'])}} {{folder}}/mark && true")
+    job, output = start(folder, f"{{python(WAYS_TO_TAKE_IT['sigwait'])}} {{folder}}/mark && true")
     await until(lambda: output or job.done())
     (folder / "up").touch()
     print(await asyncio.gather(job, return_exceptions=True))
@@ -118,36 +195,10 @@ asyncio.run(main(pathlib.Path({str(tmp_path)!r})))"""
     assert b"told it to end" in subprocess.check_output(command, cwd=Path(__file__).parents[2], timeout=100)
 
 
+@needs_root
 @BOTH_WAYS
 async def test_a_signal_from_outside_counts_in_a_namespace_that_the_job_made(tmp_path, isolation):
     assert not await passes_when_signalled(tmp_path, WAITS, signal.SIGTERM, isolation, INNER_NAMESPACE)
-
-
-@needs_root
-async def test_a_process_whose_children_have_gone_is_traced_again(tmp_path):
-    code = f"os.system('true')\n{UNTIL_TRACED}\n{WAITS}"
-    assert not await passes_when_signalled(tmp_path, code, signal.SIGTERM, Isolation(enabled=False))
-
-
-@BOTH_WAYS
-@pytest.mark.parametrize(
-    "command",
-    [
-        f"{INNER_NAMESPACE} {python(SAYS_ITS_ID)} | {{ read id; kill $id; }}",
-        python("child = subprocess.Popen(['sleep', '600']); os.system(f'kill {child.pid}'); child.wait()"),
-    ],
-    ids=["in its own namespace", "by an untraced child"],
-)
-async def test_a_job_passes_though_its_own_signal_has_no_known_sender(tmp_path, isolation, command):
-    verdict, output = await run_to_the_end(shell_runner(tmp_path, command, isolation))
-    assert verdict == Verdict(True), output
-
-
-@pytest.mark.xfail(os.getuid() == 0, strict=True, raises=TreeFault, reason="see docs/known-issues.md")
-async def test_a_job_passes_though_it_signals_its_group_from_a_namespace_that_it_made(tmp_path):
-    command = """setsid -w sh -c 'trap : TERM; unshare -rpf sh -c "kill 0"; true'"""
-    verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
-    assert verdict == Verdict(True), output
 
 
 # Python would repeat an interrupted call, so this makes it through C.
@@ -189,6 +240,18 @@ libc, timer = ctypes.CDLL(None), ctypes.c_void_p()
 assert not libc.timer_create(1, struct.pack('Qi52x', 0, 15), ctypes.byref(timer))
 assert not libc.timer_settime(timer, 0, struct.pack('4q', 0, 0, 0, 10**8), None); time.sleep(600)"""
     ),
+    "signals into a namespace of its own": f"{INNER_NAMESPACE} {python(SAYS_ITS_ID)}"
+    " | { read id; kill $id; }",
+    "has a child signal another": python(
+        "child = subprocess.Popen(['sleep', '600']); os.system(f'kill {child.pid}'); child.wait()"
+    ),
+    "signals its group": "trap : TERM; kill 0; env kill 0; kill -TERM -$$",
+    "signals its group from a namespace of its own": "trap : TERM; unshare -rpf sh -c 'kill 0'; true",
+    "signals its group, which has a namespace": "trap : TERM; unshare -rpf sh -c 'touch up; exec sleep 600' &"
+    " until test -e up; do sleep 0.02; done; kill 0",
+    "is not traced": "exec grep -x 'TracerPid:.0' /proc/self/status",
+    "has no strange child": "exec "
+    + python("assert not open('/proc/thread-self/children').read()"),
     "signals itself": python("os.kill(os.getpid(), 15); time.sleep(600)"),
     "suspends a child": python(
         """child = subprocess.Popen(['sleep', '600']); child.send_signal(signal.SIGSTOP)
@@ -204,7 +267,7 @@ child.terminate(); assert child.wait() == -15"""
 
 @BOTH_WAYS
 @pytest.mark.parametrize("command", OWN_BUSINESS.values(), ids=OWN_BUSINESS)
-async def test_a_job_may_signal_and_trace_its_own_processes(tmp_path, isolation, command):
+async def test_a_job_may_signal_and_trace_its_own_processes(tmp_path, either_watch, isolation, command):
     job, output = start(tmp_path, command, isolation)
     assert await job == Verdict(True), output
 

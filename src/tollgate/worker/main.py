@@ -8,6 +8,8 @@ import subprocess
 from collections.abc import Sequence
 from pathlib import Path
 
+import structlog
+
 from tollgate.base.errors import TollgateError
 from tollgate.runtime.folders import close_folder
 from tollgate.runtime.net import client_session
@@ -23,7 +25,10 @@ from tollgate.worker.node import Node
 from tollgate.worker.quarters import CACHE, GATES
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
+from tollgate.worker.sandbox.signal_watch import why_signals_go_unseen
 from tollgate.worker.shard import Host
+
+log = structlog.get_logger()
 
 ISOLATED = Isolation()
 
@@ -61,6 +66,8 @@ async def run_workers(
         sandbox = Sandbox(isolation, dir, Path(tokens_dir))
         sandbox.check()
         sandbox.declare()
+        if why := why_signals_go_unseen():
+            log.warning(why)
         host = Host(machine, dir, cache, session, tokens, sandbox)
         tether, drain = Tether(), drain or asyncio.Event()
 

@@ -27,7 +27,6 @@ from typing import NamedTuple, TypeVar
 
 from tollgate.worker.sandbox.claims import MACHINE, PORTS, Claims, name_of
 from tollgate.worker.sandbox.home_watch import HomeWatch
-from tollgate.worker.sandbox.tracer import ATTACHING, Tracer
 from tollgate.worker.sandbox.unseen_ports import ENGINE_PORTS, is_engines_socket, may_give_its_ring_addresses
 
 # A neighbour may bind an address between the look at it and the client's call, so it is looked at again.
@@ -47,14 +46,13 @@ class _Calls(NamedTuple):
     sendmsg: int
     sendmmsg: int
     flock: int
-    ptrace: int
     # `setuid`, `setreuid` and `setresuid`, which take one, two and three ids.
     switches: tuple[int, ...]
 
 
 _BY_PROCESSOR = {
-    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 46, 307, 73, 101, (105, 113, 117)),
-    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 211, 269, 32, 117, (146, 145, 147)),
+    "x86_64": _Calls(0xC000003E, 317, 49, 42, 44, 46, 307, 73, (105, 113, 117)),
+    "aarch64": _Calls(0xC00000B7, 277, 200, 203, 206, 211, 269, 32, (146, 145, 147)),
 }
 _CALLS = _BY_PROCESSOR.get(os.uname().machine)
 # The same on every processor.
@@ -67,8 +65,6 @@ _NOTIFY, _ALLOW = 0x7FC00000, 0x7FFF0000
 _SPEC_ALLOW, _NEW_LISTENER, _WAIT_KILLABLE = 4, 8, 32
 _RECEIVE, _ANSWER, _CONTINUE = 0xC0502100, 0xC0182101, 1
 _PR_SET_NO_NEW_PRIVS = 38
-# The kernel's own error, after which it makes the call again.
-_RESTART = -513
 _LONGEST_ADDRESS = 128
 _MOST_MESSAGES, _MESSAGE_HEADER_BYTES = 1024, 64
 # By the kernel's name for a socket's protocol.
@@ -96,15 +92,13 @@ class Address(NamedTuple):
 class AddressWatch:
     """Answers for the calls of one job, which `start` starts."""
 
-    def __init__(self, claims: Claims, tracer: Tracer, *, unseen_ports: bool = True) -> None:
+    def __init__(self, claims: Claims, *, unseen_ports: bool = True) -> None:
         self.listeners: list[int] = []
         # The name that this job needs to itself, and why. It must then be stopped, and has no result.
         self.taken: tuple[int, str] | None = None
-        # The threads whose calls get no answer.
-        self.held: list[int] = []
         # The job is being stopped, and may use any account to clear up.
         self.is_ending = False
-        self._claims, self._tracer, self._unseen_ports = claims, tracer, unseen_ports
+        self._claims, self._unseen_ports = claims, unseen_ports
         self._home: HomeWatch | None = None
         # When to look again at each that the job has called, soonest first.
         self._called: dict[Address, float] = {}
@@ -198,10 +192,6 @@ class AddressWatch:
             fcntl.ioctl(listener, _RECEIVE, call := bytearray(80))
             id, thread_id, number, descriptor, *arguments = struct.unpack_from("QI4xi12x6Q", call)
             thread = Path("/proc", str(thread_id))
-            if _CALLS and number == _CALLS.ptrace:
-                self._make_way(listener, id, thread_id, descriptor & 0xFFFF, arguments[0] & _UNCHANGED)
-                self._last_id = id
-                return
             earlier, self.taken = self.taken, None
             with contextlib.suppress(OSError, ValueError, OverflowError):
                 try:
@@ -216,24 +206,8 @@ class AddressWatch:
             # The reaper's own call must return in any case.
             if not is_held or Path(f"/proc/self/task/{thread_id}").exists():
                 fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
-            else:
-                self.held.append(thread_id)
             self._missed_a_call |= self._last_id not in (None, id - 1)
             self._last_id = id
-
-    def _make_way(self, listener: int, id: int, caller: int, request: int, target: int) -> None:
-        """For a debugger or a leak checker of the job's own."""
-        wanted = []
-        with contextlib.suppress(OSError):
-            wanted = self._tracer.interrupt(caller, request, target)
-        if caller in wanted:
-            # It can be released only outside its call.
-            with contextlib.suppress(OSError):
-                fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, _RESTART, 0))
-        for thread in wanted:
-            self._tracer.release(thread)
-        if caller not in wanted:
-            fcntl.ioctl(listener, _ANSWER, struct.pack("QqiI", id, 0, 0, _CONTINUE))
 
     def _judge(self, thread: Path, number: int, descriptor: int, arguments: list[int]) -> None:
         assert _CALLS
@@ -321,7 +295,7 @@ def _make_idle_call() -> None:
 
 def _listen_to_calls(clients: bool, servers: bool, accounts: bool, sudo: bool) -> list[int]:
     """Has this thread and what it starts wait for an answer at each address. Empty if the kernel can't."""
-    if not _CALLS or _LINUX < (5, 5):
+    if not (_CALLS and _LINUX >= (5, 5) and (clients or servers or accounts)):
         return []
     notify, allow = (_RETURN, 0, 0, _NOTIFY), (_RETURN, 0, 0, _ALLOW)
     program = [
@@ -333,10 +307,6 @@ def _listen_to_calls(clients: bool, servers: bool, accounts: bool, sudo: bool) -
     calling = [_CALLS.connect, _CALLS.sendmsg, _CALLS.sendmmsg]
     for number in [_CALLS.bind, _CALLS.flock, _IO_URING_SETUP] * servers + calling * clients:
         program += [(_JUMP_IF_EQUAL, 0, 1, number), notify]
-    attaches = [(_LOAD, 0, 0, _FIRST_ARGUMENT)]
-    for request in ATTACHING:
-        attaches += [(_JUMP_IF_EQUAL, 0, 1, request), notify]
-    program += [(_JUMP_IF_EQUAL, 0, len(attaches) + 1, _CALLS.ptrace), *attaches, allow]
     checks = []
     for argument, number in enumerate(_CALLS.switches if accounts else ()):
         # Make, for one, sets the ids that it has already.

@@ -70,8 +70,6 @@ class JobProcess:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = self.catches_sigterm = False
-        # As `CachingTools` reports them.
-        self.tools: set[str] = set()
         self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
@@ -161,8 +159,6 @@ class JobProcess:
                     self._has_turn.set()
                 elif answer == reaper.CATCHES:
                     self.catches_sigterm = True
-                elif answer.startswith(reaper.USES):
-                    self.tools.add(answer[1:].decode())
                 else:
                     return answer
         return b""

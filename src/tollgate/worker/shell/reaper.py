@@ -8,6 +8,7 @@ and SIGKILL after a grace. As a subreaper, the reaper also inherits the daemons 
 
 import contextlib
 import ctypes
+import inspect
 import json
 import math
 import os
@@ -20,15 +21,13 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 from functools import partial
-from itertools import filterfalse
 from pathlib import Path
 
-from tollgate.worker.sandbox.caching_tools import CachingTools
+from tollgate.worker.sandbox import sentinel
 from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.ports import AddressWatch
 from tollgate.worker.sandbox.signal_watch import SignalWatch
-from tollgate.worker.sandbox.tracer import Tracer, catches
 
 # From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
 # the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
@@ -38,14 +37,10 @@ WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 GO = b"g"
 # To the worker, once a process of the job is seen to catch SIGTERM. A signal may then end in any status.
 CATCHES = b"c"
-# To the worker, followed by a word from `CachingTools`.
-USES = b"u"
 # To the worker, once no process of the job is left.
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
 ENDED_EARLY = b"e"
-# Likewise, but the job itself may have sent that signal.
-PASSED_IN_DOUBT = b"q"
 # Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
 # count. After this one, nothing does.
 TAKEN = b"t"
@@ -56,7 +51,7 @@ ENDINGS = {0: PASSED} | {
     for status in (-number, 128 + number)
 }
 # What becomes of an ending if an outsider has told the job to end.
-ONCE_TOLD = {PASSED: ENDED_EARLY, PASSED_IN_DOUBT: ENDED_EARLY, FAILED: SIGNALLED}
+ONCE_TOLD = {PASSED: ENDED_EARLY, FAILED: SIGNALLED}
 MESSAGE_BYTES = 8192
 TURN_POLL_SECONDS = 0.05
 FIRST_LOOK_SECONDS, LOOK_SECONDS = 0.1, 1.0
@@ -70,8 +65,21 @@ GRACE_SECONDS = 3.0
 GRACE_POLL_SECONDS = 0.001
 # Says on its standard input that the launcher and the check have worked, and waits there until it is watched.
 # Their failure blames no change.
-SHELL = ("/bin/sh", "-c", 'eval "$1" </dev/null && echo >&0 && read -r _ && exec /bin/sh -c "$0" </dev/null')
-_outsiders = SignalWatch()
+CHECK = 'eval "$1" </dev/null && echo >&0 && read -r _'
+SHELL = ("/bin/sh", "-c", f'{CHECK} && exec /bin/sh -c "$0" </dev/null')
+# Without a `SignalWatch`, the job's shell gets a session of its own, with a sentinel in it. The outer shell
+# waits for both, and then says on its standard input if the sentinel has told of a signal.
+SENTINEL_TEXT = "TOLLGATE_SENTINEL"
+AFTER_SENTINEL = f"""tollgate_told=$("$1" -I -S -c "${SENTINEL_TEXT}" $$ "$2" 3)
+unset {SENTINEL_TEXT}; exec /bin/sh -c "$0" 3>&-"""
+SHELL_WITH_SENTINEL = (
+    "/bin/sh",
+    "-c",
+    f"""{CHECK} || exit
+{{ tollgate_told=$(setsid --wait /bin/sh -c "$2" "$0" "$3" "$4" </dev/null 3>&1 >&4 4>&-); }} 4>&1
+set -- $?; test -z "$tollgate_told" || echo >&0; exit $1""",
+)
+_SENTINEL = inspect.getsource(sentinel)
 
 
 class Interrupted(Exception):
@@ -133,28 +141,34 @@ def wait_for(line: socket.socket, worker: Worker, addresses: AddressWatch) -> No
         attend(worker, addresses, line.fileno())
 
 
-def watch(job: int, worker: Worker, addresses: AddressWatch, tracer: Tracer) -> bytes:
+def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
     began = time.monotonic()
-    look_at, has_told = began + FIRST_LOOK_SECONDS, False
+    look_at = began + FIRST_LOOK_SECONDS
     while True:
-        # A busy job always has another process that waits to go on.
+        # A busy job always has another orphan to reap.
         attend_at = time.monotonic() + BUSY_SECONDS
-        while (is_early := time.monotonic() < attend_at) and (child := tracer.wait())[0]:
-            if child[0] == job and not os.WIFSTOPPED(child[1]):
-                ending = ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
-                if tracer.was_told_to_end:
-                    return ONCE_TOLD.get(ending, ending)
-                return PASSED_IN_DOUBT if ending == PASSED and tracer.may_have_been_told else ending
+        while (is_early := time.monotonic() < attend_at) and (child := os.waitpid(-1, os.WNOHANG))[0]:
+            if child[0] == job:
+                return ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
         if (now := time.monotonic()) >= look_at:
             look_at = now + min(now - began, LOOK_SECONDS)
-            tracer.catch_up()
-            if not has_told and (has_told := any(map(catches_sigterm, descendants(os.getpid())))):
+            if any(map(catches_sigterm, descendants(os.getpid()))):
                 worker.line.send(CATCHES)
+                look_at = math.inf
         attend(worker, addresses, until=look_at if is_early else 0)
 
 
 def catches_sigterm(process: int) -> bool:
-    return catches(process, signal.SIGTERM)
+    with contextlib.suppress(OSError, IndexError):
+        caught = Path(f"/proc/{process}/status").read_bytes().partition(b"\nSigCgt:")[2].split()[0]
+        return bool(int(caught, 16) >> (signal.SIGTERM - 1) & 1)
+    return False
+
+
+def sentinel_has_told(line: socket.socket) -> bool:
+    with contextlib.suppress(OSError):
+        return bool(line.recv(1, socket.MSG_DONTWAIT))
+    return False
 
 
 def children() -> list[int]:
@@ -192,7 +206,7 @@ def signal_groups(groups: Iterable[int], number: int) -> set[int]:
     return reached
 
 
-def ask_to_end(job: int, output: int, addresses: AddressWatch, tracer: Tracer, *, is_isolated: bool) -> None:
+def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: bool) -> None:
     """Signals whole groups, which misses no fork, and spares the commands that a trap starts afterwards."""
     groups, deadline = set(groups_below(os.getpid())), time.monotonic() + GRACE_SECONDS
     addresses.is_ending = True
@@ -202,26 +216,22 @@ def ask_to_end(job: int, output: int, addresses: AddressWatch, tracer: Tracer, *
     # The worker may have died, and a job that printed to a pipe with no reader would die too.
     with Path(f"/proc/self/fd/{output}").open("rb"):
         signal_groups(groups, signal.SIGTERM)
-        # A traced process dies of that signal only once its call has returned.
-        for thread in filterfalse(catches_sigterm, addresses.held):
-            with contextlib.suppress(OSError):
-                os.kill(thread, signal.SIGKILL)
         while (groups := signal_groups(groups, 0)) and time.monotonic() < deadline:
             select.select(addresses.listeners, [], [], GRACE_POLL_SECONDS)
             addresses.answer()
             with contextlib.suppress(ChildProcessError):
-                while tracer.wait()[0] and time.monotonic() < deadline:
+                while os.waitpid(-1, os.WNOHANG)[0] and time.monotonic() < deadline:
                     pass
 
 
-def kill_all(job: int, tracer: Tracer) -> None:
+def kill_all(job: int) -> None:
     """Each child that dies hands its own children up to the reaper, until there are none."""
     deadline = time.monotonic() + GROUP_SECONDS
     with contextlib.suppress(ChildProcessError):
         groups = signal_groups([job], signal.SIGKILL)
         while True:
             look_at = time.monotonic() + BUSY_SECONDS
-            while tracer.wait()[0] and time.monotonic() < look_at:
+            while os.waitpid(-1, os.WNOHANG)[0] and time.monotonic() < look_at:
                 pass
             # Most jobs are only that group. Waiting for it spares a scan of every process on the machine.
             if not (groups := signal_groups(groups, 0)) or time.monotonic() > deadline:
@@ -242,23 +252,29 @@ def marking(number: int) -> Iterator[None]:
         resource.setrlimit(RLIMIT_LOCKS, before)
 
 
-def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: int) -> bytes:
+def run(
+    worker: Worker, outsiders: SignalWatch, claims: Claims, widest_name: int, order: int, output: int
+) -> bytes:
     line, its_input = line_to_init()
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
-        tools = CachingTools(given["env"], lambda word: worker.line.send(USES + word.encode()))
-        tracer = Tracer(tools, partial(descendants, os.getpid()))
-        addresses = AddressWatch(claims, tracer, unseen_ports=given["unseen_ports"])
+        addresses = AddressWatch(claims, unseen_ports=given["unseen_ports"])
         stack.callback(addresses.close)
+        shell, environment = [*SHELL, given["command"], given["check"]], given["env"]
+        if not outsiders.is_available:
+            ancestor = 1 if given["steps"] else os.getpid()
+            shell = [*SHELL_WITH_SENTINEL, given["command"], given["check"]]
+            shell += [AFTER_SENTINEL, os.path.realpath(sys.executable), str(ancestor)]
+            environment[SENTINEL_TEXT] = _SENTINEL
         launch = partial(
             subprocess.Popen,
-            [*given["launcher"], *SHELL, given["command"], given["check"]],
+            [*given["launcher"], *shell],
             stdin=its_input.fileno(),
             stdout=output,
             stderr=output,
             cwd=given["cwd"],
-            env=given["env"],
+            env=environment,
             start_new_session=True,
         )
         with its_input:
@@ -279,30 +295,23 @@ def run(worker: Worker, claims: Claims, widest_name: int, order: int, output: in
                 )
                 furnish(line, given["steps"], output, watch_home)
             wait_for(line, worker, addresses)
-            if not (shell := greeter(line)):
+            if not greeter(line):
                 return NOT_STARTED
-            # Only the filter shows when to make way for a debugger.
-            if addresses.listeners:
-                tracer.begin(shell)
-            if not tracer.is_tracing:
-                tools.may_be_any()
-            if given["steps"]:
-                _outsiders.begin(shell)
             addresses.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
-            ending = watch(job.pid, worker, addresses, tracer)
+            ending = watch(job.pid, worker, addresses)
             addresses.look_last()
         except Interrupted:
             ending = INTERRUPTED
         finally:
             if ending == INTERRUPTED:
                 with contextlib.suppress(OSError):
-                    ask_to_end(job.pid, output, addresses, tracer, is_isolated=bool(given["steps"]))
-            kill_all(job.pid, tracer)
+                    ask_to_end(job.pid, output, addresses, is_isolated=bool(given["steps"]))
+            kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
-            if _outsiders.end():
+            if outsiders.end() or sentinel_has_told(line):
                 ending = ONCE_TOLD.get(ending, ending)
         return with_needs(ending, addresses, widest_name)
 
@@ -321,7 +330,9 @@ def with_needs(ending: bytes, addresses: AddressWatch, widest_name: int) -> byte
     return ending
 
 
-def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: float) -> None:
+def serve(
+    worker: Worker, outsiders: SignalWatch, claims_file: str, names: list[int], lease_seconds: float
+) -> None:
     """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
     with contextlib.closing(Claims(Path(claims_file))) as claims:
@@ -332,7 +343,7 @@ def serve(worker: Worker, claims_file: str, names: list[int], lease_seconds: flo
             worker.line.send(GO)
             while not (descriptors := worker.wait(math.inf)):
                 pass
-            ending = run(worker, claims, max(names, default=0), *descriptors)
+            ending = run(worker, outsiders, claims, max(names, default=0), *descriptors)
         worker.line.send(ending)
         worker.wait_until_done()
 
@@ -346,14 +357,14 @@ def main() -> None:
         signal.signal(number, lambda *_: None)
     signal.pthread_sigmask(signal.SIG_SETMASK, ())
     with socket.socket(fileno=0) as line, contextlib.suppress(ConnectionError):
-        worker = Worker(line, signals)
+        worker, outsiders = Worker(line, signals), SignalWatch()
         while True:
             message, descriptors = worker.listen(None)
             # These came too late for their turn.
             for descriptor in descriptors:
                 os.close(descriptor)
             if message and message.startswith(WAIT):
-                serve(worker, *json.loads(message.removeprefix(WAIT)))
+                serve(worker, outsiders, *json.loads(message.removeprefix(WAIT)))
 
 
 if __name__ == "__main__":

@@ -50,8 +50,6 @@ git diff-tree -r --name-only --ignore-submodules "$TOLLGATE_BASE" HEAD -- >/dev/
 SLOW_PATTERN = (
     b"\n[tollgate: test_pattern or failure_pattern took too long over some lines, and skipped them]\n"
 )
-# A precaution. A signal of unknown origin that comes again in the next build is taken for the job's own.
-SIGNALS_ITSELF = "signals itself"
 # A job can freeze its worker or kill its reaper, but it has no say in its own start.
 CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
@@ -64,7 +62,7 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # Each is a number that the reaper has named, `SHORT_RUN`, `SIGNALS_ITSELF` or `ALL_THE_ROOM`.
+        # Each is a number that the reaper has named, `SHORT_RUN` or `ALL_THE_ROOM`.
         self._precautions = set(assignment.precautions)
         self._job: JobProcess | None = None
         self._check = ""
@@ -250,10 +248,6 @@ class ShellRunner(Runner):
             if reading.done():
                 reading.result()
         ending, (name, _, doubt) = ending[:1], ending[1:].decode().partition(" ")
-        if ending == reaper.PASSED_IN_DOUBT:
-            if SIGNALS_ITSELF not in self._precautions and not watch.failed:
-                raise self._disturbed("a process outside the job may have told it to end", SIGNALS_ITSELF)
-            ending = reaper.PASSED
         has_ended = ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set()
         passed = ending == reaper.PASSED and not watch.failed
         if ending == reaper.TAKEN or (doubt and has_ended and not passed):
