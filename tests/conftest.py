@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from tollgate.local import ports
+from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE
 
 # Gates are remembered there for as long as their tokens exist, and each slows the start of every job.
 STATE = os.environ["XDG_STATE_HOME"] = tempfile.mkdtemp(prefix="tollgate-state-")
@@ -79,7 +80,7 @@ def shares_a_fixture(item):
 
 @pytest.fixture(autouse=True, scope="session")
 def own_temporary_folder(tmp_path_factory):
-    """Jobs take turns through a file there. One that runs alone would wait for those of other runners."""
+    """Gates list their private files there, and every job would have to hide those of other runners."""
     tmp_path_factory.getbasetemp()
     with (
         tempfile.TemporaryDirectory(prefix="t", ignore_cleanup_errors=True) as folder,
@@ -91,7 +92,17 @@ def own_temporary_folder(tmp_path_factory):
             PORT_CURSOR.touch(0o600)
             Path(folder, PORT_CURSOR.name).hardlink_to(PORT_CURSOR)
         patch.setenv("TMPDIR", folder)
+        patch.setenv(HOST_LOCK_VARIABLE, folder)
         patch.setattr(tempfile, "tempdir", folder)
+        yield
+
+
+@pytest.fixture(autouse=True)
+def own_host(monkeypatch):
+    """A job that runs alone would wait for those of other tests, and hold them up."""
+    with tempfile.TemporaryDirectory(prefix="host") as folder:
+        Path(folder).chmod(0o755)
+        monkeypatch.setenv(HOST_LOCK_VARIABLE, folder)
         yield
 
 

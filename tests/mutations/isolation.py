@@ -5,7 +5,7 @@ from tests.mutations.mutation import Mutation
 SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
 LIKE_A_SHELL, CREDENTIALS = "tests/worker/test_like_a_shell.py", "tests/worker/test_credentials.py"
 CLUSTER, MASKING = "tests/cluster/test_isolation.py", "tests/worker/test_masking.py"
-NEIGHBOURS, LARGE_TREES = "tests/worker/test_neighbours.py", "tests/worker/test_large_trees.py"
+NEIGHBOURS, LARGE_TREES = "tests/worker/test_host_lock.py", "tests/worker/test_large_trees.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
@@ -104,13 +104,10 @@ LISTED = {
         (LIKE_A_SHELL,),
         ("jobs have different process ids", "init * (int(GOLDEN_RATIO * ids) | 1) % ids", "1"),
     ),
-    "worker/sandbox/claims.py": (
+    "worker/sandbox/host_lock.py": (
         (NEIGHBOURS,),
-        ("a port in use is refused", "return not _is_bound(family, kind, host, name)", "return True"),
-        ("a port that lingers is refused", " and _lingers(name))", " and False)"),
-        ("a job's own port may linger", " and self._recent_ports([name])", ""),
-        ("a service is no neighbour", "self._held_by_another(_SOCKET, inode)", "True"),
-        ("a job that runs alone keeps others out", "return not waits", "return True"),
+        ("a job that runs alone keeps others out", "self._set(fcntl.F_RDLCK, runs)", "pass"),
+        ("no job is overtaken", "self._set(fcntl.F_RDLCK, asked + self._asked_at)", "pass"),
     ),
     "worker/shell/room.py": (
         ("tests/worker/test_leftovers.py",),
@@ -136,26 +133,10 @@ LISTED = {
         (LARGE_TREES,),
         ("nor does a tight leader or cell", " and not is_nearly_full(folder) else", " else"),
     ),
-    "worker/sandbox/home_watch.py": (
-        (NEIGHBOURS,),
-        ("a record lock is noticed", "stat.S_ISREG(facts.st_mode) and _has_record_lock(own)", "False"),
-    ),
-    "worker/sandbox/ports.py": (
-        (NEIGHBOURS,),
-        ("a job with a useless lock gets no further", "earlier[0] == MACHINE", "False"),
-        ("a lock in the home needs the machine", "if not self._is_alone:", "if False:"),
-        (
-            "the home is looked at for locks",
-            "self._need_machine_for(self._home.look())",
-            "self._home.look()",
-        ),
-        ("a call that was cut short is noticed", "return self._missed_a_call", "return False"),
-        ("a client is watched", "if self._claims.is_served_by_another(address.name) and", "if False and"),
-    ),
     "worker/shell/runner.py": (
         (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py"),
         ("all output is read", "await race(self._read_the_rest(reading), stop.wait())", "pass"),
-        ("restarts end with every address", "<= MOST_RESERVED_ADDRESSES", "<= 100"),
+        ("a job that is not sealed is alone", "not self._is_sealed or ", ""),
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),
         ("a full disk is no failure", "ran_out=room.ran_out", "ran_out=False"),
     ),

@@ -16,9 +16,9 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import small_disk
+from tollgate.protocol.messages import ALL_THE_ROOM
 from tollgate.worker.checkout.slots import Slot
 from tollgate.worker.runner import Disturbed, Verdict
-from tollgate.worker.sandbox.claims import MACHINE
 from tollgate.worker.sandbox.isolation import Isolation
 
 MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
@@ -220,7 +220,7 @@ async def test_other_accounts_reach_a_checkout_only_from_inside_its_job(
     command += " mv $OUTSIDE/new $OUTSIDE/path && until [ -e $OUTSIDE/done ]; do sleep 0.02; done"
     runner = shell_runner(tmp_path, command)
     runner.workspace.checkout.chmod(0o755)
-    runner._precautions.update([str(MACHINE)] * is_alone)
+    runner._precautions.update([ALL_THE_ROOM] * is_alone)
     job = asyncio.create_task(run_to_the_end(runner))
     await until(lambda: job.done() or (tmp_path / "path").exists())
     assert not job.done(), job.result()

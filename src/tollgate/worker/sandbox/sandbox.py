@@ -46,6 +46,7 @@ from tollgate.worker.sandbox.home import (
     require_separate_homes,
     swap_caches,
 )
+from tollgate.worker.sandbox.host_lock import lock_path
 from tollgate.worker.sandbox.isolation import (
     WITHOUT_ISOLATION,
     Isolation,
@@ -87,6 +88,7 @@ class Sandbox:
 
     def __init__(self, isolation: Isolation, dir: Path, tokens_dir: Path) -> None:
         self.user = isolation.user
+        self.host_lock = lock_path()
         self.lets_jobs_signal_worker = not (isolation.enabled or isolation.user)
         self._isolation = isolation
         self._dir = dir = dir.resolve()
@@ -273,18 +275,12 @@ class Sandbox:
             mounts.allow(Access.READ, self._own_programs)
             mounts.allow(Access.HIDDEN, credentials.paths_kept_from(home_of(self.user)))
         mounts.allow(Access.HIDDEN, self._hidden | private_paths())
-        mounts.allow(Access.HIDDEN, [claims_file().parent])
         mounts.allow(Access.WRITE, self._isolation.shown)
         # A link in place of one would show the next job whatever it leads to.
         mounts.fix_folders(self._isolation.shown)
         mounts.fix_links(link for path in self._isolation.shown for link in links_to(path.absolute()))
         mounts.allow(Access.READ, shared)
         return mounts
-
-
-def claims_file() -> Path:
-    """All the account's workers on this machine share it."""
-    return private_folder("claims") / "turns"
 
 
 def _delete(scratch: Path) -> None:

@@ -9,7 +9,6 @@ import socket
 import subprocess
 import sys
 import zipfile
-from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -64,13 +63,13 @@ def _take() -> _Reaper:
 
 
 class JobProcess:
-    """Asks for a turn in which the job has `names` to itself. The caller must always await `close`."""
+    """Asks for a turn on the host. The caller must always await `close`."""
 
-    def __init__(self, claims_file: Path, names: Iterable[int], lease_seconds: float) -> None:
+    def __init__(self, lock: Path, lease_seconds: float, *, alone: bool) -> None:
         self._reaper = _take()
         self._has_turn = asyncio.Event()
         self._is_over = self.catches_sigterm = False
-        self._tell(reaper.WAIT + json.dumps([str(claims_file), list(names), lease_seconds]).encode())
+        self._tell(reaper.WAIT + json.dumps([str(lock), alone, lease_seconds]).encode())
         self._answer = asyncio.create_task(self._listen())
         self._heartbeat = asyncio.create_task(self._reassure(lease_seconds / BEATS_PER_LEASE))
         self._is_reusable = False
@@ -87,9 +86,6 @@ class JobProcess:
         order = {
             "launcher": launch.launcher,
             "steps": launch.steps,
-            "own": [launch.own_home, launch.not_copied] if job.locks_in_home else [],
-            "unseen_ports": job.unseen_ports,
-            "is_closed": launch.is_closed,
             "mark": mark,
             "cwd": str(launch.checkout),
             "check": check,

@@ -20,17 +20,16 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterable, Iterator
-from functools import partial
 from pathlib import Path
+from typing import Any
 
 from tollgate.worker.sandbox import sentinel
-from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, Claims
+from tollgate.worker.sandbox.host_lock import HostLock
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
-from tollgate.worker.sandbox.ports import AddressWatch
 from tollgate.worker.sandbox.signal_watch import SignalWatch
 
-# From the worker. WAIT is followed by JSON: the file of claims, the names that the job needs to itself, and
-# the lease. RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
+# From the worker. WAIT is followed by JSON: the host's lock, whether the job must be alone, and the lease.
+# RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
 # ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
 # To the worker, when it is the job's turn.
@@ -41,9 +40,6 @@ CATCHES = b"c"
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
 ENDED_EARLY = b"e"
-# Each may be followed by a name that the job should have to itself, a space, and why. Then a failure does not
-# count. After this one, nothing does.
-TAKEN = b"t"
 # By exit status. A shell adds 128 to the signal that ended its command.
 ENDINGS = {0: PASSED} | {
     status: SIGNALLED
@@ -83,7 +79,7 @@ _SENTINEL = inspect.getsource(sentinel)
 
 
 class Interrupted(Exception):
-    """The worker asked for the job's end or fell silent, or another job was in the way."""
+    """The worker asked for the job's end or fell silent."""
 
 
 class Worker:
@@ -127,21 +123,12 @@ class Worker:
                 self.begin_lease(self._lease_seconds)
 
 
-def attend(worker: Worker, addresses: AddressWatch, *others: int, until: float = math.inf) -> None:
-    """Returns once something has happened."""
-    worker.wait(min(addresses.due, until), *addresses.listeners, *others)
-    addresses.answer()
-    if addresses.taken:
-        raise Interrupted
-
-
-def wait_for(line: socket.socket, worker: Worker, addresses: AddressWatch) -> None:
-    """The launcher itself may call an address, as a look-up of an account does."""
+def wait_for(line: socket.socket, worker: Worker) -> None:
     while not select.select([line], [], [], 0)[0]:
-        attend(worker, addresses, line.fileno())
+        worker.wait(math.inf, line.fileno())
 
 
-def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
+def watch(job: int, worker: Worker) -> bytes:
     began = time.monotonic()
     look_at = began + FIRST_LOOK_SECONDS
     while True:
@@ -155,7 +142,7 @@ def watch(job: int, worker: Worker, addresses: AddressWatch) -> bytes:
             if any(map(catches_sigterm, descendants(os.getpid()))):
                 worker.line.send(CATCHES)
                 look_at = math.inf
-        attend(worker, addresses, until=look_at if is_early else 0)
+        worker.wait(look_at if is_early else 0)
 
 
 def catches_sigterm(process: int) -> bool:
@@ -206,10 +193,9 @@ def signal_groups(groups: Iterable[int], number: int) -> set[int]:
     return reached
 
 
-def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: bool) -> None:
+def ask_to_end(job: int, output: int, *, is_isolated: bool) -> None:
     """Signals whole groups, which misses no fork, and spares the commands that a trap starts afterwards."""
     groups, deadline = set(groups_below(os.getpid())), time.monotonic() + GRACE_SECONDS
-    addresses.is_ending = True
     if is_isolated:
         # This group is the sandbox, whose end kills everything in it.
         groups -= signal_groups([job], LINGER)
@@ -217,8 +203,7 @@ def ask_to_end(job: int, output: int, addresses: AddressWatch, *, is_isolated: b
     with Path(f"/proc/self/fd/{output}").open("rb"):
         signal_groups(groups, signal.SIGTERM)
         while (groups := signal_groups(groups, 0)) and time.monotonic() < deadline:
-            select.select(addresses.listeners, [], [], GRACE_POLL_SECONDS)
-            addresses.answer()
+            time.sleep(GRACE_POLL_SECONDS)
             with contextlib.suppress(ChildProcessError):
                 while os.waitpid(-1, os.WNOHANG)[0] and time.monotonic() < deadline:
                     pass
@@ -252,23 +237,17 @@ def marking(number: int) -> Iterator[None]:
         resource.setrlimit(RLIMIT_LOCKS, before)
 
 
-def run(
-    worker: Worker, outsiders: SignalWatch, claims: Claims, widest_name: int, order: int, output: int
-) -> bytes:
-    line, its_input = line_to_init()
-    with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
-        given = json.load(file)
-        stack.callback(os.close, output)
-        addresses = AddressWatch(claims, unseen_ports=given["unseen_ports"])
-        stack.callback(addresses.close)
-        shell, environment = [*SHELL, given["command"], given["check"]], given["env"]
-        if not outsiders.is_available:
-            ancestor = 1 if given["steps"] else os.getpid()
-            shell = [*SHELL_WITH_SENTINEL, given["command"], given["check"]]
-            shell += [AFTER_SENTINEL, os.path.realpath(sys.executable), str(ancestor)]
-            environment[SENTINEL_TEXT] = _SENTINEL
-        launch = partial(
-            subprocess.Popen,
+def start(
+    given: dict[str, Any], its_input: socket.socket, output: int, *, needs_sentinel: bool
+) -> subprocess.Popen[bytes]:
+    shell, environment = [*SHELL, given["command"], given["check"]], given["env"]
+    if needs_sentinel:
+        ancestor = 1 if given["steps"] else os.getpid()
+        shell = [*SHELL_WITH_SENTINEL, given["command"], given["check"]]
+        shell += [AFTER_SENTINEL, os.path.realpath(sys.executable), str(ancestor)]
+        environment = environment | {SENTINEL_TEXT: _SENTINEL}
+    with its_input, marking(given["mark"]):
+        return subprocess.Popen(
             [*given["launcher"], *shell],
             stdin=its_input.fileno(),
             stdout=output,
@@ -277,73 +256,51 @@ def run(
             env=environment,
             start_new_session=True,
         )
-        with its_input:
-            is_watched, is_closed = bool(given["steps"]) and widest_name != MACHINE, given["is_closed"]
-            calls = {
-                "clients": is_watched and widest_name < EVERY_ADDRESS,
-                "servers": is_watched,
-                "accounts": is_closed,
-            }
-            with marking(given["mark"]):
-                job = addresses.start(launch, **calls, sudo=not given["steps"])
+
+
+def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> bytes:
+    line, its_input = line_to_init()
+    with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
+        given = json.load(file)
+        stack.callback(os.close, output)
+        job = start(given, its_input, output, needs_sentinel=not outsiders.is_available)
         ending = INTERRUPTED
         try:
             if given["steps"]:
-                wait_for(line, worker, addresses)
-                watch_home = (
-                    partial(addresses.watch_home, *given["own"]) if is_watched and given["own"] else None
-                )
-                furnish(line, given["steps"], output, watch_home)
-            wait_for(line, worker, addresses)
+                wait_for(line, worker)
+                furnish(line, given["steps"], output)
+            wait_for(line, worker)
             if not greeter(line):
                 return NOT_STARTED
-            addresses.begin()
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
-            ending = watch(job.pid, worker, addresses)
-            addresses.look_last()
+            ending = watch(job.pid, worker)
         except Interrupted:
             ending = INTERRUPTED
         finally:
             if ending == INTERRUPTED:
                 with contextlib.suppress(OSError):
-                    ask_to_end(job.pid, output, addresses, is_isolated=bool(given["steps"]))
+                    ask_to_end(job.pid, output, is_isolated=bool(given["steps"]))
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
             if outsiders.end() or sentinel_has_told(line):
                 ending = ONCE_TOLD.get(ending, ending)
-        return with_needs(ending, addresses, widest_name)
+        return ending
 
 
-def with_needs(ending: bytes, addresses: AddressWatch, widest_name: int) -> bytes:
-    if addresses.taken:
-        name, why = addresses.taken
-        return TAKEN + f"{name} {why}".encode()
-    if addresses.lost_a_socket_file():
-        return ending + b"%d the job failed, and another may have deleted its socket" % MACHINE
-    if widest_name < EVERY_ADDRESS and addresses.missed_a_call():
-        return (
-            ending
-            + b"%d the job failed, and a signal cut short a call that was being watched" % EVERY_ADDRESS
-        )
-    return ending
-
-
-def serve(
-    worker: Worker, outsiders: SignalWatch, claims_file: str, names: list[int], lease_seconds: float
-) -> None:
+def serve(worker: Worker, outsiders: SignalWatch, lock: str, alone: bool, lease_seconds: float) -> None:
     """Waits for the job's turn, and holds it until the worker is done."""
     worker.begin_lease(lease_seconds)
-    with contextlib.closing(Claims(Path(claims_file))) as claims:
+    with contextlib.closing(HostLock(Path(lock))) as host:
         ending = INTERRUPTED
         with contextlib.suppress(Interrupted):
-            while not claims.take_turn(names):
+            while not host.try_turn(alone=alone):
                 worker.wait(time.monotonic() + TURN_POLL_SECONDS)
             worker.line.send(GO)
             while not (descriptors := worker.wait(math.inf)):
                 pass
-            ending = run(worker, outsiders, claims, max(names, default=0), *descriptors)
+            ending = run(worker, outsiders, *descriptors)
         worker.line.send(ending)
         worker.wait_until_done()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import hashlib
 import os
 import pwd
 import re
@@ -18,10 +19,9 @@ from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, LogSink, Runner, Verdict
-from tollgate.worker.sandbox.claims import EVERY_ADDRESS, MACHINE, name_of
 from tollgate.worker.sandbox.home import home_of
-from tollgate.worker.sandbox.ports import OTHER_ACCOUNTS
-from tollgate.worker.sandbox.sandbox import Launch, Sandbox, claims_file
+from tollgate.worker.sandbox.host_lock import HostLock
+from tollgate.worker.sandbox.sandbox import Launch, Sandbox
 from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
@@ -38,8 +38,6 @@ DRAIN_SECONDS = 2.0
 KILL_SECONDS = 5.0
 # More than a pipe and the reader's buffers hold.
 MOST_UNREAD_BYTES = 4 * 2**20
-# A job that meets its neighbours at more addresses than this gets every address to itself.
-MOST_RESERVED_ADDRESSES = 2
 # Every process of a job inherits this, so it can be found even if its reaper was killed.
 MARK = "TOLLGATE_WORKER_DIR"
 # The job's own git, as its user and in its sandbox. One whose diff failed might select no test, and pass.
@@ -62,7 +60,7 @@ CUT_SHORT = {
 class ShellRunner(Runner):
     def __init__(self, assignment: Assignment, workspace: Workspace, sandbox: Sandbox) -> None:
         super().__init__(assignment, workspace, sandbox)
-        # Each is a number that the reaper has named, `SHORT_RUN` or `ALL_THE_ROOM`.
+        # Each is `SHORT_RUN` or `ALL_THE_ROOM`.
         self._precautions = set(assignment.precautions)
         self._job: JobProcess | None = None
         self._check = ""
@@ -73,12 +71,12 @@ class ShellRunner(Runner):
         return self.workspace.checkout
 
     @property
-    def _needs(self) -> list[int]:
-        """What it must have to itself, as `Claims` names it."""
-        needs = [int(each) for each in self._precautions if each.isdecimal()]
-        needs += [MACHINE] * (ALL_THE_ROOM in self._precautions)
-        is_narrow = len(needs) <= MOST_RESERVED_ADDRESSES and max(needs, default=0) < EVERY_ADDRESS
-        return needs if is_narrow else [max(*needs, EVERY_ADDRESS)]
+    def _is_sealed(self) -> bool:
+        return self.assignment.job.asks_for_seal and self.sandbox.why_unsealed is None
+
+    @property
+    def _is_alone(self) -> bool:
+        return not self._is_sealed or ALL_THE_ROOM in self._precautions
 
     def _disturbed(self, why: str, *lacked: str) -> Disturbed:
         self._precautions.update(lacked)
@@ -106,7 +104,9 @@ class ShellRunner(Runner):
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
-        self._job = job = JobProcess(claims_file(), self._needs, self.assignment.lease_seconds)
+        self._job = job = JobProcess(
+            self.sandbox.host_lock, self.assignment.lease_seconds, alone=self._is_alone
+        )
         try:
             if not await job.turn():
                 raise MachineFault("the job lost its turn: its worker froze, or the process that waits died")
@@ -115,10 +115,8 @@ class ShellRunner(Runner):
             await job.close(KILL_SECONDS)
 
     def others_progress(self) -> object:
-        # Each job writes there as it ends.
-        with contextlib.suppress(OSError):
-            return claims_file().stat().st_mtime_ns
-        return None
+        with contextlib.closing(HostLock(self.sandbox.host_lock)) as lock:
+            return lock.first_in_line()
 
     async def run(self, log: LogSink) -> Verdict:
         cache = home_of(self.sandbox.user) / ".cache"
@@ -136,13 +134,13 @@ class ShellRunner(Runner):
             room.look()
             if not verdict.passed and (disk := await room.other_full_disk(self.assignment.attempt)):
                 raise DiskFull(f"the job failed for want of room, and the disk at {disk} is full")
-            if not verdict.passed and room.may_have_run_out and MACHINE not in self._needs:
+            if not verdict.passed and room.may_have_run_out and not self._is_alone:
                 if room.ran_out:
                     await self.workspace.give_up_all_room()
                 raise self._disturbed(
                     "the job failed, and others may have left it too little room on the disk", ALL_THE_ROOM
                 )
-            if not verdict.passed and _memory_kills() > memory_kills and MACHINE not in self._needs:
+            if not verdict.passed and _memory_kills() > memory_kills and not self._is_alone:
                 raise self._disturbed(
                     "the job failed, and the machine ran out of memory meanwhile", ALL_THE_ROOM
                 )
@@ -203,8 +201,7 @@ class ShellRunner(Runner):
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
-        other_accounts = str(OTHER_ACCOUNTS) in self._precautions
-        async with self.sandbox.launch(self._checkout, shared, other_accounts=other_accounts) as launch:
+        async with self.sandbox.launch(self._checkout, shared) as launch:
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -247,17 +244,8 @@ class ShellRunner(Runner):
             await race(self._read_the_rest(reading), stop.wait())
             if reading.done():
                 reading.result()
-        ending, (name, _, doubt) = ending[:1], ending[1:].decode().partition(" ")
-        has_ended = ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set()
-        passed = ending == reaper.PASSED and not watch.failed
-        if ending == reaper.TAKEN or (doubt and has_ended and not passed):
-            # Each loss must add a precaution, or there would be no end to them.
-            for lacked in (name, str(MACHINE)):
-                if lacked not in self._precautions:
-                    raise self._disturbed(doubt, lacked)
-            raise MachineFault(doubt)
-        if has_ended:
-            return passed
+        if ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set():
+            return ending == reaper.PASSED and not watch.failed
         fault, why = CUT_SHORT[ending]
         raise fault(why)
 
@@ -329,7 +317,7 @@ def kill_strays(folder: Path) -> None:
 
 def _number_of(folder: Path) -> int:
     """A second mark, far above any limit that a person would set."""
-    return 2**62 + name_of(bytes(folder))
+    return 2**62 + int.from_bytes(hashlib.sha256(bytes(folder)).digest()[:5])
 
 
 def _marked(folder: Path) -> Iterator[psutil.Process]:
