@@ -3,7 +3,7 @@
     python -m tests.upgrade.make_fixture N PATH/TO/ITS/VENV/bin/tollgate
 
 Install the release in that environment first: commit 693b42d for format 1, 332c2bb for 2, cfcd056 for 3,
-04d1c98, the first with that format, for 4, and 4227487f for 5.
+04d1c98, the first with that format, for 4, 4227487f for 5, and 5a053da7 for 6.
 The gate is killed between a landing's push and its reply.
 """
 
@@ -44,13 +44,22 @@ def events(api: Api) -> list[dict]:
 
 class OldGate:
     def __init__(
-        self, stored_format: int, program: str, folder: Path, store: str, job: str = JOB, workers: int = 6
+        self,
+        stored_format: int,
+        program: str,
+        folder: Path,
+        store: str,
+        job: str = JOB,
+        workers: int = 6,
+        keys: str = "",
     ) -> None:
         self.program, self.folder, self.kept = program, folder, folder / "kept"
         self.stored_format = stored_format
         self.kept.mkdir()
         self.project = Project(folder)
-        (settings := self.kept / "settings.toml").write_text(SETTINGS.format(method=METHODS[store], job=job))
+        (settings := self.kept / "settings.toml").write_text(
+            SETTINGS.format(method=METHODS[store], job=job) + keys
+        )
         options = (
             "--repo",
             self.project.origin,

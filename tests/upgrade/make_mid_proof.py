@@ -26,12 +26,12 @@ if [ -e broken ]; then echo FAILED test_broken; exit 1; fi
 PRINT_STATE = """
 import asyncio, pathlib, sys, msgspec
 from tollgate.base.config import load_config
-from tollgate.coordinator.storage.snapshots import load_state
+from tollgate.coordinator.storage import snapshots
 from tollgate.store.connect import open_store
 
 async def main():
     store = await open_store(load_config(pathlib.Path(sys.argv[1])))
-    sys.stdout.buffer.write(msgspec.json.encode(await load_state(store)))
+    sys.stdout.buffer.write(msgspec.json.encode(await getattr(snapshots, sys.argv[2])(store)))
     await store.close()
 
 asyncio.run(main())
@@ -97,10 +97,13 @@ class MidProofGate(OldGate):
         self.approve("after-the-snapshot")
         api.ask("POST", "/v1/pause", {"reason": "for the upgrade"})
 
-    def keep_state(self) -> None:
-        """What the old release itself makes of its snapshot and records."""
+    def state(self, reader: str = "load_state") -> str:
+        """What the old release itself makes of its snapshot and records, in JSON."""
         python = Path(self.program).with_name("python")
-        (self.kept / "state.json").write_text(run([python, "-c", PRINT_STATE, self.config]).stdout)
+        return run([python, "-c", PRINT_STATE, self.config, reader]).stdout
+
+    def keep_state(self) -> None:
+        (self.kept / "state.json").write_text(self.state())
 
 
 def make(program: str, store: str) -> None:
