@@ -15,7 +15,6 @@ from tollgate.coordinator.restore import peer_sightings
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.storage import engine
 from tollgate.coordinator.storage.snapshots import load_state
-from tollgate.core.model import Span
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, json_response, serve
 
@@ -114,19 +113,6 @@ async def test_a_queue_with_no_refs_is_confirmed_before_it_lands(site):
     site.host.delete_refs("refs/tollgate")
     await lead_until_caught_up(site)
     assert "may have been withdrawn: 1." in (await resume(site)).paused
-
-
-async def test_a_widened_failure_that_the_origin_never_took_is_still_owed(site):
-    change, backup = await one_queued_in_a_backup(site)
-    hook, span = site.host.hook("pre-receive", "exit 1"), Span.of_last_landings(site.host.main)
-    leader = site.current.leader
-    await until(lambda: leader.engine.state.changes[change.id].builds)
-    leader.engine.state.widened[change.id] = (span,)
-    leader.engine.request(lambda requests, now: requests.drain(now, "machine-1", drained=True))
-    await until(lambda: LastSeen(site.disk).read(leader._identity.owner.gate).orders.widened)
-    await site.current.kill()
-    hook.unlink()
-    assert span in (await catch_up_from(site, backup)).leader.engine.state.debts[change.id].spans
 
 
 async def test_a_catch_up_stores_all_of_the_orders_or_none(site, monkeypatch):

@@ -49,15 +49,15 @@ async def chain(site, monkeypatch):
 @pytest.fixture
 def first_base(monkeypatch):
     """The first event is set once the first base has begun. It ends only after the second is."""
-    bases_of, has_begun, go_on = Assembler.bases_of, asyncio.Event(), asyncio.Event()
+    diff_of, has_begun, go_on = Assembler.diff_of, asyncio.Event(), asyncio.Event()
 
     async def held(*arguments):
         if not has_begun.is_set():
             has_begun.set()
             await go_on.wait()
-        return await bases_of(*arguments)
+        return await diff_of(*arguments)
 
-    monkeypatch.setattr(Assembler, "bases_of", held)
+    monkeypatch.setattr(Assembler, "diff_of", held)
     return has_begun, go_on
 
 

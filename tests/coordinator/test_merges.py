@@ -15,7 +15,7 @@ from tests.git.rig import LINES, run_git
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.core.diffs import bases
+from tollgate.core import diffs
 from tollgate.core.verdicts import controls
 from tollgate.git.mirror import maintenance
 from tollgate.packs.publish.publisher import Publisher
@@ -227,7 +227,7 @@ async def test_scouts_on_one_base_share_its_merges_and_a_batch_of_controls_share
     monkeypatch.setattr(Publisher, "_frame", lambda *arguments: packs.append(None) or frame(*arguments))
 
     def control(gate, _, id):
-        planned = gate._ledger.planned(state.root, "main", 1, 1, "", bases.of_main(state))
+        planned = gate._ledger.planned(state.root, "main", 1, 1, "", diffs.main_as_base(state))
         return gate._ledger.begin(replace(planned, purpose="control", subject=id))
 
     monkeypatch.setattr(controls, "is_needed", lambda *_: True)

@@ -13,19 +13,12 @@ from tests.coordinator.test_cut_off import (  # noqa: F401
     is_refused,
     restored,
 )
-from tests.coordinator.test_diffs import abandoned, diff_of, jobs  # noqa: F401
 from tollgate.base.errors import TollgateError
 from tollgate.coordinator.restore import peer_sightings
 from tollgate.coordinator.service.late_requests import LateRequests
 from tollgate.local.ports import reserve_url
 
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-
-
-async def test_a_failed_change_still_owes_with_a_new_patch_title_and_ref(site, jobs, abandoned):  # noqa: F811
-    reworded = site.host.commit(site.host.main, {"b/code": "new, in other words"}, message="Other")
-    copy = await site.approve(reworded, title="Other", ref="other")
-    assert await diff_of(jobs, copy) == {"a/test", "b/code"}
 
 
 async def test_a_restored_copy_does_not_replace_a_successor_that_has_its_addresses(site, restored):  # noqa: F811

@@ -79,7 +79,7 @@ LISTED = {
         ("an ending has every key", "self._again.add(saved.id)", "pass"),
         ("a late explanation is saved", "each, Explained | Searched | ", "each, "),
         ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
-        ("orders go to the origin", "with_spans(orders_of(state), self._at_stake)", "None"),
+        ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
         ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),
     ],
     "coordinator/landing/queue_pins.py": [
@@ -113,15 +113,6 @@ LISTED = {
             "if ids := self._missing[:MISSING_AT_ONCE]:",
             "if ids := []:",
         ),
-    ],
-    "coordinator/restore/endings.py": [
-        ("an ending says what it failed with", "state.failed_with.get(change.commit, ())", "()"),
-    ],
-    "coordinator/restore/lost_diffs.py": [
-        ("a restore recalls the backup's bases", "[state.main, *self._bases]", "[state.main]"),
-        ("a take-over finds an old main", "self._mains_before(first, endings)\n", "()\n"),
-        ("a restore recalls who left the queue", "on_main, left, ", "on_main, "),
-        ("a restore recalls what was lent", " *lent,", ""),
     ],
     "coordinator/restore/restore_notes.py": [
         ("a withdrawal is kept for its own gate", " if note.gate == gate", ""),

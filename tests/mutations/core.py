@@ -49,11 +49,6 @@ LISTED = {
     ],
     "core/verdicts/controls.py": [
         ("a control from a red spell shows nothing", "build.started_index > since", "True"),
-        (
-            "bare main shows nothing",
-            "return control.subject is not None or control.with_landed",
-            "return True",
-        ),
     ],
     "core/verdicts/order.py": [
         ("a control follows the first failure", " if begins_after(control, each)", ""),
@@ -61,11 +56,11 @@ LISTED = {
         ("the last control ends after it", "control.ended_index > failed.ended_index", "True"),
         ("so does its job", " and has_outlasted", ""),
         ("by one leader's clock", " and is_one_clock", ""),
-        ("a control runs the tests that failed", " if bases.selects_all_of(self.state, control, each)", ""),
-        ("so does the last", " if bases.selects_all_of(self.state, each, deciding)", ""),
+        ("a control runs the tests that failed", " if self.state.selects_all_of(control, each)", ""),
+        ("so does the last", " if self.state.selects_all_of(each, deciding)", ""),
     ],
     "core/verdicts/apply_doubt.py": [
-        ("tests that main fails are a pause", "return doubt.widest_failed in doubt.failing", "return False"),
+        ("tests that main fails are a pause", ">= state.thresholds.red_after_failures", "< 0"),
         ("a control's copy may yet pass", "else is_settled and", "else"),
         ("a control's copy has passed", "if controls.has_passed_copy(state, build):", "if False:"),
         ("an outage excuses failures", "build.excused = True", "pass"),
@@ -79,17 +74,18 @@ LISTED = {
         ("a short outage excuses failures", ">= state.thresholds.outage_failures", "< 0"),
         ("a flake excuses nothing", ">= state.thresholds.outage_failures", "> 0"),
     ],
-    "core/diffs/bases.py": [
-        ("a retry keeps the base", "*filter(None, failed), ", ""),
-        ("a carrier shares the base", "return min(base, Base.of(nearest))", "pass"),
-    ],
-    "core/diffs/apply_bases.py": [
-        ("no newer than a build on top", ", *state.bases_on_top(each)]", "]"),
-        ("a push keeps the failed tests", "if oldest and oldest.commit != state.main:", "if False:"),
+    "core/diffs.py": [
+        ("a retry keeps the base", " or each.may_have_failed)", ")"),
+        ("so does one beside a build that may yet fail", "if each.live or each.state", "if each.state"),
+        ("or after one that was lost", ' or each.state == "lost"', ""),
     ],
     "core/state.py": [
-        ("a void failure bars a newer base", "build.base_depth <= failed.depth", "True"),
-        ("a pass must show what is owed", "shows(build.also, candidate.owes or ())", "True"),
+        (
+            "a scout may have run fewer tests",
+            "if self.shows_every_file and build.may_select",
+            "if False and build.may_select",
+        ),
+        ("a failure bars a newer base", "build.base_depth <= other.base_depth", "True"),
     ],
     "core/planner.py": [
         ("squash carries nothing", 'config.repo.merge_method == "squash"', "False"),
@@ -147,7 +143,6 @@ LISTED = {
         ("a new main voids all", "_void(state, [state.root_id], why)", "pass"),
         ("a landing or promotion voids other branches", "if other != change]", "if False]"),
         ("a pass of some shards clears nothing", " and not (build.only or build.focus)", ""),
-        ("a failed test binds before its build ends", "if record.symptom.test:", "if False:"),
         ("a new main is untested", "state.main_passed = False", "state.main_passed = True"),
     ],
     "core/verdicts/lost_builds.py": [
@@ -201,13 +196,6 @@ LISTED = {
         ("a merged file is reused only under its attributes", "versions, rules))", "versions, ()))"),
         ("a merged file is written again after a sweep", "if content is not None:", "if False:"),
         ("an odd tree goes to git", "sum(map(len, entries.values())) != len(content)", "False"),
-    ],
-    "git/merge/selection.py": [
-        ("an undone edit shows", "in touched.files.items():", "in ():"),
-    ],
-    "git/merge/stand_ins.py": [
-        ("only a test stands in for a test", "_kind(path).test >= kind.test", "True"),
-        ("a stub stands in for no test", "kind.test and self.is_stub(*each)", "False"),
     ],
     "git/merge/routine.py": [
         ("changed attributes are read again", "ATTRIBUTES in names or ", ""),

@@ -13,7 +13,6 @@ LISTED = {
         ("a pass calls for passes without the suspect", " and not self.lacking_without()", ""),
         ("two sentries end a ladder", "any(map(all, pairwise(sentries)))", "False"),
         ("a control began after the opening", "suspect, self.ladder.opened_index)", "suspect)"),
-        ("a control runs the ladder's tests", "(state.runs_all_tests or is_wide_enough) and ", ""),
     ],
     ("core/verdicts/ladder_planner.py", RULES): [
         ("a new ladder counts against the budget", "builds else FAILURES", "builds else 0"),
@@ -21,9 +20,6 @@ LISTED = {
     ],
     ("core/verdicts/ladder_planner.py", STORIES): [
         ("a red spell ends a complete ladder", "= not ladder.setback and (", "= ladder.is_open and ("),
-    ],
-    ("core/planner.py", RULES): [
-        ("a ladder that no control can serve ends", "and self._is_outdated(suspect)", "and False"),
     ],
     ("core/rules.py", RULES): [
         ("a large pool demands a ladder", "if not needs_ladder(state, head, capacity):", "if True:"),

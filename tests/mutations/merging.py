@@ -63,12 +63,6 @@ LISTED = {
         ("a later loss may hold an earlier one's root", "roots_suffice &= ", "roots_suffice = "),
         ("forgotten roots stand for nothing", "len(ends) < MOST_FORCED_OFF", "True"),
     ],
-    ("coordinator/storage/upgrade.py", "tests/upgrade/test_old_failures.py"): [
-        ("the upgrade recalls the changes ahead", "if _is_missing(each, change))", "if False)"),
-    ],
-    ("git/origin/endings.py", "tests/upgrade/test_old_failures.py"): [
-        ("the origin gets what the upgrade recalls", "each.change.commit not in failed", "True"),
-    ],
     ("audit/merge_checks.py", "tests/audit/test_checks.py"): [
         ("no part of squashed work is dropped", '"content", is_whole,', '"content", True,'),
         ("a refusal at assembly has a cause", '"conflict", has_cause,', '"conflict", True,'),

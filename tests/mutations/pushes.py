@@ -20,7 +20,6 @@ LISTED = {
     ],
     ("core/gate.py", STORIES): [("a new leader completes a push", "finish_records(self._ledger)", "pass")],
     ("core/foreseen.py", STORM): [
-        ("a pushed failure keeps what it owes", "Ending(change, failed_with=owed)", "Ending(change)"),
         ("and what landed ahead of it", "commit in landed or ", ""),
     ],
     ("coordinator/landing/lander.py", LEADERS): [

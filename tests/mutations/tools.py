@@ -19,12 +19,6 @@ MUTATIONS = {
         "coordinator/history/indexer.py", "a report counts no hidden ending", "[*self._state.unsaved, ", "["
     ): ["tests/coordinator/test_outbox.py"],
     Mutation(
-        "coordinator/storage/upgrade.py",
-        "an upgrade recalls failures",
-        "state.format >= 4:\n        return",
-        "True:\n        return",
-    ): ["tests/upgrade/test_old_failures.py"],
-    Mutation(
         "audit/squashed_work.py", "only the last landing is surely there", " == {main} or", " or"
     ): AUDIT,
     Mutation("audit/squashed_work.py", "git must give the same tree", " and by_git == by_gate", ""): AUDIT,

@@ -14,6 +14,8 @@ from tollgate.protocol.abilities import OWN
 
 MADE_BASE = replace(PLAIN, true_base="t")
 NEW = replace(MADE_BASE, checkout=Checkout(history=True))
+# Only such a job is given a base that the leader has made.
+SELECTS = (Job(command="x", shards=2, selects_tests=True),)
 
 
 def upgrade(world, prefix):
@@ -54,7 +56,7 @@ def test_old_workers_run_what_needs_nothing_new_of_them():
 
 
 def test_a_build_that_no_worker_understands_is_named_and_holds_no_other_up():
-    world = World(each=2)
+    world = World(each=2, jobs=SELECTS)
     dispatch(world, 1, NEW, prefer=("m0",))
     dispatch(world, 2, PLAIN)
     assert (world.heard.started.keys(), world.scheduler.unmet_needs()) == ({2}, {"ticket.true_base"})
@@ -64,7 +66,7 @@ def test_a_build_that_no_worker_understands_is_named_and_holds_no_other_up():
 
 
 def test_later_builds_leave_a_waiting_build_the_machines_that_it_needs():
-    world = World(each=2)
+    world = World(each=2, jobs=SELECTS)
     upgrade(world, "m1")
     dispatch(world, 1, NEW, only=(0,), is_hint=True)
     dispatch(world, 2, NEW)

@@ -34,5 +34,3 @@ def check_foreseen(after: State, endings: Sequence[Ending]) -> None:
         differing = {name for name, value in asdict(ending.change).items() if value != getattr(real, name)}
         # Nothing reads these once a change has ended, or has merged.
         assert differing <= {"times_reached", *["needs"] * bool(real.merged_as)}, (real.id, differing)
-        owed = after.failed_with.get(real.commit, ())
-        assert {span.key for span in ending.failed_with} == {span.key for span in owed}, (ending, owed)

@@ -63,8 +63,7 @@ def test_a_change_that_failed_on_a_failing_one_gets_a_fresh_build(gate):
     gate.fails_again("B")
     gate.passes("C")
     gate.expect(merged="C", failed="AB")
-    assert gate.builds("B")[0].also and not gate.world.state.builds[gate.change("B").build].also
-    assert gate.runs == 25
+    assert gate.runs == 22
 
 
 def test_a_second_failed_shard_restarts_nothing(gate):

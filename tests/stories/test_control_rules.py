@@ -1,10 +1,11 @@
 """Which controls allow a verdict. The policy proposes nothing, and the story proposes in its place."""
 
+from unittest import mock
+
 import pytest
 
 from tests.stories.test_proposals import candidate, reject, start, withdraw_the_rest
-from tollgate.core import rules
-from tollgate.core.diffs import bases
+from tollgate.core import diffs, rules
 from tollgate.core.model import Base, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.records import MAIN
@@ -15,7 +16,7 @@ from tollgate.core.verdicts.order import Order
 
 @pytest.fixture
 def gate(begin):
-    story = begin(Idle, selective=True)
+    story = begin(Idle, selective=True, selects_tests=True)
     story.approve(*"ABC")
     yield story
     withdraw_the_rest(story)
@@ -44,7 +45,8 @@ def ends(gate, build, outcome="passed", test=None):
 def control(gate, names, base=None):
     """The story starts it, so that the rules are tested whatever the core would have started."""
     tested, state = candidate(gate, names), gate.world.state
-    gate.planner.controls.start_round(tested, 0, base or bases.of_chain_build(state, tested, 1), 1)
+    with mock.patch.object(diffs, "base_for", return_value=base or diffs.base_for(state, tested)):
+        gate.planner.controls.start_round(tested, 0, 1)
     build = state.builds[state.next_build - 1]
     gate.settle()
     return build

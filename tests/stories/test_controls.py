@@ -4,7 +4,7 @@ import pytest
 
 from tests.stories.test_proposals import start, withdraw_the_rest
 from tollgate.core import records as r
-from tollgate.core.model import EVERYTHING, Pause
+from tollgate.core.model import Pause
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts.control_planner import RETRY_SECONDS
@@ -128,7 +128,7 @@ def test_a_red_main_that_passes_alone_is_a_pause_and_only_a_real_fix_is_shown(be
 
 @pytest.mark.parametrize("others", ["landed", "queued"])
 def test_tests_that_fail_without_a_change_pause_the_gate_until_it_is_withdrawn(begin, policy, others):
-    gate = begin(policy, selective=True)
+    gate = begin(policy, selective=True, selects_tests=True)
     gate.pushes_to_main("X", effect="breaks")
     if others == "landed":
         gate.approve("B")
@@ -184,7 +184,7 @@ def test_a_control_outlives_its_leader_and_the_archive(gate):
 
 
 def test_a_break_that_has_landed_unseen_is_no_pause_for_those_that_do_not_select_it(begin):
-    gate = begin(selective=True)
+    gate = begin(selective=True, selects_tests=True)
     gate.approve("A")
     gate.passes("A")
     gate.approve("B", effect="breaks", tested_with="A")
@@ -199,7 +199,7 @@ def test_a_break_that_has_landed_unseen_is_no_pause_for_those_that_do_not_select
 
 
 def test_an_outage_ends_though_a_break_has_lately_landed_unseen(begin, policy):
-    gate = begin(policy, selective=True)
+    gate = begin(policy, selective=True, selects_tests=True)
     gate.approve("A")
     gate.play()
     gate.pushes_to_main("X", effect="breaks", tested_with="B")
@@ -270,41 +270,6 @@ def test_after_an_outage_on_a_red_main_only_the_real_fix_is_shown_and_a_promoted
     gate.play(rounds=3)
     assert gate.change("G").state == "merged"
     gate.play()
-
-
-@pytest.mark.parametrize("has_one", ["a recent landing", "only an old file"])
-def test_changes_that_lack_what_the_job_demands_of_a_diff_fail_with_no_pause(begin, policy, has_one):
-    gate = begin(policy, selective=True)
-    for name in "N" if has_one == "a recent landing" else "NOPQRSTUVW":
-        gate.approve(name)
-        gate.play()
-    gate.approve(*"ABC")
-    for _ in range(40):
-        gate.wait(60)
-        for run in list(gate.workers.runs):
-            if run in gate.workers.runs and "N" in gate.world.diff(run):
-                gate.passes(run)
-            elif run in gate.workers.runs:
-                gate.shard_ends(run, run.unfinished[0], "failed")
-    assert [gate.change(name).state for name in "ABC"] == ["failed"] * 3
-    assert "red_main" not in [pause.kind for pause in gate.records(r.PauseChanged)]
-
-
-@pytest.mark.parametrize("rounds", [2, 8])
-def test_a_long_control_of_every_file_does_not_hold_the_queue_after_an_outage(begin, policy, rounds):
-    gate = begin(policy, selective=True)
-    gate.approve("A")
-
-    def narrow_runs():
-        builds = gate.world.state.builds
-        return [run for run in gate.workers.runs if EVERYTHING not in builds[run.build].also]
-
-    for number in range(rounds + 4):
-        gate.wait(60)
-        for run in narrow_runs():
-            if run in gate.workers.runs:
-                gate.passes(run) if number >= rounds else gate.shard_ends(run, run.unfinished[0], "failed")
-    gate.expect(merged="A")
 
 
 def test_a_red_main_promises_nothing_of_a_withdrawal_if_the_job_selects_no_tests(begin, policy):

@@ -1,11 +1,13 @@
 """What a ladder and its verdict need. No policy acts here, and each story withholds one thing."""
 
+from unittest import mock
+
 import pytest
 
 from tests.stories.timed import FAILS_AT, LARGE, RUN, SMALL, TICK, TimedStory
+from tollgate.core import diffs
 from tollgate.core import records as r
-from tollgate.core.diffs import bases
-from tollgate.core.model import HUNG, Base, Symptom
+from tollgate.core.model import HUNG, Symptom
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts.ladder import Evidence
 
@@ -172,7 +174,7 @@ def test_a_ladder_that_has_no_builds_yet_counts_against_the_budget(gate):
     scout = gate.starts("B", "scout")
     gate.until(lambda: scout.told_of("B"))
     ladders, suspect = gate.planner.ladders, gate.tree("B")
-    ladders.open(suspect, [scout], 0, Base(scout.base_depth, scout.base))
+    ladders.open(suspect, [scout], 0)
     assert not gate.ladder("B").builds
     assert ladders._holdings() == [(suspect.depth, FAILURES)]
 
@@ -192,47 +194,16 @@ def test_a_control_that_began_before_the_first_failure_does_not_count(gate):
 
 
 def test_a_control_on_a_newer_base_does_not_count(begin):
-    gate = begin(selective=True)
+    gate = begin(selective=True, selects_tests=True)
     gate.approve("C", effect="breaks", only_with="B", tested_with="B")
     gate.origin.patches["B"].effect = "none"
     gate.starts("BC")
     gate.lands("B")
     gate.until_open("C")
     state, suspect = gate.world.state, gate.tree("C")
-    gate.planner.controls.start_round(suspect, 0, bases.of_main(state), 1)
-    assert state.builds[state.next_build - 1] not in Evidence(state, suspect).controls
-
-
-@pytest.mark.parametrize("lost", ["control", "whole build"])
-def test_a_ladder_ends_once_no_new_control_could_show_its_diff(begin, lost):
-    gate = begin("none", selective=True)
-    gate.approve("C", "D", "E")
-    gate.approve("F", effect="breaks")
-    gate.starts("BCDEF")
-
-    def passes(name, runs):
-        build = gate.starts(name)
-        gate.is_slow = lambda each: each is build and gate.world.now - build.started_at < runs * RUN
-        gate.until(lambda: not build.live)
-        return build
-
-    for name, runs in ("B", 1), ("C", 6), ("D", 1):
-        gate.planner.land([passes(name, runs)])
-        gate.settle()
-    slow = passes("E", 6)
-    ladder = gate.accuses("EF")
-    # This slow landing changes which landings a new control's diff shows.
-    gate.planner.land([slow])
-    gate.settle()
-    if lost == "whole build":
-        hold_back_whole_builds(gate)
-        gate.goes_on(RUN + TICK)
-        gate.each_tick, gate.is_lucky = (lambda: None), (lambda build: False)
-    for control in gate.builds("-F") if lost == "control" else ():
-        gate.world.gate.build_lost(gate.world.now, control.id, "its worker left", None)
-    gate.until(lambda: gate.planner.is_proven(gate.tree("F")), runs=3)
-    assert ladder.setup.also
-    assert len(gate.builds("-F")) < 30
+    with mock.patch.object(diffs, "base_for", return_value=diffs.main_as_base(state)):
+        gate.planner.controls.start_round(suspect, 0, 1)
+    assert not Evidence(state, suspect).order.failure_before(state.builds[state.next_build - 1])
 
 
 def test_controls_that_hang_on_a_change_ahead_do_not_pile_up(begin):

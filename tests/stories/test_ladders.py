@@ -4,7 +4,6 @@ import pytest
 
 from tests.stories.timed import HUNG_AT, LARGE, RUN, SHARDS, SMALL, TimedStory
 from tollgate.core import records as r
-from tollgate.core.verdicts.controls import Width, width
 from tollgate.core.verdicts.ladder_planner import SHARE_IN_ALL
 
 DAY = 86_400
@@ -337,11 +336,3 @@ def test_a_break_of_a_withdrawn_changes_test_is_still_found(begin):
     gate.withdraw("A")
     gate.finish()
     gate.expect(merged="C", failed="B", withdrawn="A")
-
-
-@pytest.mark.parametrize("least", [Width.LAST_LANDINGS, Width.EVERYTHING])
-def test_controls_that_pass_only_on_a_wider_diff_do_not_put_the_verdict_off_for_ever(begin, least):
-    gate = begin(selective=True)
-    gate.is_down = lambda build: bool(build.subject) and width(build) < least
-    queue_a_break(gate)
-    fails_by_a_ladder(gate, runs=8)

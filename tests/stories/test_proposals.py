@@ -337,11 +337,3 @@ def test_symptoms_are_kept_once_and_within_a_bound_and_decide_nothing(gate):
     assert kept.symptoms == [Symptom(0, 1, f"test {number}") for number in range(MAX_SYMPTOMS)]
     gate.passes("A")
     assert kept.state == "passed"
-
-
-def test_a_build_does_not_show_what_only_a_change_ahead_owes(gate):
-    """If it failed, its own change would owe that too, and pass it on."""
-    start(gate, "AB")
-    gate.fails("AB")
-    gate.withdraw("A")
-    assert not start(gate, "BC").also

@@ -17,16 +17,14 @@ from tollgate.core.thresholds import Thresholds
 # Ids, and the sizes of what is stored or charted. To alter one takes a new format.
 OF_THE_FORMAT = {
     "BUILD_ID_GAP": 1_000_000,
-    "LEFT_IN_LOST_RECORDS": 0,
     "LONGEST_PERIOD_SECONDS": 512,
     "LONG_RUN_SHARE": 0.98,
     "MAIN": 0,
     "MOST_FORCED_OFF": 300,
     "MOST_OFF_MAIN": 5000,
     "MOST_PERIODS": 200,
-    "MOST_SPANS": 1000,
 }
-WITHOUT_EFFECT = {"HELD_KEPT_EVERY", "inf"}
+WITHOUT_EFFECT = {"inf"}
 
 
 def methods_of_stored_types():
@@ -66,7 +64,6 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
     elected = record_decoder.decode(b'{"type": "elected", "at": 0, "epoch": 1, "leader": "a", "format": 4}')
     assert elected.thresholds == State().thresholds
     assert asdict(elected.thresholds) == {
-        "slow_factor": 4,
         "red_after_failures": 2,
         "excused_silence_factor": 1.2,
         "retry_timeout_factor": 4,
@@ -79,13 +76,9 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "run_time_weight": 0.1,
         "remembered_flaky_tests": 500,
         "remembered_timeouts": 100,
-        "remembered_failures": 200,
-        "archives_failures": False,
-        "owes_own_files": False,
         "whole_results": False,
         "outvoted_from": 0,
         "forgiven_failures": 4,
-        "counts_borrowed": False,
         "long_pass_seconds": 0,
     }
 

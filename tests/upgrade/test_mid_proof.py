@@ -62,14 +62,7 @@ def test_the_snapshot_and_the_records_give_the_state_that_they_gave_then(old):
     pauses = [(each["kind"], each["id"], each["detail"]) for each in was.pop("pauses").values()]
     # It only told a waiting push that more had passed. No verdict rested on it.
     del was["last_pass_index"]
-    # They were kept as runs, and are now bits.
-    owed = {
-        int(id): {each for first, last in debt.pop("ahead", ()) for each in range(first, last + 1)}
-        for id, debt in was["debts"].items()
-    }
     for state in read_states(old):
-        ids = range(state.next_change)
-        assert {id: set(filter(debt.is_to, ids)) for id, debt in state.debts.items()} == owed
         assert differences(was, json.loads(msgspec.json.encode(state))) == []
         assert [(each.kind, each.id, each.detail) for each in state.pauses] == pauses
 

@@ -15,7 +15,7 @@ from tests.coordinator.rig import PATIENCE_SECONDS
 from tests.coordinator.test_what_is_approved import push
 from tollgate.coordinator.approvals import admission
 from tollgate.coordinator.landing import outbox
-from tollgate.coordinator.restore.lost_diffs import first_id_since_upgrade
+from tollgate.coordinator.restore.recovery import first_id_since_upgrade
 from tollgate.coordinator.storage import snapshots
 from tollgate.core.model import Approval
 

@@ -486,6 +486,8 @@ class Status(Struct, kw_only=True):
     dry_run: bool = False
     # Every job declares it.
     runs_all_tests: bool = False
+    # Some job declares `selects_tests`.
+    selects_tests: bool = False
     # Its name, if it is one of several. `GET /v1/gates` then lists them.
     gate: str | None = None
     # The address of each coordinator, by name.

@@ -11,7 +11,12 @@ from tollgate.audit.witness_checks import check_clients, check_workers
 
 def audit(evidence: Evidence) -> tuple[History, Findings]:
     findings = Findings()
-    history = replay(evidence.events, findings, runs_all_tests=evidence.runs_all_tests)
+    history = replay(
+        evidence.events,
+        findings,
+        runs_all_tests=evidence.runs_all_tests,
+        selects_tests=evidence.selects_tests,
+    )
     history.dry_run |= evidence.dry_run
     GitChecks(evidence, history, findings).run()
     check_clients(evidence.clients, history, findings)

@@ -72,6 +72,7 @@ class Evidence:
     dry_run: bool = False
     # What the jobs declare today. The record of that is soon trimmed.
     runs_all_tests: bool = False
+    selects_tests: bool = False
 
 
 async def read_events(client: Client, after: int, *, whole: bool = False) -> AsyncIterator[list[Event]]:

@@ -48,6 +48,8 @@ class Era:
 
     # Its jobs declare that they run every test, whatever the diff.
     runs_all_tests: bool = False
+    # Each job does that, or is shown every file. So the age of a base makes no difference.
+    ignores_bases: bool = False
     landed: list[int] = field(default_factory=list)
     # For each commit that main has left behind: how many changes had landed with it.
     landed_by: dict[str, int] = field(default_factory=dict)
@@ -81,7 +83,7 @@ class Build:
     @property
     def landed_by_base(self) -> int:
         """The fewer, the more changes' tests it runs."""
-        if self.era.runs_all_tests:
+        if self.era.runs_all_tests or self.era.ignores_bases:
             return 0
         return int(self.landed_before - self.planned.get("landed_since", 0))
 
@@ -428,7 +430,13 @@ class History:
         declared = (
             self.configured.get("runs_all_tests", False) if self.configured else self.era.runs_all_tests
         )
-        self.root, self.era = root, Era(declared)
+        told = self.configured or {}
+        ignores_bases = (
+            told.get("shows_every_file", False) and not told.get("selects_tests")
+            if told
+            else self.era.ignores_bases
+        )
+        self.root, self.era = root, Era(declared, ignores_bases)
         self.candidates[root] = Candidate(tree=tree)
 
     def _end(

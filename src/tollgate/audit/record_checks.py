@@ -18,11 +18,14 @@ LEAST_RUNS_WITHOUT_CONTROL = 3
 _WITHIN_A_PUSH = ("elected", "explained", "landed")
 
 
-def replay(events: Sequence[Event], findings: Findings, *, runs_all_tests: bool = False) -> History:
+def replay(
+    events: Sequence[Event], findings: Findings, *, runs_all_tests: bool = False, selects_tests: bool = False
+) -> History:
     history = History(trimmed=bool(events) and events[0].get("index") != 1)
     # If the jobs have been edited since the record's start, nothing tells what they declared before.
     is_edited = any(each.get("type") == "configured" for each in events)
     history.era.runs_all_tests = history.trimmed and (runs_all_tests or is_edited)
+    history.era.ignores_bases = history.trimmed and not selects_tests
     checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
     for event in events:
         try:

@@ -108,10 +108,14 @@ class Job(Section, frozen=True, kw_only=True):
     # A sealed job has its own network, temporary folders and home. Any other runs alone on its host. Unset
     # means true, but a gate that an earlier release has led waits until each job says which.
     sealed: bool | None = None
-    # Every build runs every test, with no selection and no cached results. If all jobs say so, no base is
-    # made and no change owes tests. It is off since a job that does select could then land a broken change.
-    # Turn it on for any job of which it is true. See journal/jobs-that-run-everything.md.
+    # A job that declares neither of these two gets a diff that shows every file, so that no choice of tests
+    # can hide a failure. See journal/three-kinds-of-job.md for both.
+    # Every build runs every test, with no selection and no cached results. The job then gets a real base.
+    # It is off since a job that does select could land a broken change. Turn it on wherever it is true.
     runs_all_tests: bool = False
+    # It runs every test that its diff can affect, so it gets a real base and runs far fewer. It is off since
+    # a choice by file names would land a broken change. Turn it on only if it follows dependencies.
+    selects_tests: bool = False
     # A shard whose worker is lost runs again alone, which saves the work of the build's other shards. It is
     # off since a job that splits its tests anew on each run could then skip some, and pass. Turn it on if a
     # shard's tests depend only on its number and the checkout. See journal/lost-shards.md.
@@ -142,6 +146,7 @@ class Job(Section, frozen=True, kw_only=True):
         return partial(msgspec.json.decode, type=Job), (msgspec.json.encode(self),)
 
     def __post_init__(self) -> None:
+        _check_kind(self)
         for key in ("failure_pattern", "test_pattern"):
             try:
                 re.compile(getattr(self, key) or "")
@@ -181,14 +186,28 @@ class Ci(Section, frozen=True, kw_only=True):
     cancel_command: Annotated[str, form(r"\S", "a shell command")] | None = None
     # A host may start no runs for the branches past a limit of its own.
     branches_per_push: Annotated[int, Meta(ge=1, le=1000)] = 20
+    # As for a job, and off for the same reasons. Each speaks for all of the checks.
+    runs_all_tests: bool = False
+    selects_tests: bool = False
 
     def __post_init__(self) -> None:
+        _check_kind(self)
         if len(set(self.checks)) < len(self.checks):
             raise ValueError("checks names one check twice")
         if own := [name for name in self.checks if name.partition("/")[0] == "tollgate"]:
             raise ValueError(f"{own[0]} is the gate's own check: name those of your CI")
         if self.start_seconds and self.start_seconds > self.timeout_seconds:
             raise ValueError("start_seconds is above timeout_seconds, and both count from the push")
+
+
+def is_undeclared(tester: Job | Ci) -> bool:
+    """Whether it does not say how it chooses its tests, so that its diff must show every file."""
+    return not (tester.runs_all_tests or tester.selects_tests)
+
+
+def _check_kind(tester: Job | Ci) -> None:
+    if tester.runs_all_tests and tester.selects_tests:
+        raise ValueError("runs_all_tests and selects_tests can't both be true: keep the one that is")
 
 
 class Checkout(Section, frozen=True, kw_only=True):
@@ -554,7 +573,19 @@ class Config(Section, frozen=True, kw_only=True):
 
     @property
     def runs_all_tests(self) -> bool:
-        return all(job.runs_all_tests for job in self.jobs)
+        return all(each.runs_all_tests for each in self._testers)
+
+    @property
+    def selects_tests(self) -> bool:
+        return any(each.selects_tests for each in self._testers)
+
+    @property
+    def shows_every_file(self) -> bool:
+        return any(map(is_undeclared, self._testers))
+
+    @property
+    def _testers(self) -> tuple[Job | Ci, ...]:
+        return (self.ci,) if self.ci else self.jobs
 
     @property
     def focusing_shards(self) -> frozenset[int]:

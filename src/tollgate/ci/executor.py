@@ -127,17 +127,17 @@ class CiExecutor:
         for each in builds:
             if each.build.state == "waiting" and each.build.id not in self._preparing:
                 self._note_last_try(each.build)
-                self._prepare(self._queued, each.build, each.dispatch.tree, each.bases[0])
+                self._prepare(self._queued, each.build, each.dispatch.tree)
         self._woken.set()
 
     def _repeats(self, followed: Followed) -> bool:
         if must := ci_losses.must_repeat(self._state, followed.build):
-            self._prepare(self._to_repeat, followed.build, followed.tree, followed.build.base)
+            self._prepare(self._to_repeat, followed.build, followed.tree)
         return must
 
-    def _prepare(self, queue: dict[int, Prepared], build: Build, tree: str, base: str) -> None:
+    def _prepare(self, queue: dict[int, Prepared], build: Build, tree: str) -> None:
         async def prepare() -> None:
-            queue[build.id] = await self._preparer.prepare(build, tree, base)
+            queue[build.id] = await self._preparer.prepare(build, tree)
             self._woken.set()
 
         self._preparing[build.id] = self._tasks.start(prepare())

@@ -5,10 +5,8 @@ from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
 from tollgate.base.errors import TollgateError
-from tollgate.ci.control_parents import ControlParents
+from tollgate.ci.parents import Parents
 from tollgate.core.model import Build
-
-CONTROLS_AT_ONCE = 2
 
 # Takes a base and a tree. Says why no clone could check the tree out, and raises if it can't tell yet.
 FindDefect = Callable[[str, str], Awaitable[str | None]]
@@ -25,18 +23,16 @@ class Prepared(NamedTuple):
 
 
 class Preparer:
-    def __init__(self, parents: ControlParents, find_defect: FindDefect) -> None:
+    def __init__(self, parents: Parents, find_defect: FindDefect) -> None:
         self._parents, self._find_defect = parents, find_defect
-        self._turns = asyncio.Semaphore(CONTROLS_AT_ONCE)
+        # The first parent that shows every file takes long, and spares the others most of that.
+        self._turn = asyncio.Lock()
 
-    async def prepare(self, build: Build, tree: str, base: str) -> Prepared:
+    async def prepare(self, build: Build, tree: str) -> Prepared:
         try:
-            if build.kind == "main":
-                async with self._turns:
-                    return Prepared(build, tree, await self._parents.make(build, tree, base))
             # A CI fetches no LFS content or submodules unless it is told to.
-            return Prepared(
-                build, tree, base, await self._find_defect(base, tree) if build.kind == "chain" else None
-            )
+            defect = await self._find_defect(build.base, tree) if build.kind == "chain" else None
+            async with self._turn:
+                return Prepared(build, tree, await self._parents.make(build, tree), defect)
         except (TollgateError, OSError) as error:
-            return Prepared(build, tree, base, trouble=str(error))
+            return Prepared(build, tree, build.base, trouble=str(error))

@@ -8,8 +8,6 @@ import msgspec
 
 from tollgate.core import apply_orders, urgency
 from tollgate.core import records as r
-from tollgate.core.diffs import apply_bases, apply_debts
-from tollgate.core.id_sets import IdSet
 from tollgate.core.limits import MOST_OFF_MAIN
 from tollgate.core.model import (
     HUNG,
@@ -22,7 +20,6 @@ from tollgate.core.model import (
     LostShard,
     Seat,
     ShardResult,
-    Span,
 )
 from tollgate.core.state import BUILD_ID_GAP, State
 from tollgate.core.verdicts import apply_doubt, ci_losses
@@ -60,8 +57,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.SymptomSeen():
             state.builds[record.build].symptoms.append(record.symptom)
             _note_sign(state, state.builds[record.build], record.symptom.test or HUNG)
-            if record.symptom.test:
-                _note_failure(state, state.builds[record.build], record.symptom.test)
+            _note_named(state, state.builds[record.build], record.symptom.test)
         case r.Prioritized():
             state.builds[record.build].priority = record.priority
         case r.Started():
@@ -148,8 +144,6 @@ def apply(state: State, record: r.Record) -> None:
             from_outside = state.main and record.commit != state.recovered_landing
             state.outside_push = (record.commit, record.at) if from_outside else None
             apply_orders.end_pause_over(state, r.MAIN)
-            if record.forced:
-                apply_debts.main_forced(state)
             why = f"main was moved to {record.commit[:12]} from outside"
             _new_root(state, record.root, record.commit, record.tree, why)
             state.recovered_landing = None
@@ -163,7 +157,7 @@ def apply(state: State, record: r.Record) -> None:
             if record.job != state.job:
                 state.passes.clear()
             state.job, state.merge_method = record.job, record.merge_method
-            apply_bases.configured(state, record)
+            state.selects_tests, state.shows_every_file = record.selects_tests, record.shows_every_file
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
         case r.Elected():
@@ -180,8 +174,6 @@ def apply(state: State, record: r.Record) -> None:
             state.known_below, state.recovered_landing = None, record.landed
             state.untraced = set(record.untraced)
             state.trend.caught_up(record.at, len(state.queue))
-            apply_bases.caught_up(state)
-            apply_debts.caught_up(state, record.left, record.widened)
             apply_orders.note_order(state)
         case r.EndingsSaved():
             state.unsaved.difference_update(record.changes)
@@ -229,12 +221,9 @@ def _approve(state: State, record: r.Approved) -> None:
     if not state.queue:
         state.progress_at = record.at
     state.queue.insert(state.position(change), change.id)
-    state.indexes.queued = state.indexes.queued.plus(IdSet(change.id, 1))
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
     state.next_change = max(state.next_change, change.id + 1)
-    change.traits = record.traits
-    apply_debts.approved(state, change, record.owes, inherits=record.inherits)
     _cover(state, change)
     note_needs(state, change)
 
@@ -285,7 +274,6 @@ def _reach(state: State, commits: set[str]) -> None:
         if not commits.isdisjoint(change.covers):
             change.covers = tuple(commit for commit in change.covers if commit not in commits)
             change.times_reached += 1
-            apply_debts.reached(state, change)
 
 
 def _promote(state: State, record: r.Promoted) -> None:
@@ -304,7 +292,6 @@ def _put_first(state: State, record: r.Promoted) -> None:
     for place, id in enumerate(record.changes, start=first):
         state.changes[id].place = place
     state.queue.sort(key=lambda id: state.changes[id].place)
-    state.indexes.failed_places = state.places_by_failed_base()
     # A gate that takes over gets its promotions before it first reads main.
     if state.main:
         _follow(state, record.changes, f"change {record.changes[-1]} was promoted")
@@ -345,12 +332,11 @@ def _set_tree(state: State, candidate: Candidate, tree: str | None) -> None:
     candidate.tree = tree
 
 
-def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_landed: bool = False) -> Change:
+def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change:
     change = state.changes[id]
     if state.queue[0] == id:
         state.progress_at = at
     del state.queue[state.position(change)]
-    state.indexes.queued = state.indexes.queued.minus(IdSet(id, 1))
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
     if ending in ("failed", "withdrawn"):
         change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
@@ -365,8 +351,6 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float, *, has_la
     state.untraced.discard(id)
     if state.confirmed and state.confirmed.last_change == id:
         state.confirmed = None
-    apply_debts.change_left(state, change, has_landed=has_landed)
-    apply_bases.change_left(state, change)
     apply_doubt.change_left(state, id)
     for candidate in change.candidates:
         _drop_ladder(state, candidate)
@@ -399,17 +383,13 @@ def _recover(state: State, record: r.Recovered) -> None:
     if told.id not in state.changes:
         _approve(state, r.Approved(told.approved_at, Approval(id=told.id, commit=told.commit, key=told.key)))
     change = _end_change(state, told.id, told.state, told.ended_at or record.at)
-    for name in set(told.__struct_fields__) - {"place", "builds", "candidates", "traits"}:
+    for name in set(told.__struct_fields__) - {"place", "builds", "candidates"}:
         setattr(change, name, getattr(told, name))
-    # An ending keeps only the patch.
-    if told.traits.patch and not change.traits.patch:
-        change.traits = told.traits
     state.keys |= dict.fromkeys(change.other_keys, change.id)
     if change.state == "merged":
         # Only now is it known what it covers.
         _uncover(state, change)
         _meet_needs(state, {change.id})
-    apply_debts.keep_failed_with(state, change.commit, record.ending.failed_with)
     if build := state.builds.get(change.build or 0):
         _recover_build(state, build, record)
 
@@ -438,7 +418,7 @@ def _meet_needs(state: State, merged: set[int]) -> None:
 def _land(state: State, record: r.Landed) -> None:
     assert state.landing is not None
     for step, commit in zip(state.landing.steps, record.commits, strict=True):
-        old_root, onto = state.root, state.main
+        old_root = state.root
         new_root = _follow(state, step.changes, f"change {step.changes[-1]} landed, and was not in it")
         assert new_root is not None
         for passed in (*state.lineage(new_root, old_root.depth), old_root):
@@ -451,9 +431,8 @@ def _land(state: State, record: r.Landed) -> None:
                 apply_doubt.tree_passed(state, passed, state.builds[step.build])
         apply_doubt.main_replaced(state, sound_from=state.builds[step.build].started_index)
         state.root_id, state.main, state.main_passed = new_root.id, commit, True
-        apply_bases.landed(state, state.builds[step.build], onto)
         for id in step.changes:
-            change = _end_change(state, id, "merged", record.at, has_landed=True)
+            change = _end_change(state, id, "merged", record.at)
             change.merged_as, change.build, change.note = commit, step.build, step.note_for(id)
     _meet_needs(state, {id for step in state.landing.steps for id in step.changes})
     if sequels := state.landing.sequels:
@@ -464,7 +443,6 @@ def _land(state: State, record: r.Landed) -> None:
 def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> None:
     apply_doubt.main_replaced(state, sound_from=state.index)
     _void(state, [state.root_id], why)
-    apply_bases.main_replaced(state, main)
     state.main = main
     _prune(state, state.candidates.get(state.root_id))
     state.candidates[id] = Candidate(id=id, parent=None, change=None, depth=0, tree=tree)
@@ -491,14 +469,15 @@ def _extend(state: State, record: r.Extended) -> None:
 
 def _plan(state: State, record: r.Planned) -> None:
     candidate = state.candidates[record.candidate]
+    # A build lists its changes by the trunk, so its base is no deeper than that reaches.
+    landed = state.lineage(state.root, state.root.depth - record.landed_since)
     build = Build(
         id=record.build,
         kind=record.kind,
         candidate=candidate.id,
         change=None if record.kind == "main" else candidate.change,
         base=record.base,
-        base_depth=state.root.depth - record.landed_since,
-        also=(Span(record.also_since, record.base, of_main=True),) if record.also_since else record.also,
+        base_depth=state.root.depth - sum(1 for _ in landed),
         job=record.job,
         shards=record.shards,
         only=record.only,
@@ -508,13 +487,11 @@ def _plan(state: State, record: r.Planned) -> None:
         why=record.why,
         purpose=record.purpose,
         subject=record.subject,
-        with_landed=record.with_landed,
         planned_at=record.at,
     )
     state.indexes.add(build, candidate.tree)
     state.builds[build.id] = build
     candidate.builds.append(build.id)
-    apply_bases.planned(state, build)
     if build.change is not None:
         state.changes[build.change].builds.append(build.id)
     if build.is_shared_sentry:
@@ -554,7 +531,7 @@ def _end_shard(state: State, build: Build, result: ShardResult) -> None:
     build.results.append(result)
     if result.outcome != "passed":
         _note_sign(state, build, result.cause)
-        _note_failure(state, build, result.test)
+        _note_named(state, build, result.test)
     else:
         # A job that tests only what changed has nothing to do on main.
         if result.silence is not None and build.kind != "main" and not build.is_short:
@@ -576,10 +553,9 @@ def _note_sign(state: State, build: Build, cause: str) -> None:
         build.failed_index = build.failed_index or state.index
 
 
-def _note_failure(state: State, build: Build, test: str | None) -> None:
+def _note_named(state: State, build: Build, test: str | None) -> None:
     if test:
         build.named_at.setdefault(test, state.index)
-    apply_bases.bind(state, build)
 
 
 def _end_build(state: State, record: r.BuildEnded) -> None:
@@ -596,12 +572,9 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         build.proven_machines = len(losses.proven_machines(state, earlier))
         state.proven_at.setdefault(record.aborted_on, 0)
     build.by_error = record.by_error
-    if build.aborted_on or build.by_error:
-        apply_bases.bind(state, build)
     if build.ci and build.state == "passed":
         ci_losses.note_pass(state, build)
     state.trend.add_build(build, record.at, state.thresholds)
-    apply_bases.note_base(state, build)
     is_whole_pass = build.state == "passed" and not (build.only or build.focus)
     if is_whole_pass:
         _prove_machines(state, build, build.seats)
@@ -625,8 +598,6 @@ def _evict(state: State, record: r.Archived) -> None:
             state.keys.pop(key, None)
     state.root.builds = [id for id in state.root.builds if id in state.builds]
     _trim_trunk(state)
-    apply_debts.forget_departed(state)
-    apply_debts.forget_archived(state)
     for id in tips:
         _prune(state, state.candidates.get(id))
     for tree in indexes.unbuilt:
@@ -640,12 +611,7 @@ def _evict(state: State, record: r.Archived) -> None:
 
 def _trim_trunk(state: State) -> None:
     """Cuts it above the oldest base."""
-    bases = list(state.indexes.bases)
-    # A candidate's `oldest_base` covers all that is on top of it.
-    to_build = (state.candidates[id] for id in state.root.children.values())
-    bases += (each.oldest_base.depth for each in to_build if each.oldest_base and not each.void)
-    bases += (each.depth for each in state.failed_bases.values())
-    first, oldest_base = state.root, min(bases, default=state.root.depth)
+    first, oldest_base = state.root, min(state.indexes.bases, default=state.root.depth)
     while first.depth > oldest_base and first.parent is not None:
         first = state.candidates[first.parent]
     above = _detach(state, first)

@@ -34,6 +34,8 @@ class Dispatch(Struct, frozen=True):
     focus: Focus | None = None
     # Machines keep going down under its tree, so it must share none with another gate.
     may_be_deadly: bool = False
+    # As `Build.may_select`.
+    may_select: bool = False
 
 
 class Release(Struct, frozen=True):

@@ -4,14 +4,13 @@ from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
-from tollgate.core.diffs import apply_debts, debts
-from tollgate.core.model import Change, Ending, Landing, Rejection, Step
+from tollgate.core.model import Change, Landing, Rejection, Step
 from tollgate.core.state import State
 from tollgate.core.verdicts.explanation import explanation
 
 
-def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now: float) -> Iterator[Ending]:
-    """In the queue's order, and without their builds. `commits` has one for each step."""
+def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now: float) -> Iterator[Change]:
+    """In the queue's order. `commits` has one for each step."""
     # A whole copy would take seconds. These, and main, are all that one ending changes for the next.
     then = replace(state, changes=dict(state.changes), queue=list(state.queue))
     landed, made = set[str](), iter(commits)
@@ -24,7 +23,7 @@ def foreseen_endings(state: State, landing: Landing, commits: Sequence[str], now
             then.changes[change.id] = change
             then.queue.remove(change.id)
             landed.update(change.covers)
-            yield Ending(change)
+            yield change
 
 
 def _ended(then: State, id: int, build: int, now: float) -> Change:
@@ -37,8 +36,7 @@ def _merged(then: State, step: Step, now: float) -> list[Change]:
     return [replace(each, note=step.note_for(each.id), **outcome) for each in ended]
 
 
-def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> Ending:
-    """It stays in the copy's queue, where those behind it owe it just as if it had left."""
+def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> Change:
     change = then.changes[rejection.change] = _ended(then, rejection.change, rejection.build, now)
     change.state, change.reason, change.failed_on = "failed", then.builds[rejection.build].reason, then.main
     change.control, change.note = rejection.control, rejection.note
@@ -48,7 +46,4 @@ def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> 
         commit for commit in change.covers if commit in landed or not then.may_bring(change, commit)
     )
     change.because_of, change.evidence = explanation(then, change, change.because_of, change.evidence)
-    spans = apply_debts.failed_with(then, change)
-    change.has_failed = spans is not None and then.thresholds.owes_own_files
-    owed = then.failed_with.get(change.commit, ()) if spans is None else debts.merged(spans)
-    return Ending(change, failed_with=owed)
+    return change

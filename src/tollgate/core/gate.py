@@ -13,11 +13,9 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
-from tollgate.core import giving_way, rules, stalls, timed_pauses, urgency
+from tollgate.core import diffs, giving_way, rules, stalls, timed_pauses, urgency
 from tollgate.core import records as r
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
-from tollgate.core.diffs import bases
-from tollgate.core.diffs.slow_bases import leave_slow_bases
 from tollgate.core.effects import Effect, Release
 from tollgate.core.fallback import Fallback, StandIn
 from tollgate.core.landings import finish_records, record_push, to_land_apart
@@ -96,6 +94,7 @@ class Gate:
         self._config, self._make_policy, self._while_red = config, make_policy, while_red
         self._stand_in, self._fallback = plain and partial(StandIn, plain), Fallback(state)
         self._job_digest = config.job_digest
+        self._kinds_of_job = config.selects_tests, config.shows_every_file
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
@@ -126,8 +125,10 @@ class Gate:
         return self._ledger
 
     def _is_configured(self) -> bool:
-        state = self.state
-        return (state.job, state.merge_method) == (self._job_digest, self._config.repo.merge_method)
+        """A job whose text is the same may still get another diff, and its earlier builds are then void."""
+        state, config = self.state, self._config
+        on_record = state.job, state.merge_method, state.selects_tests, state.shows_every_file
+        return on_record == (self._job_digest, config.repo.merge_method, *self._kinds_of_job)
 
     def _adopt_builds(self) -> None:
         state, ledger = self.state, self._ledger
@@ -193,7 +194,14 @@ class Gate:
             job, method = config.job_digest, config.repo.merge_method
             self._at(now).write(
                 r.Configured(
-                    now, job, config.shards, method, root, config.runs_all_tests, config.movable_shards
+                    now,
+                    job,
+                    config.shards,
+                    method,
+                    root,
+                    config.runs_all_tests,
+                    config.movable_shards,
+                    *self._kinds_of_job,
                 )
             )
 
@@ -620,7 +628,6 @@ class Gate:
         planner.ladders.step()
         if not self.pauses.may_build:
             return []
-        leave_slow_bases(self._ledger, planner)
         main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
             wake_at = self.policy.plan(planner)
@@ -646,7 +653,7 @@ class Gate:
             is_open = build.kind == "chain" and not (
                 build.excused or candidate.void or candidate is state.root
             )
-            if is_open and (stranded := bases.stranded(state, candidate, planner.max_carry)):
+            if is_open and (stranded := diffs.stranded(state, candidate, planner.max_carry)):
                 planner.start(stranded, "chain", build.priority, "the builds behind it ran fewer tests")
 
     def _search_for_partners(self) -> None:

@@ -1,12 +1,10 @@
 """What follows from the state, kept at hand so that no event has to search it. None of it is stored."""
 
-from bisect import bisect_left, insort
 from collections import Counter
 from collections.abc import Hashable
 from typing import TypeVar
 
-from tollgate.core.id_sets import IdSet
-from tollgate.core.model import Base, Build, Candidate
+from tollgate.core.model import Build, Candidate
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -28,29 +26,14 @@ class Indexes:
         # The root's builds that test main, with what its list of builds was like then.
         self.tests_of_main: tuple[tuple[int, ...], list[Build]] = ((), [])
         self.ladders_dropped = 0
-        self.queued = IdSet()
-        # For each of `State.failed_bases`: the places of its changes, in order.
-        self.failed_places: dict[Base, list[int]] = {}
-        # By candidate, what earlier walks towards the root have found. See `State.held`, `State.runs` and
-        # `apply_bases.bind`.
-        self.held: dict[int, IdSet] = {}
+        # By candidate, what earlier walks towards the root have found. See `State.runs`.
         self.rows: dict[int, tuple[int, Candidate]] = {}
-        self.bound: dict[int, tuple[Base, Candidate]] = {}
         # By candidate: the chain builds on top of it that had passed. Each new pass empties this.
         self.passed_on_top: dict[int, list[int]] = {}
 
     def forget(self, candidate: int) -> None:
-        for found in (self.held, self.rows, self.bound, self.passed_on_top):
+        for found in (self.rows, self.passed_on_top):
             found.pop(candidate, None)
-
-    def rebase(self, place: int, old: Base | None, new: Base | None) -> None:
-        if old:
-            places = self.failed_places[old]
-            del places[bisect_left(places, place)]
-            if not places:
-                del self.failed_places[old]
-        if new:
-            insort(self.failed_places.setdefault(new, []), place)
 
     def add(self, build: Build, tree: str | None) -> None:
         self.trees[tree] += 1

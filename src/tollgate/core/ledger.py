@@ -236,6 +236,7 @@ class Ledger:
                 failed_shard=failures[-1].shard if failures else None,
                 focus=build.focus,
                 may_be_deadly=losses.may_be_deadly(self.state, candidate),
+                may_select=build.may_select,
             )
         )
 

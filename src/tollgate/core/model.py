@@ -10,14 +10,12 @@ root down the tree. Whatever hangs off the path that it took is void.
 """
 
 import math
-from bisect import bisect_right
-from collections.abc import Hashable, Sequence
+from collections.abc import Sequence
 from typing import Literal
 
 from msgspec import Struct, field
 
 from tollgate.core.ci_runs import CiRun
-from tollgate.core.id_sets import IdSet
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
@@ -104,22 +102,6 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     asked_at: float | None = None
 
 
-class Traits(Struct, frozen=True, omit_defaults=True, gc=False):
-    """What a change's commits say about which others are versions of it. See `versions`."""
-
-    # Checksums of what it does to its files.
-    edits: tuple[int, ...] = ()
-    # The authors and titles of the commits below its own.
-    titles_below: tuple[tuple[str, str], ...] = ()
-    # A checksum of its edits that a rebase keeps, or 0.
-    patch: int = 0
-    # How many paths it changes, if its approval lists them all.
-    path_count: int | None = None
-
-
-NO_TRAITS = Traits()
-
-
 class Change(Approval, kw_only=True):
     approved_at: float
     # Sorts the queue. Only `promote` makes it differ from the order of ids.
@@ -130,11 +112,6 @@ class Change(Approval, kw_only=True):
     other_keys: tuple[str, ...] = ()
     # Who else approved the commit while it was queued.
     also_by: tuple[str, ...] = ()
-    # An earlier version of it had failed, and left tests that it must pass.
-    inherits: bool = False
-    # It ended unmerged after a failed build, so a later version must pass the tests of its files.
-    has_failed: bool = False
-    traits: Traits = NO_TRAITS
     state: ChangeState = "queued"
     ended_at: float | None = None
     # The approvals from this id on came after its ending. 0 if that is not known.
@@ -208,104 +185,6 @@ class Base(Struct, frozen=True, order=True, gc=False):
         return Base(build.base_depth, build.base)
 
 
-class Span(Struct, frozen=True, omit_defaults=True, gc=False):
-    """Stands for the paths that were touched on the way to the commit `new`, since it forked from `old`."""
-
-    old: str
-    new: str
-    # `new` was main, so each of its landings counts, even one that a later one undid.
-    of_main: bool = False
-    # It stands only for those commits of the change `new` that have reached main since `old`.
-    reached: bool = False
-    # A restore can't tell whether any build showed it.
-    is_guess: bool = False
-
-    @staticmethod
-    def of_last_landings(main: str) -> "Span":
-        return Span("", main, of_main=True)
-
-    @property
-    def is_last_landings(self) -> bool:
-        return self.of_main and not self.old and bool(self.new)
-
-    @property
-    def is_wide(self) -> bool:
-        """Whether it stands for the last landings, or for every file."""
-        return self.is_last_landings or not self.new
-
-    @property
-    def is_borrowed(self) -> bool:
-        """Only work that a failed build had, and main has now, is not. See `debts`."""
-        return self.is_guess or not (self.reached or (self.of_main and self.old))
-
-    @property
-    def key(self) -> Hashable:
-        """A change's span is the same whichever main it is told from."""
-        return self if self.of_main else (self.new, self.reached)
-
-
-# Both show every file. The first marks the widest control, and stands for spans that are too many to keep.
-EVERYTHING, ALL_FILES = Span("", ""), Span("", "", of_main=True)
-
-
-def shows(spans: Sequence[Span], others: Sequence[Span]) -> bool:
-    if not others or spans == others:
-        return True
-    return shows_all(spans) or {span.key for span in spans}.issuperset(span.key for span in others)
-
-
-def shows_all(spans: Sequence[Span]) -> bool:
-    return any(not span.new for span in spans)
-
-
-class Debt(Struct, omit_defaults=True, gc=False):
-    """What the failed builds of a queued change showed, besides the landings since their bases."""
-
-    # The changes that may have been ahead of it there, as sorted runs of ids with a first and a last.
-    ahead: list[tuple[int, int]] = field(default_factory=list)
-    # What they had in `also`, what an earlier change of the same commits failed with, and what had landed
-    # since their bases when main moved from outside.
-    spans: tuple[Span, ...] = ()
-    # Those that were, as an `IdSet`. A deep chain has too many gaps for runs.
-    first_held: int = 0
-    held_bits: bytes = b""
-
-    @property
-    def held(self) -> IdSet:
-        return IdSet(self.first_held, int.from_bytes(self.held_bits, "little"))
-
-    def hold(self, changes: IdSet) -> bool:
-        """Returns whether any was new."""
-        first, bits = (before := self.held).plus(changes)
-        self.first_held, self.held_bits = first, bits.to_bytes((bits.bit_length() + 7) // 8, "little")
-        return (first, bits) != before
-
-    def is_to(self, change: int) -> bool:
-        byte, bit = divmod(change - self.first_held, 8)
-        if 0 <= byte < len(self.held_bits) and self.held_bits[byte] >> bit & 1:
-            return True
-        after = bisect_right(self.ahead, (change, math.inf)) if self.ahead else 0
-        return after > 0 and change <= self.ahead[after - 1][1]
-
-    def among(self, changes: IdSet) -> IdSet:
-        """Those to which it is."""
-        owed = self.held
-        for first, last in self.ahead:
-            first = max(first, changes.first)
-            owed = owed.plus(IdSet(first, (1 << max(0, last + 1 - first)) - 1))
-        return changes.shared_with(owed)
-
-
-class SlowLanding(Struct, frozen=True, gc=False):
-    """A landing whose pass took far longer than most."""
-
-    # The commit that it made. Any older base keeps its changes in the diff.
-    base: Base
-    seconds: float
-    # The commit of main on which it landed.
-    onto: str = ""
-
-
 class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     """A possible future of main: its parent plus one change. A root has neither."""
 
@@ -333,12 +212,6 @@ class Candidate(Struct, kw_only=True, omit_defaults=True, gc=False):
     branches: int = 0
     # How many times the learnt limit for hangs its builds get.
     patience: int = 1
-    # The oldest base of the chain builds of it, or on top of it, that have failed or still may.
-    oldest_base: Base | None = None
-    # What a pass must have in `also` to land it. Known once a chain build of it, or on top of it, is planned.
-    owes: tuple[Span, ...] | None = None
-    # Such a build has failed, so its change owes the paths of those ahead.
-    has_failed: bool = False
     builds: list[int] = field(default_factory=list)
 
 
@@ -422,11 +295,9 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     kind: BuildKind
     candidate: int
     change: int | None
-    # The commit of main that its job compares the tree with, and that commit's depth. See `bases`.
+    # The commit of main that its job compares the tree with, and that commit's depth. See `diffs`.
     base: str
     base_depth: int
-    # What its job's diff shows besides its changes and the landings since `base`. See `debts`.
-    also: tuple[Span, ...] = ()
     job: str
     # How many the job definitions have.
     shards: int
@@ -439,9 +310,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     priority: int = 0
     why: str = ""
     purpose: Purpose = "queue"
-    # A control runs the tests of this change, and `with_landed` also those of the last few landings.
+    # A control runs the tests of this change.
     subject: int | None = None
-    with_landed: bool = False
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
     excused: bool = False
     # Only a row of failures speaks for that outage. A broken change makes one too, so it helps nobody land.
@@ -496,6 +366,16 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     def binds(self) -> bool:
         """Whether a test has failed in it, though it may not have ended."""
         return self.failure is not None or any(symptom.test for symptom in self.symptoms)
+
+    @property
+    def may_have_failed(self) -> bool:
+        """A failing test may also be what broke it off."""
+        return self.binds or bool(self.aborted_on) or self.by_error
+
+    @property
+    def may_select(self) -> bool:
+        """Whether it is a policy's scout. No landing or verdict rests on one, so its job may select tests."""
+        return self.kind == "scout" and self.purpose == "queue"
 
     @property
     def is_explained(self) -> bool:
@@ -672,7 +552,3 @@ class Ending(Struct, frozen=True, omit_defaults=True):
     tree: str | None = None
     conflicts: tuple[str, ...] = ()
     ahead_runs: tuple[tuple[int, int], ...] = ()
-    # Unless it merged: what the builds that it failed showed besides itself.
-    failed_with: tuple[Span, ...] = ()
-    # Unless the gate landed it: the landings that the queue's diffs still showed, maybe for its sake.
-    left_behind: tuple[Span, ...] = ()

@@ -6,14 +6,13 @@ from itertools import takewhile
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
+from tollgate.core import diffs, rules
 from tollgate.core import records as r
-from tollgate.core import rules
-from tollgate.core.diffs import bases, debts
 from tollgate.core.effects import Assemble
 from tollgate.core.hand_merges import HandMerges
 from tollgate.core.landings import Landings, explain
 from tollgate.core.ledger import Ledger, fatal_errors
-from tollgate.core.model import Base, Build, BuildKind, Candidate, Change, Focus, Purpose, shows
+from tollgate.core.model import Build, BuildKind, Candidate, Change, Focus, Purpose
 from tollgate.core.pauses import Pauses
 from tollgate.core.refusals import Refusals
 from tollgate.core.state_view import StateView
@@ -118,10 +117,6 @@ class Planner:
         """In a pause, the pass of an ordinary change can't land an urgent one."""
         return change.urgent or not carried.urgent or self._pauses.may_decide(urgent=False)
 
-    def would_slow(self, carried: Change, carrier: Change) -> bool:
-        """If so, a new build of the `carrier` leaves out slow tests that the `carried` change must pass."""
-        return bases.would_slow(self._state, carried.id, carrier.id)
-
     def may_land_together(self, changes: Sequence[int]) -> bool:
         return len(changes) <= self.max_carry or rules.mends_as_a_stack(self._state, changes)
 
@@ -167,15 +162,9 @@ class Planner:
             only = only or tuple(range(self.shards))
         elif len(only) == self.shards:
             only = ()
-        base = (
-            bases.of_chain_build(state, candidate, self.max_carry)
-            if kind == "chain"
-            else bases.of_main(state)
-        )
+        base = diffs.base_for(state, candidate) if kind == "chain" else diffs.main_as_base(state)
         planned = self._ledger.planned(candidate, kind, self.shards, priority, why, base)
-        to_land = debts.to_land_all if purpose == "fix_search" else debts.to_land
-        also = to_land(state, candidate) if kind == "chain" else ()
-        planned = replace(planned, also=also, fail_fast=fail_fast, only=only, purpose=purpose)
+        planned = replace(planned, fail_fast=fail_fast, only=only, purpose=purpose)
         return self._ledger.begin(replace(planned, focus=focus) if focus else planned)
 
     @fatal_errors
@@ -225,32 +214,27 @@ class Planner:
         for build in self._waiting(candidate):
             if build.priority > priority:
                 self.prioritize(build, priority)
-        base = bases.of_trial(state, candidate, self.max_carry)
-        needs = self._needs(candidate, failed, base, priority, is_likely=is_likely)
+        needs = self._needs(candidate, failed, priority, is_likely=is_likely)
         if needs.next_round_at:
             # The copies of one round would count once.
             copies = 1
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
         for _ in range(needs.builds):
-            self._start_deciding(candidate, priority, base)
-        if debts.may_have_flaked(state, candidate):
-            self.start(candidate, "chain", priority, "a second try")
+            self.start(candidate, "chain", priority, "It is expected to fail, and this build decides it")
         if not needs.controls_first:
             due = self._start_controls(candidate, needs, priority, copies)
         if due := min(filter(None, [due, needs.next_round_at]), default=None):
             self._put_off[candidate.id] = (due, priority, copies)
         return due
 
-    def _needs(
-        self, suspect: Candidate, failed: Sequence[Build], base: Base, priority: int, *, is_likely: bool
-    ) -> Needs:
+    def _needs(self, suspect: Candidate, failed: Sequence[Build], priority: int, *, is_likely: bool) -> Needs:
         """Opens a ladder if one is due, and says what else its verdict needs."""
         state, ladders = self._state, self.ladders
-        if ladders.serves(suspect) and self._is_outdated(suspect):
+        if ladders.serves(suspect) and not self.needs_ladder(suspect):
             ladders.close(suspect.id, "dropped")
         if not self.needs_ladder(suspect):
             in_a_hurry = self.controls.holds_up(suspect) > HURRY_FROM
-            trial = Trial(Order(state, suspect), failed, base, self.now)
+            trial = Trial(Order(state, suspect), failed, self.now)
             has_room = self.room > self.capacity // SPARES_FROM
             return trial.needs(in_a_hurry=in_a_hurry, has_ladder=False, has_room=has_room)
         if not ladders.serves(suspect):
@@ -258,46 +242,33 @@ class Planner:
             # A second try at a hang would cost a whole limit.
             is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
             if len(order.failures) < (1 if is_likely else PROMPT_TRIES) or not ladders.may_open(suspect):
-                return self._before_ladder(order, base)
-            ladders.open(suspect, order.failures, priority, base)
+                return self._before_ladder(order)
+            ladders.open(suspect, order.failures, priority)
         ladder = state.ladders[suspect.id]
-        trial = Trial(
-            Order(state, suspect, ladder.opened_index), failed, min(base, ladder.setup.base), self.now
-        )
+        trial = Trial(Order(state, suspect, ladder.opened_index), failed, self.now)
         return trial.needs(in_a_hurry=True, has_ladder=True)
 
-    def _is_outdated(self, suspect: Candidate) -> bool:
-        """Whether its ladder may need a new control, which would show another diff than its builds do."""
-        state, setup = self._state, self._state.ladders[suspect.id].setup
-        also = debts.to_blame(state, suspect, setup.base.depth) if setup.also else ()
-        return not (self.needs_ladder(suspect) and (shows(also, setup.also) or self.is_proven(suspect)))
-
-    def _before_ladder(self, order: Order, base: Base) -> Needs:
+    def _before_ladder(self, order: Order) -> Needs:
         is_worth_a_try = len(order.failures) < PROMPT_TRIES or any(b.state == "passed" for b in order.tries)
         builds = int(is_worth_a_try and not unstuck(order.tries, order.tries))
         # A control tells early whether main is red.
         is_wanted = (
             order.failures and order.suspect.parent == self._state.root_id and not order.passed_controls
         )
-        return Needs(builds, sum(each.live for each in order.controls), int(bool(is_wanted)), self.now, base)
-
-    def _start_deciding(self, candidate: Candidate, priority: int, base: Base) -> None:
-        why = "It is expected to fail, and this build decides it"
-        planned = self._ledger.planned(candidate, "chain", self.shards, priority, why, base)
-        self._ledger.begin(replace(planned, also=debts.to_blame(self._state, candidate, base.depth)))
+        return Needs(builds, sum(each.live for each in order.controls), int(bool(is_wanted)), self.now)
 
     def _start_controls(
         self, candidate: Candidate, needs: Needs, priority: int, copies: int | None
     ) -> float | None:
         wanted = needs.controls and max(needs.controls, copies or 1)
-        if not needs.base or needs.serving >= wanted:
+        if needs.serving >= wanted:
             return None
         if (due := self.controls.next_round_at(candidate)) is None:
             return None
         if (due := max(due, needs.controls_at)) > self.now:
             return due
         count = wanted - needs.serving if copies or wanted > 1 else None
-        self.controls.start_round(candidate, priority, needs.base, count)
+        self.controls.start_round(candidate, priority, count)
         return None
 
     def resume_suspects(self) -> float | None:

@@ -9,7 +9,6 @@ from msgspec import UNSET, Struct, UnsetType
 
 from tollgate.core.ci_runs import Check, CiRun
 from tollgate.core.model import (
-    NO_TRAITS,
     Approval,
     BuildKind,
     Ending,
@@ -22,9 +21,7 @@ from tollgate.core.model import (
     Reason,
     Seat,
     ShardResult,
-    Span,
     Symptom,
-    Traits,
 )
 from tollgate.core.thresholds import Thresholds
 from tollgate.core.verdicts.ladder_model import Cited, Setback, Setup, Witness
@@ -63,6 +60,9 @@ class Configured(Fact, frozen=True):
     runs_all_tests: bool = False
     # The shards whose jobs have `rerun_lost_shards`.
     movable_shards: tuple[int, ...] = ()
+    # Some job declares `selects_tests`, and some job declares neither. See `diffs`.
+    selects_tests: bool = False
+    shows_every_file: bool = False
 
 
 class MainMoved(Fact, frozen=True):
@@ -111,12 +111,6 @@ class CaughtUp(Fact, frozen=True):
     landed: str | None = None
     # Queued changes with neither a pin nor an ending. They may have been withdrawn.
     untraced: tuple[int, ...] = ()
-    # The changes that left the queue in those records without a landing. The rest may have failed with them.
-    left: tuple[Span, ...] = ()
-    # A commit of main from which to tell what a queued change touches.
-    main: str = ""
-    # What only some of them owe, such as `State.widened` from the fence.
-    widened: dict[int, tuple[Span, ...]] = {}
 
 
 class EndingsSaved(Fact, frozen=True):
@@ -133,13 +127,8 @@ class Approved(Fact, frozen=True, omit_defaults=True):
     approval: Approval
     # When it was given, if a restore has brought it back.
     first_at: float | None = None
-    # What the failed builds of its earlier versions showed. See `versions`.
-    owes: tuple[Span, ...] = ()
-    traits: Traits = NO_TRAITS
     # The time in its pin, which is all that a restore would know.
     pinned_at: float | None = None
-    # An earlier version had failed, even if this one owes nothing beyond its own files.
-    inherits: bool = False
 
 
 class KeyAdded(Fact, frozen=True):
@@ -300,11 +289,7 @@ class Planned(Fact, frozen=True):
     purpose: Purpose = "queue"
     # How many changes have landed since `base`.
     landed_since: int = 0
-    also: tuple[Span, ...] = ()
     subject: int | None = None
-    with_landed: bool = False
-    # Before format 4, in place of `also`: the diff showed all that main got from this commit to `base`.
-    also_since: str | UnsetType = UNSET
     focus: Focus | UnsetType = UNSET
 
 

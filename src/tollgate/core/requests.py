@@ -12,7 +12,7 @@ from tollgate.core import urgency
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
-from tollgate.core.model import NO_TRAITS, Approval, Change, Pause, Span, Traits
+from tollgate.core.model import Approval, Change, Pause
 from tollgate.core.pause_wording import pauses_by_id
 from tollgate.core.state import State
 
@@ -49,13 +49,11 @@ class Requests:
         now: float,
         approval: Approval,
         first_at: float | None = None,
-        owes: tuple[Span, ...] | None = None,
-        traits: Traits = NO_TRAITS,
         pinned_at: float | None = None,
     ) -> Change:
-        """`repeat` must have found nothing. `owes` is None unless an earlier version has failed."""
+        """`repeat` must have found nothing."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
-        self._write(r.Approved(now, approval, first_at, owes or (), traits, pinned_at, owes is not None))
+        self._write(r.Approved(now, approval, first_at, pinned_at))
         return self._state.changes[approval.id]
 
     @fatal_errors

@@ -6,7 +6,6 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core.diffs import debts
 from tollgate.core.model import (
     MAX_NAMED_TESTS,
     Build,
@@ -244,9 +243,9 @@ def _was_the_last(ended: Ladder) -> bool:
 
 
 def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
-    """If not, it gets the plain proof. So does one that fails only with other changes' files in its diff."""
+    """If not, it gets the plain proof."""
     # A whole pass may mean that one outage failed all of a ladder's rungs.
-    if debts.passes_by_itself(state, suspect) or passes_and_fails(state, suspect):
+    if passes_and_fails(state, suspect):
         return False
     if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
         return True

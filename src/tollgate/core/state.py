@@ -9,22 +9,16 @@ from typing import Any
 
 from msgspec import Struct, field
 
-from tollgate.core.id_sets import IdSet
 from tollgate.core.indexes import Indexes
 from tollgate.core.model import (
-    Base,
     Build,
     Candidate,
     Change,
     Confirmed,
-    Debt,
     Health,
     Landing,
     Pause,
     PauseKind,
-    SlowLanding,
-    Span,
-    shows,
 )
 from tollgate.core.records import FORMAT
 from tollgate.core.thresholds import Thresholds
@@ -37,7 +31,6 @@ from tollgate.core.verdicts.tally import passes_owed
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
-HELD_KEPT_EVERY = 16
 
 
 class State(Struct, kw_only=True, dict=True):
@@ -79,8 +72,9 @@ class State(Struct, kw_only=True, dict=True):
     root_id: int = 0
     job: str = ""
     merge_method: str = ""
-    # Of the last `Configured`. A result then depends on the tree alone, so no bases or debts are kept.
-    runs_all_tests: bool = False
+    # Of the last `Configured`.
+    selects_tests: bool = False
+    shows_every_file: bool = False
     landing: Landing | None = None
     # Until each of those sequels has its own records.
     confirmed: Confirmed | None = None
@@ -103,18 +97,6 @@ class State(Struct, kw_only=True, dict=True):
     passes: dict[int, Passes] = field(default_factory=dict)
     # For the last commits that were failed by a timeout: the patience that they get if approved again.
     patience: dict[str, int] = field(default_factory=dict)
-
-    # For each queued change that may have failed a chain build: the oldest of those builds' bases.
-    failed_bases: dict[int, Base] = field(default_factory=dict)
-    # By queued change.
-    debts: dict[int, Debt] = field(default_factory=dict)
-    # By id, the changes in those debts that have left the queue other than by a landing, whole or in part.
-    departed: dict[int, tuple[Span, ...]] = field(default_factory=dict)
-    # For the last commits that left the queue after a failure: what their builds showed besides themselves.
-    failed_with: dict[str, tuple[Span, ...]] = field(default_factory=dict)
-    # How long the pass took that landed last, and the last such pass that was slow.
-    landed_seconds: float = 0.0
-    slow_landing: SlowLanding | None = None
 
     # By candidate, for as long as it is not void.
     ladders: dict[int, Ladder] = field(default_factory=dict)
@@ -159,8 +141,6 @@ class State(Struct, kw_only=True, dict=True):
     # The latest merged changes that main no longer has, as in `MergesLost`, and when it last lost any.
     off_main: dict[int, str] = field(default_factory=dict)
     off_main_at: float = 0.0
-    # By queued change: those of its debts that a restore could not work out from the queue and main.
-    widened: dict[int, tuple[Span, ...]] = field(default_factory=dict)
     # The last push to main from outside, as its commit and time.
     outside_push: tuple[str, float] | None = None
     trend: Trend = field(default_factory=Trend)
@@ -180,15 +160,7 @@ class State(Struct, kw_only=True, dict=True):
             indexes.add(build, self.candidates[build.candidate].tree)
             yield
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
-        indexes.queued = IdSet.of(self.queue)
-        indexes.failed_places = self.places_by_failed_base()
         self.indexes = indexes
-
-    def places_by_failed_base(self) -> dict[Base, list[int]]:
-        places: dict[Base, list[int]] = {}
-        for id, base in self.failed_bases.items():
-            places.setdefault(base, []).append(self.changes[id].place)
-        return {base: sorted(each) for base, each in places.items()}
 
     @property
     def root(self) -> Candidate:
@@ -278,20 +250,6 @@ class State(Struct, kw_only=True, dict=True):
             top = below
         return found[::-1]
 
-    def held(self, candidate: Candidate) -> IdSet:
-        """The queued changes in a candidate that is not void."""
-        known, path, root_depth = self.indexes.held, [], self.root.depth
-        while candidate.depth > root_depth and candidate.id not in known:
-            path.append(candidate)
-            candidate = self.candidates[candidate.parent or 0]
-        held, added = known.get(candidate.id, IdSet()), []
-        for each in reversed(path):
-            added.append(each.change or 0)
-            if each.depth % HELD_KEPT_EVERY == 0:
-                held = known[each.id] = held.plus(IdSet.of(added)).shared_with(self.indexes.queued)
-                added = []
-        return held.plus(IdSet.of(added)).shared_with(self.indexes.queued)
-
     def suspect_of(self, build: Build) -> int:
         """The candidate that it builds, or for a control its suspect's. 0 if that is gone."""
         return (
@@ -333,18 +291,8 @@ class State(Struct, kw_only=True, dict=True):
         )
 
     def has_failed(self, change: Change) -> bool:
-        """Whether a queued change may have failed a chain build."""
-        if self.runs_all_tests:
-            return any(build.kind == "chain" and build.binds for build in self.builds_of(change))
-        return change.id in self.failed_bases
-
-    def is_slow(self, base: Base | None) -> bool:
-        """Whether a diff from this base holds the slow landing."""
-        return bool(base and self.slow_landing and base.depth < self.slow_landing.base.depth)
-
-    def bases_on_top(self, candidate: Candidate) -> Iterator[Base]:
-        """The `oldest_base` of each of its children."""
-        return filter(None, (self.candidates[child].oldest_base for child in candidate.children.values()))
+        """Whether a test has failed in any chain build of it."""
+        return any(build.kind == "chain" and build.binds for build in self.builds_of(change))
 
     def is_outvoted(self, candidate: Candidate) -> bool:
         """Whether it has failed again and again, and more often than it and the trees on top have passed."""
@@ -364,11 +312,8 @@ class State(Struct, kw_only=True, dict=True):
             each for id in parents & self.candidates.keys() for each in self.builds_of(self.candidates[id])
         )
         controls = (each for each in ahead if each.subject == candidate.change)
-        owed = passes_owed(own, controls, limits, self._is_known_flake)
+        owed = passes_owed(own, controls, limits)
         return owed - self.passes_on_top(candidate, owed)
-
-    def _is_known_flake(self, cause: str) -> bool:
-        return cause in self.flaky_tests or cause in self.good_runs
 
     def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
         for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
@@ -377,7 +322,7 @@ class State(Struct, kw_only=True, dict=True):
                 yield build
 
     def passes_on_top(self, candidate: Candidate, most: int) -> int:
-        """How many chain builds of later changes have passed with it, and with the tests that it owes."""
+        """How many chain builds of later changes have passed with it, and ran whatever had failed it."""
         if not most:
             return 0
         if (found := self.indexes.passed_on_top.get(candidate.id)) is None:
@@ -398,11 +343,14 @@ class State(Struct, kw_only=True, dict=True):
         return self._selects_what_failed(build, candidate)
 
     def _selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
-        if not (self.failed_bases or candidate.owes):
-            return True
-        failed = self.failed_bases.get(candidate.change or 0)
-        is_old_enough = failed is None or build.base_depth <= failed.depth
-        return is_old_enough and shows(build.also, candidate.owes or ())
+        failed = (each for each in self.chain_builds(candidate) if each.may_have_failed)
+        return not self.selects_tests or all(self.selects_all_of(build, each) for each in failed)
+
+    def selects_all_of(self, build: Build, other: Build) -> bool:
+        """Whether it runs every test that the other does, apart from their changes'. See `diffs`."""
+        if self.shows_every_file and build.may_select and not other.may_select:
+            return False
+        return not self.selects_tests or build.base_depth <= other.base_depth
 
     def with_parents(self, change: Change) -> list[Change]:
         """A queued change and all the queued ones that it needs, in queue order."""

@@ -6,9 +6,7 @@ from msgspec import Struct
 class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     """The defaults are what a term without them used, as in formats 1 to 4. Tune `THRESHOLDS` instead."""
 
-    # A landing is slow beyond this. A straggler or a slow machine takes up to three times as long as usual.
-    slow_factor: float = 4.0
-    # Of bare main. One may be a flake.
+    # In rounds of builds of main. One may be a flake.
     red_after_failures: int = 2
 
     # A timeout is excused once a pass has been nearly as silent.
@@ -32,11 +30,6 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     remembered_flaky_tests: int = 500
     # Of commits that have left the queue, and may be approved again.
     remembered_timeouts: int = 100
-    remembered_failures: int = 200
-    # None of those is forgotten before the archive has it.
-    archives_failures: bool = False
-    # A later version owes the files of a failed one that it leaves out.
-    owes_own_files: bool = False
 
     # Only the results of whole builds prove a change broken, or a machine sound.
     whole_results: bool = False
@@ -44,18 +37,13 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     outvoted_from: int = 0
     # Of those, for each that an outage explains, and each like failure of a control.
     forgiven_failures: int = 4
-    # That includes its failures with borrowed files in the diff, unless they are known flakes.
-    counts_borrowed: bool = False
     # The longest pass beyond this is never forgotten. It is the fixed limit of a job. With 0, none is kept.
     long_pass_seconds: float = 0.0
 
 
 # Those of each new term.
 THRESHOLDS = Thresholds(
-    archives_failures=True,
-    owes_own_files=True,
     whole_results=True,
     outvoted_from=2,
-    counts_borrowed=True,
     long_pass_seconds=7200.0,
 )

@@ -117,7 +117,7 @@ def join_tree(entries: Mapping[bytes, Entry]) -> bytes:
 
 
 def _written(mode: int) -> int:
-    return mode | (0o644 if stat.S_ISREG(mode) else 0)
+    return {stat.S_IFREG: 0o100644, EXECUTABLE: 0o100755}.get(mode, mode)
 
 
 # A name, with its old and its new entry.

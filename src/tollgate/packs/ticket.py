@@ -31,6 +31,8 @@ class Ticket(Struct, frozen=True, omit_defaults=True, gc=False):
     true_base: str = ""
     # Other names by which a job may know `branch`.
     aliases: tuple[str, ...] = ()
+    # The worker gives the job a base against which every file shows, made from `base`.
+    every_file: bool = False
 
     @property
     def bases(self) -> tuple[str, ...]:

@@ -14,8 +14,9 @@ class ReadyBuild(NamedTuple):
 
     dispatch: Dispatch
     build: Build
-    # As `Ticket.bases`.
+    # As in a ticket, for a job that declares `selects_tests`.
     bases: tuple[str, ...]
+    every_file: bool = False
 
 
 class Executor(Protocol):

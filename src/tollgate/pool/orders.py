@@ -5,7 +5,7 @@ from functools import cached_property
 
 from msgspec.structs import fields, replace
 
-from tollgate.base.config import Config, Job
+from tollgate.base.config import Config, Job, is_undeclared
 from tollgate.base.gates import aliases_of
 from tollgate.core.effects import Dispatch
 from tollgate.core.verdicts.hangs import HangLimit
@@ -17,7 +17,7 @@ from tollgate.protocol.abilities import Abilities, needs_of
 from tollgate.protocol.messages import Held, Limit, Start
 
 # Workers are not sent these keys of a job, so they need not know them.
-LEADERS_KEYS = {"labels", "rerun_lost_shards", "runs_all_tests", "runs_named_tests"}
+LEADERS_KEYS = {"labels", "rerun_lost_shards", "runs_all_tests", "runs_named_tests", "selects_tests"}
 
 
 def _for_workers(job: Job) -> Job:
@@ -26,11 +26,20 @@ def _for_workers(job: Job) -> Job:
     return Job(**{name: getattr(job, name) for name in given if name not in LEADERS_KEYS})
 
 
+def _ticket_for(job: Job, request: Request) -> Ticket:
+    """Each job of a build gets the diff of its own kind. See `core.diffs`."""
+    if job.selects_tests:
+        return request.ticket
+    every_file = is_undeclared(job) and not request.dispatch.may_select
+    return replace(request.ticket, base=request.ticket.bases[-1], true_base="", every_file=every_file)
+
+
 class Orders:
     def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
         self._job_digest, self._focusing = config.job_digest, config.focusing_shards
         self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
+        self._declared = [job for job in config.jobs for _ in range(job.shards)]
         self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
         self._aliases = aliases_of(config.repo.branch, config.default_branch)
@@ -53,7 +62,7 @@ class Orders:
             attempt=dispatch.attempt,
             job=job,
             job_shard=job_shard,
-            ticket=replace(request.ticket, aliases=self._aliases) if self._aliases else request.ticket,
+            ticket=replace(_ticket_for(self._declared[shard], request), aliases=self._aliases),
             patience=dispatch.patience,
             focus=dispatch.focus if shard in self._focusing else None,
             prepare_seconds=self._config.cluster.prepare_seconds,
@@ -75,6 +84,8 @@ class Orders:
     def common_needs(self) -> Abilities:
         """What the configuration makes every worker need."""
         ticket = Ticket(tree="", root="", stream="", length=0, base="", checkout=self._config.checkout)
+        # A control may show every file to a job that selects.
+        ticket = replace(ticket, every_file=True)
         blank = Request(Dispatch(0, "", self._config.shards, attempt=1, priority=0), ticket)
         return Abilities().union(*(needs_of(self.start(blank, shard)) for shard in blank.shards))
 

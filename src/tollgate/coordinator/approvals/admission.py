@@ -15,11 +15,10 @@ from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.coordinator.merging.traits import traits_of
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import NO_TRAITS, Approval, Change, Traits
+from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.pauses import MAIN_IN_DOUBT
 from tollgate.core.requests import Requests, needs_of, queued_as, require_after, same_approval
@@ -76,7 +75,6 @@ class _Applicant:
     # Of a large change, once it has been checked.
     paths: tuple[str, ...] | None = None
     is_set_aside: bool = False
-    traits: Traits = NO_TRAITS
 
     def accept(self, change: Change, *, created: bool) -> None:
         if not self.answer.done():
@@ -282,12 +280,6 @@ class Admission:
         if unanswered and room <= 0:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
-        for applicant, result in zip(unanswered, results, strict=True):
-            is_unread = applicant.traits is NO_TRAITS and not self._state.runs_all_tests
-            if isinstance(result, Inspected) and is_unread:
-                applicant.traits = await traits_of(
-                    self._mirror.objects, result.base, result.covers, result.paths
-                )
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
@@ -410,8 +402,6 @@ class Admission:
         ]
         # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
-        traits = {approval.id: applicant.traits for applicant, approval in accepted}
-        owed = await self._archive.owed.owed_by(approvals, traits, self._state.main)
         await self._pins.add(approvals, other_keys, at := self._engine.now())
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.
@@ -420,11 +410,11 @@ class Admission:
                 applicant.accept(change, created=False)
         merged = {change.id: change for change in queued if change.state == "merged"}
         landed = set[str]().union(*(change.covers for change in merged.values()))
-        for (applicant, _), approval, owes in zip(accepted, approvals, owed, strict=True):
+        for (applicant, _), approval in zip(accepted, approvals, strict=True):
             unmet = tuple(id for id in approval.needs if id not in merged)
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)
-            change = self._engine.request(Requests.approve, current, None, owes, applicant.traits, at)
+            change = self._engine.request(Requests.approve, current, None, at)
             applicant.accept(change, created=True)
 
 

@@ -232,7 +232,7 @@ def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool
         # A control's job gets another base, and so may run other tests than the rest of its tree's builds.
         is_comparable = not (build.subject or (build.only and build.state == "passed"))
         tree = (row.tree or "")[:DIGITS] if is_comparable else None
-        selection = zlib.crc32(msgspec.json.encode((build.job, build.base, build.also)))
+        selection = zlib.crc32(msgspec.json.encode((build.job, build.base)))
         builds.append(
             (
                 *(build.id, final, build.change, build.kind, build.state, has_hung(build)),

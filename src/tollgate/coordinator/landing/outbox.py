@@ -10,11 +10,10 @@ import structlog
 
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.endings import ending_of, endings_of_push
-from tollgate.coordinator.restore.orders import lack_something, lack_spans, orders_of, with_spans
+from tollgate.coordinator.restore.orders import lack_something, orders_of
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.diffs.debts import merged
-from tollgate.core.model import Build, Ending, Landing, Span
+from tollgate.core.model import Ending, Landing
 from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
@@ -54,8 +53,6 @@ class Outbox:
         # The withdrawn changes whose ending this leader has seen the origin take.
         self._saved_withdrawals: set[int] = set()
         self._saved_orders = Orders(0)
-        # By change, the wide spans of builds that may fail. Nothing else would tell a restore of them.
-        self._at_stake: dict[int, tuple[Span, ...]] = {}
         # Whether the origin is known to have every earlier ending. If not, `run` looks.
         self._is_whole = False
         self._must_look = asyncio.Event()
@@ -73,9 +70,7 @@ class Outbox:
 
     @property
     def _has_orders(self) -> bool:
-        return lack_something(self._saved_orders, self._state) or lack_spans(
-            self._saved_orders, self._at_stake
-        )
+        return lack_something(self._saved_orders, self._state)
 
     @property
     def is_empty(self) -> bool:
@@ -83,8 +78,8 @@ class Outbox:
 
     @property
     def is_awaited(self) -> bool:
-        """By an answer or a build."""
-        return self._waiting > 0 or lack_spans(self._saved_orders, self._at_stake)
+        """By an answer."""
+        return self._waiting > 0
 
     @property
     def has_unconfirmed_request(self) -> bool:
@@ -101,19 +96,6 @@ class Outbox:
         if self._saved_orders.index >= self._state.orders_index:
             return None
         return "the origin may lack the latest pause, promotion or drain: a restore would then lose it"
-
-    def may_start(self, build: Build) -> bool:
-        """A chain build with a widened diff waits until the origin knows of that. Raises if pushes fail."""
-        id, wide = build.change, tuple(span for span in build.also if span.is_wide)
-        if not (id and build.kind == "chain" and self._origin.takes_pushes):
-            return True
-        if not lack_spans(self._saved_orders, {id: wide}):
-            return True
-        self._at_stake[id] = merged(self._at_stake.get(id, ()), wide)
-        self._lander_is_due.set()
-        if self._origin.failed_pushes:
-            raise Unavailable("its pushes fail")
-        return False
 
     def write_again(self, ids: Iterable[int]) -> None:
         changes = self._state.changes
@@ -133,7 +115,6 @@ class Outbox:
     def fence_taken(self, fence: Fence) -> None:
         """It may be an older one than the gate last wrote, or one from before an upgrade or a dry run."""
         self._saved_orders = fence.orders or Orders(0)
-        self._at_stake = with_spans(self._saved_orders, self._at_stake).widened
         # The last push may not be on record.
         latest = [fence.endings, *self._mirror.objects.parents_of(fence.endings)] if fence.endings else []
         self._is_whole = self._state.newest_endings in latest
@@ -175,7 +156,7 @@ class Outbox:
                 self._record_saved(())
 
     async def _write_missing(self) -> None:
-        kept = await ended_ids(self._mirror.git, self._origin.newest_endings, self._state.failed_with)
+        kept = await ended_ids(self._mirror.git, self._origin.newest_endings)
         end = self._state.next_change
         for first in range(1, end, ENDINGS_A_PUSH):
             ids = [id for id in range(first, min(first + ENDINGS_A_PUSH, end)) if id not in kept]
@@ -195,10 +176,7 @@ class Outbox:
         )
         # Unless it is delivered, the next is smaller. This one may be too large for a hook or a proxy.
         self._most_endings = max(FEW_ENDINGS, len(ids) // 2)
-        self._at_stake = {
-            id: spans for id, spans in self._at_stake.items() if id in state.unsaved or id in state.queue
-        }
-        orders = with_spans(orders_of(state), self._at_stake) if self._has_orders else None
+        orders = orders_of(state) if self._has_orders else None
         if ids or orders:
             # The origin must not tell of anything that a crash could still undo.
             await self._engine.stored()
@@ -207,7 +185,7 @@ class Outbox:
         self._again -= set(ids).difference(change.id for change in changes)
         rows = await self._archive.builds([change.build for change in changes if change.build])
         builds = {row.build.id: row for row in rows}
-        return Parcel([ending_of(state, each, builds.get(each.build or 0)) for each in changes], orders)
+        return Parcel([ending_of(each, builds.get(each.build or 0)) for each in changes], orders)
 
     def foresee(self, landing: Landing, commits: Sequence[str]) -> list[Ending]:
         """The endings that a landing's push takes along besides its parcel."""

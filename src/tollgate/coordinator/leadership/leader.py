@@ -9,9 +9,9 @@ from collections.abc import Sequence
 from functools import partial
 from typing import assert_never
 
-from tollgate.ci.control_parents import ControlParents
 from tollgate.ci.executor import CiExecutor
 from tollgate.ci.late_reports import LateReports
+from tollgate.ci.parents import Parents
 from tollgate.ci.preparer import Preparer
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Retry
@@ -108,9 +108,7 @@ class Leader:
         self._mirror = mirror
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
-        self._dispatcher = Dispatcher(
-            engine, context.merger, self._assembler, self.pool, self.publisher.has, self._outbox.may_start
-        )
+        self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
         self._pins = pins = mode.pins(engine, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store,
@@ -189,7 +187,7 @@ class Leader:
                 return [row.build for row in await archive.builds(ids)]
 
             self.publisher.do_without_workers()
-            parents = ControlParents(state, mirror, context.merger, self._require_main)
+            parents = Parents(config.ci, mirror, lambda build, tree: self._assembler.diff_of(build, tree))
             preparer = Preparer(parents, self.publisher.added.defect)
             late = LateReports(config.ci, state, reports, find_builds)
             return CiExecutor(

@@ -11,7 +11,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.merging.coverage import Coverage
 from tollgate.coordinator.merging.front_trouble import FrontTrouble
-from tollgate.coordinator.merging.job_bases import JobBases
+from tollgate.coordinator.merging.job_bases import Diff, JobBases
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.merging.probes import Probes
 from tollgate.coordinator.merging.trailers import on_record
@@ -73,8 +73,8 @@ class Assembler:
         self._rivals = ConflictFinder(mirror, merger, self.on_record)
         # By change, and the versions of the files in which it conflicts.
         self._rivals_of: dict[tuple[int | None, tuple[FileMerge, ...]], tuple[int, ...]] = {}
-        self._bases = JobBases(self._state, mirror, merger, self.saved_tree)
-        self.probes = Probes(engine, mirror, merger, self._bases, self.on_record, self.require_main)
+        self._bases = JobBases(self._state, mirror, merger, self.require_main)
+        self.probes = Probes(engine, mirror, merger, self.on_record, self.require_main)
         self.coverage = Coverage(self._state, archive, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.
         for build in self._state.live():
@@ -375,16 +375,9 @@ class Assembler:
         cancelled = bool(builds) and not candidate.tree
         return bool(candidate.void or cancelled) and not any(build.live for build in builds)
 
-    async def bases_of(self, build: Build, tree: str) -> tuple[str, ...]:
-        """As `Ticket.bases`."""
+    async def diff_of(self, build: Build, tree: str) -> Diff:
         with self.front_trouble.trying_to("make its base", [build.candidate]):
-            return self._bases.with_true_base(build, await self._base_for_job(build, tree))
-
-    async def _base_for_job(self, build: Build, tree: str) -> str:
-        """The commit that the job compares its tree with."""
-        if build.purpose == "partner":
-            return self.probes.base_of(build)
-        return await self._bases.base_of(build, tree, self.require_main())
+            return await self._bases.diff_of(build, tree)
 
     def steps_to(self, trees: Mapping[int, str], is_sent: Callable[[str], bool]) -> list[tuple[str, str]]:
         """Pairs of an earlier tree and a tree, in order, from those that are sent to these candidates'."""

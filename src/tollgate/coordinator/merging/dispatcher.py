@@ -5,7 +5,6 @@ became ready while the last one was packed, and no build waits for the base of a
 """
 
 import asyncio
-import contextlib
 import heapq
 import time
 from collections.abc import Callable
@@ -18,7 +17,6 @@ from tollgate.coordinator.merging.assembler import RETRY_SECONDS, Assembler
 from tollgate.coordinator.merging.lanes import Lanes
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.effects import Dispatch
-from tollgate.core.model import Build
 from tollgate.git.merge.merger import Merger
 from tollgate.pool.executor import Executor, ReadyBuild
 from tollgate.runtime.tasks import race
@@ -37,12 +35,10 @@ class Dispatcher:
         assembler: Assembler,
         executor: Executor,
         is_sent: Callable[[str], bool],
-        may_start: Callable[[Build], bool],
     ) -> None:
         """`is_sent`: whether the next batch need not repeat this tree."""
         self._engine, self._state, self._is_sent = engine, engine.state, is_sent
         self._merger, self._assembler, self._executor = merger, assembler, executor
-        self._may_start = may_start
         # Both are by build. A build's later dispatch, as for a new priority, replaces its earlier one.
         self._due: dict[int, Dispatch] = {}
         self._ready: dict[int, ReadyBuild] = {}
@@ -81,9 +77,6 @@ class Dispatcher:
         if dispatch.build not in self._state.live_builds:
             return None
         assembler, build = self._assembler, self._state.builds[dispatch.build]
-        if self._waits_for_origin(build):
-            self._retry_later(dispatch)
-            return None
         if not (assembler.saved_tree(build.candidate) or self._state.candidates[build.candidate].probe):
             # A new leader may have thousands of merges to make first.
             assembler.assemble(build.candidate, then=lambda: self._retry(dispatch))
@@ -93,19 +86,8 @@ class Dispatcher:
             if not assembler.give_up(build.candidate):
                 self._retry_later(dispatch)
         elif build.live:
-            return ReadyBuild(dispatch, build, await assembler.bases_of(build, dispatch.tree))
+            return ReadyBuild(dispatch, build, *await assembler.diff_of(build, dispatch.tree))
         return None
-
-    def _waits_for_origin(self, build: Build) -> bool:
-        # One that an earlier leader started must not be lost.
-        if not build.also or build.state != "waiting":
-            return False
-        trying = self._assembler.front_trouble.trying_to(
-            "tell the origin of its wider diff", [build.candidate]
-        )
-        with contextlib.suppress(Unavailable), trying:
-            return not self._may_start(build)
-        return True
 
     async def _keep_starting(self) -> None:
         while True:

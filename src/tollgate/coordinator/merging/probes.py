@@ -2,12 +2,10 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import NamedTuple
 
 import structlog
 
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.merging.job_bases import JobBases
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change, LandedWork, Probe
@@ -22,12 +20,6 @@ log = structlog.get_logger()
 COMMITS_PER_TURN = 200
 
 
-class _Made(NamedTuple):
-    merged: Merged
-    # The commit that the job compares the tree with.
-    base: str
-
-
 class Probes:
     """A failed change has no pin, so its commit may be gone. That ends its search, and holds up nothing."""
 
@@ -36,17 +28,15 @@ class Probes:
         engine: Engine,
         mirror: Mirror,
         merger: Merger,
-        bases: JobBases,
         on_record: OnRecord,
         main: Callable[[], Main],
     ) -> None:
-        self._bases, self._on_record, self._main = bases, on_record, main
+        self._on_record, self._main = on_record, main
         self._engine, self._state = engine, engine.state
         self._mirror, self._merger = mirror, merger
         self._to_list: asyncio.Queue[Change] = asyncio.Queue()
         # Of the live probes, by build.
-        self._made: dict[int, _Made] = {}
-        mirror.maintenance.in_use["probes"] = lambda: [made.base for made in self._made.values()]
+        self._made: dict[int, Merged] = {}
 
     def list_landed(self, change: int) -> None:
         if change in self._state.changes:
@@ -82,22 +72,19 @@ class Probes:
         """None if it can't be made."""
         self._made = {id: made for id, made in self._made.items() if id in self._state.live_builds}
         made = self._made.get(build.id)
-        if build.live and not (made and made.merged.generation == self._mirror.generation):
+        if build.live and not (made and made.generation == self._mirror.generation):
             try:
                 with self._engine.faults.contained(f"the search for the partner of change {build.change}"):
                     made = await self._make(build, probe)
             except Unavailable as error:
                 log.warning("can't make a probe", build=build.id, error=str(error))
                 return None
-        return made.merged.tree if made else None
+        return made.tree if made else None
 
-    def base_of(self, build: Build) -> str:
-        return self._made[build.id].base
-
-    async def _make(self, build: Build, probe: Probe) -> _Made | None:
+    async def _make(self, build: Build, probe: Probe) -> Merged | None:
         mirror, merger = self._mirror, self._merger
         commits = () if probe.is_bare else (*probe.carried, self._state.changes[build.change or 0].commit)
-        await mirror.require([probe.onto])
+        await mirror.require([probe.onto, *filter(None, [probe.also_selects])])
         history = await mirror.squashes.history_of(probe.onto, self._main().history)
         merged = merger.start_from(history)
         for commit in commits:
@@ -105,7 +92,6 @@ class Probes:
                 self._engine.submit(Gate.conflicted, build.candidate, result.paths)
                 return None
             merged = result
-        base = await self._bases.base_of_probe(build, probe, merged.tree, self._main())
-        made = self._made[build.id] = _Made(merged, base)
+        self._made[build.id] = merged
         self._engine.submit(Gate.assembled, build.candidate, merged.tree)
-        return made
+        return merged

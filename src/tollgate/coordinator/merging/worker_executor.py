@@ -31,10 +31,10 @@ class WorkerExecutor(Pool):
 
     async def start(self, builds: Sequence[ReadyBuild], steps: Sequence[tuple[str, str]]) -> None:
         """All are packed at once, so that like trees are stored as deltas."""
-        wanted = [(dispatch.tree, *bases) for dispatch, _, bases in builds]
+        wanted = [(each.dispatch.tree, *each.bases) for each in builds]
         await self._publisher.publish(self._require_main(), steps, wanted)
-        for dispatch, build, bases in builds:
+        for dispatch, build, bases, every_file in builds:
             main, at = self._require_main(), build.planned_at
             ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
             if build.live:
-                self.dispatch(dispatch, replace(ticket, kind=build.kind))
+                self.dispatch(dispatch, replace(ticket, kind=build.kind, every_file=every_file))

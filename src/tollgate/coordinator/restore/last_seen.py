@@ -116,4 +116,4 @@ class LastSeen:
 
 
 def _essence(state: State) -> object:
-    return state.next_change, state.last_endings, state.orders_index, dict(state.widened)
+    return state.next_change, state.last_endings, state.orders_index

@@ -1,14 +1,13 @@
 """An admin's standing orders, from the state to the fence and back."""
 
 import itertools
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
 from tollgate.core import records as r
 from tollgate.core import urgency
-from tollgate.core.diffs.debts import merged
-from tollgate.core.model import Change, Pause, Span
+from tollgate.core.model import Change, Pause
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Freeze, Orders, Promotion
 
@@ -26,7 +25,6 @@ def orders_of(state: State) -> Orders:
         tuple(sorted(state.untraced)),
         state.forced_off,
         state.main,
-        dict(state.widened),
         tuple(freezes),
     )
 
@@ -52,17 +50,7 @@ def lack_something(saved: Orders, state: State) -> bool:
         # The clock gives no order, but it changes the one pause that release 0.4.0 reads.
         or (saved.freeze and saved.freeze.id) != ((oldest := state.pause_of("admin")) and oldest.id)
         or (is_pushed and state.main != saved.main)
-        or lack_spans(saved, state.widened)
     )
-
-
-def lack_spans(saved: Orders, widened: Mapping[int, Sequence[Span]]) -> bool:
-    return any({*spans} - {*saved.widened.get(id, ())} for id, spans in widened.items())
-
-
-def with_spans(orders: Orders, widened: Mapping[int, Sequence[Span]]) -> Orders:
-    more = {id: merged(orders.widened.get(id, ()), spans) for id, spans in widened.items()}
-    return replace(orders, widened=orders.widened | more)
 
 
 def _is_promoted(change: Change) -> bool:
@@ -75,12 +63,11 @@ def with_sighted(state: State, told: Orders | None, sighted: Orders) -> Orders:
     Its folder may be from a record that an earlier restore has replaced, so it ends and undoes nothing.
     """
     told = told or Orders(0)
-    widened = with_spans(told, sighted.widened).widened
     newest = max(orders_of(state), told, key=lambda each: each.index)
     if sighted.index > newest.index:
         more = (each for each in sighted.freezes if each not in newest.freezes)
         told = replace(newest, index=sighted.index, more_freezes=(*newest.more_freezes, *more))
-    return replace(told, widened=widened)
+    return told
 
 
 def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> Iterator[r.Record]:

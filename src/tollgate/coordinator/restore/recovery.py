@@ -1,6 +1,7 @@
 """Puts back on record what a restored store lacks, from the origin's endings, trailers and pins."""
 
 import asyncio
+import math
 from collections.abc import Iterable, Mapping, Sequence, Set
 from typing import Literal, NamedTuple
 
@@ -8,10 +9,8 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.merging.traits import traits_of_pinned
 from tollgate.coordinator.restore import orders
 from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
-from tollgate.coordinator.restore.lost_diffs import LostDiffs, first_id_since_upgrade, with_failure
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.restore.stray_pins import LaterApprovals, older_than_a_withdrawal
 from tollgate.coordinator.storage.archive import Archive, BuildRow, decider_rows
@@ -21,7 +20,7 @@ from tollgate.core import records as r
 from tollgate.core.gate import REACHED_AT_ONCE, Gate
 from tollgate.core.id_lists import listed
 from tollgate.core.limits import MOST_FORCED_OFF
-from tollgate.core.model import NO_TRAITS, Approval, Change, Ending, Traits
+from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.requests import Requests, queued_as
 from tollgate.core.state import BUILD_ID_GAP
 from tollgate.git.commits import LandingCommit
@@ -110,11 +109,6 @@ class Recovery:
         """
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
-        # Before the changes end, and take their builds along.
-        diffs = LostDiffs(state)
-        if state.runs_all_tests:
-            # The jobs may have stopped doing so since the backup, and what the changes owe must then be kept.
-            self._engine.submit(Gate.configure)
         await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
         pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
@@ -144,10 +138,8 @@ class Recovery:
         unknown = sorted(unknown + [id for id in lost_ids if id not in known and id not in state.changes])
         landed = trace.landings[-1].commit if trace.landings else None
         main_now = await self._mirror.refresh(pins=False)
-        main = state.main or landed or main_now.commit
         explained = {ending.change.merged_as for ending in trace.endings}
         unnamed = [each for each in trace.unnamed if each.commit not in explained]
-        left = diffs.spans([*trace.endings, *withdrawals], trace.landings, main, main_now.commit)
         forced_off = await self._lost_meanwhile(trace.fence, main_now)
         self._engine.submit(Gate.ci_reports_lost)
         # What follows then goes in one append. Half of the orders would pass for all.
@@ -168,7 +160,7 @@ class Recovery:
         if state.main or state.queue:
             self._write(r.Paused(self._now(), _pause_reason(state.queue, unknown, unnamed), restored=True))
         log.warning("caught up from the origin", queued=listed(state.queue), unknown=listed(unknown))
-        self._write(r.CaughtUp(self._now(), landed, tuple(untraced), left, main, diffs.of_each(told, main)))
+        self._write(r.CaughtUp(self._now(), landed, tuple(untraced)))
         is_told = not state.took_over and any(isinstance(each, r.ForcedOff) for each in records)
         return main_now.commit if is_told else None
 
@@ -235,7 +227,7 @@ class Recovery:
             await self._store.put(self._term, await self._deciders(batch))
             for ending in batch:
                 if (change := self._state.changes.get(ending.change.id)) is None or change.state == "queued":
-                    self._engine.submit(Gate.recover, with_failure(ending))
+                    self._engine.submit(Gate.recover, ending)
             await self._engine.stored()
 
     async def _still_open(self, endings: Sequence[Ending]) -> list[Ending]:
@@ -279,19 +271,12 @@ class Recovery:
             named = list({id for each in batch for id in (each.id, *each.needs)})
             known = {change.id: change for change in await self._archive.changes(named)}
             new = [each for each in batch if not (each.id in known or each.key in keys)]
-            traits = {each.id: await self._traits(each) for each in new}
-            main = self._state.main or (await self._mirror.refresh(pins=False)).commit
-            for each, owes in zip(new, await self._archive.owed.owed_by(new, traits, main), strict=True):
+            for each in new:
                 if not self._is_queued(each.commit):
                     approval = _as_of_now(each, known, landed_before)
                     if not later.disprove(approval):
-                        self._engine.request(
-                            Requests.approve, approval, times[each.id], owes, traits[each.id]
-                        )
+                        self._engine.request(Requests.approve, approval, times[each.id])
                 await asyncio.sleep(0)
-
-    async def _traits(self, pinned: Approval) -> Traits:
-        return NO_TRAITS if self._state.runs_all_tests else await traits_of_pinned(self._mirror, pinned)
 
     def _is_queued(self, commit: str) -> bool:
         """As itself, or inside a change that may land."""
@@ -348,3 +333,14 @@ def _pause_reason(queued: Sequence[int], unknown: Sequence[int], unnamed: Sequen
         )
     parts.append("Check them, then resume." if queued or unknown or unnamed else "Resume when you are ready.")
     return " ".join(parts)
+
+
+def first_id_since_upgrade(endings: Sequence[Ending], queued: Iterable[Approval]) -> float:
+    """Endings from before format 4 don't say who was queued, but they came before all that is of format 4."""
+    last_old = max((each.change.id for each in endings if not each.change.next_change), default=0)
+    later = [each.change.next_change for each in endings]
+    # No approval had that field before.
+    later += (
+        each.id for each in (*queued, *(each.change for each in endings)) if each.title_given is not None
+    )
+    return min((id for id in later if id > last_old), default=math.inf)

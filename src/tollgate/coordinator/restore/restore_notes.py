@@ -84,7 +84,7 @@ class RestoreNotes:
 class DryRunNotes(RestoreNotes):
     def _note_of(self, gate: str, state: State, record: Record) -> _Note | None:
         if isinstance(record, Withdrawn):
-            return _Note(gate, ending_of(state, state.changes[record.change]))
+            return _Note(gate, ending_of(state.changes[record.change]))
         return super()._note_of(gate, state, record)
 
     async def follow_as_standby(self, store: Store, copy: Callable[[], State | None]) -> NoReturn:

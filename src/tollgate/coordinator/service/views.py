@@ -130,6 +130,7 @@ class Views:
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
             runs_all_tests=self._config.runs_all_tests,
+            selects_tests=self._config.selects_tests,
             gate=self._config.name_among_several,
             api=self._config.cluster.coordinators,
         )

@@ -11,7 +11,7 @@ from tollgate.coordinator.status.hold_ups import suspicion
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.core.gate_view import GateView
-from tollgate.core.model import EVERYTHING, REPLACED_BY_RETRY, Build, Change
+from tollgate.core.model import REPLACED_BY_RETRY, Build, Change
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
@@ -126,13 +126,13 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
     if state.health != "red":
         return None
     failed = [each for each in controls.of_main(state) if each.state == "failed"]
-    # A wider diff may fail tests that nobody waits for.
+    # Another change's control may fail tests that nobody waits for.
     failed = [
         each
         for each in failed
         if each.ended_index > state.doubt.since and (each.subject or MAIN) in state.doubt.failing
     ]
-    for build in sorted(failed, key=lambda each: (EVERYTHING in each.also, each.with_landed)):
+    for build in failed:
         if result := build.failure:
             job = _job_names(config, build)[result.shard]
             what = "ran out of time" if result.outcome == "timeout" else "failed"

@@ -1,5 +1,6 @@
 """What has ended leaves the state for rows in the store, so that start-up and memory ignore history."""
 
+import hashlib
 import math
 import zlib
 from collections.abc import Iterable, Sequence
@@ -9,9 +10,8 @@ import msgspec
 from msgspec import Struct
 
 from tollgate.base.errors import TollgateError
-from tollgate.coordinator.storage.owed_rows import OwedRows, hashed_row
 from tollgate.core.limits import MOST_KEYS
-from tollgate.core.model import NO_TRAITS, Build, Change
+from tollgate.core.model import Build, Change
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
 from tollgate.store.interface import Store, Term
@@ -67,7 +67,7 @@ def require_format(found: int) -> None:
 
 
 def _key_row(key: str) -> str:
-    return hashed_row("key", key)
+    return f"key/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
 
 
 def _row(kind: str, id: int) -> str:
@@ -87,11 +87,7 @@ def change_rows(change: Change) -> dict[str, bytes]:
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
-        ChangeRow(
-            msgspec.structs.replace(
-                change, paths=kept_paths(change), other_keys=keys, candidates=[], traits=NO_TRAITS
-            )
-        )
+        ChangeRow(msgspec.structs.replace(change, paths=kept_paths(change), other_keys=keys, candidates=[]))
     )
     return rows
 
@@ -111,7 +107,6 @@ class Archive:
 
     def __init__(self, store: Store, state: State) -> None:
         self._store, self._state = store, state
-        self.owed = OwedRows(store, state)
 
     async def changes(self, ids: Sequence[int]) -> list[Change]:
         """Those that exist, in the order asked."""

@@ -16,7 +16,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.storage.archive import Archive, build_rows, change_rows, require_format
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.coordinator.storage.upgrade import recall_failures, recall_landings, upgrade_snapshot
+from tollgate.coordinator.storage.upgrade import recall_landings, upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.records import Elected, Record, record_decoder
 from tollgate.core.state import State
@@ -34,7 +34,7 @@ RECORDS_BETWEEN_SNAPSHOTS = 5000
 CHANGES_PER_BATCH = 100
 FAULT_REST_SECONDS = 10.0
 # A snapshot is lines of JSON, each a `State`. The later ones hold only so many entries of one of these.
-TABLES = ("changes", "candidates", "builds", "keys", "holders", "attempts", "failed_bases", "debts")
+TABLES = ("changes", "candidates", "builds", "keys", "holders", "attempts")
 ENTRIES_PER_LINE = 1000
 
 
@@ -65,8 +65,7 @@ async def load_snapshot(store: Store) -> State:
     for _ in state.make_indexes():
         await turns.take()
     upgrade_snapshot(state, first_line)
-    await recall_failures(state, archive := Archive(store, state))
-    await recall_landings(state, archive)
+    await recall_landings(state, Archive(store, state))
     return state
 
 
@@ -218,8 +217,7 @@ class Snapshots:
             return False
         # A row must not tell of an ending that a crash could still undo.
         await engine.stored()
-        rows = await self._archive.owed.rows([state.changes[id] for id in batch.changes])
-        turns = Turns()
+        rows, turns = dict[str, bytes](), Turns()
         for more in itertools.chain(
             (change_rows(state.changes[id]) for id in batch.changes),
             (build_rows(state, state.builds[id]) for id in batch.builds),

@@ -1,7 +1,6 @@
 """The transitions of `State.doubt`, and the excuses that follow from them. Only `apply` calls these."""
 
-from tollgate.core.diffs import bases
-from tollgate.core.model import EVERYTHING, Build, Candidate
+from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, outages
@@ -30,11 +29,8 @@ def main_tested(state: State, build: Build) -> None:
 
 
 def _is_grave(state: State) -> bool:
-    """Whether neither a flake nor a want in a made diff, such as that of a news file, explains the doubt."""
-    doubt = state.doubt
-    if doubt.failing.keys() - {MAIN}:
-        return doubt.widest_failed in doubt.failing
-    return doubt.failing.get(MAIN, 0) >= state.thresholds.red_after_failures
+    """Whether no flake explains the doubt."""
+    return max(state.doubt.failing.values(), default=0) >= state.thresholds.red_after_failures
 
 
 def _is_of_interest(state: State, build: Build) -> bool:
@@ -55,8 +51,6 @@ def _failed(state: State, build: Build) -> None:
         doubt.since = min(each.started_index for each in (build, *earlier))
         if state.main_passed and state.thresholds.whole_results:
             doubt.well_until = build.started_index
-    if EVERYTHING in build.also:
-        doubt.widest_failed = build.subject
     copies = (each for each in controls.of_main(state) if each.subject == build.subject and each is not build)
     is_counted = any(each.state == "failed" and each.planned_at == build.planned_at for each in copies)
     doubt.failing[subject] = max(1, doubt.failing.get(subject, 0) + (not is_counted))
@@ -68,9 +62,8 @@ def _passed(state: State, build: Build) -> None:
     first = controls.first_failing(state)
     if build.subject == (first and first.id):
         doubt.failing.clear()
-        doubt.widest_failed = None
-    elif controls.runs_tests(build):
-        doubt.failing.pop(build.subject or MAIN, None)
+    elif build.subject:
+        doubt.failing.pop(build.subject, None)
         # Main's own tests only stand in for those of other changes.
         doubt.failing.pop(MAIN, None)
 
@@ -118,14 +111,13 @@ def _unlike_main(state: State) -> set[int]:
 def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
     """`passed` is a build of the candidate, or one that has landed it."""
     for build in state.builds_of(candidate):
-        same_tests = build.subject == passed.subject and bases.selects_all_of(state, passed, build)
+        same_tests = build.subject == passed.subject and state.selects_all_of(passed, build)
         is_counted = not build.excused and not build.is_of_ladder
         if same_tests and is_counted and build.failure and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
                 _mark(state, struck, is_a_guess=state.thresholds.whole_results)
-            is_alike = controls.width(build) == controls.width(passed)
             is_flake = build.reason == "tests" or not controls.was_only_slow(state, build)
-            if is_alike and is_flake and not build.flaked:
+            if is_flake and not build.flaked:
                 build.flaked = True
                 note_good_run(state, build.failure.cause)
 

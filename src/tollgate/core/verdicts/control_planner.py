@@ -5,15 +5,11 @@ from bisect import bisect_left
 
 from msgspec.structs import replace
 
-from tollgate.core import rules
-from tollgate.core.diffs import bases, debts
+from tollgate.core import diffs, rules
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import EVERYTHING, FIRST, Base, Build, Candidate, Change, Purpose, Span
+from tollgate.core.model import FIRST, Base, Build, Candidate, Change, Purpose
 from tollgate.core.pauses import Pauses
-from tollgate.core.records import Planned
-from tollgate.core.state import State
-from tollgate.core.verdicts import controls, lost_builds
-from tollgate.core.verdicts.controls import Width
+from tollgate.core.verdicts import controls
 
 # A control that flakes or straggles holds up every change behind its suspect. Past each of these numbers of
 # changes, it gets one more copy.
@@ -22,6 +18,8 @@ COPY_AT = (16, 128)
 EARLY_ROUNDS = 2
 # A large pool goes on after that, but each failed round puts the next off by this share of a run.
 REST_PER_ROUND = 0.04
+# Main is red only if so many controls of one round fail. A test that merely fails often passes in one.
+COPIES_IN_DOUBT = 3
 # After a control has failed on main, a short outage gets this long to end, or a run if that is less.
 RETRY_SECONDS = 5.0
 
@@ -48,8 +46,7 @@ class ControlPlanner:
             return min(max(each.ended_at or 0 for each in failed), now) + rest if is_affordable else None
         if not (failures := state.doubt.failing.get(state.queue[0])):
             return now
-        awaited = (each for each in own if not controls.is_long_shot(state, each))
-        if state.health == "red" or (failures > 1 and any(each.live for each in awaited)):
+        if state.health == "red" or (failures > 1 and any(each.live for each in own)):
             return None
         wait = min(RETRY_SECONDS, state.trend.run_seconds or RETRY_SECONDS)
         due = (failed[-1].ended_at or 0) + wait if failed else now
@@ -62,50 +59,30 @@ class ControlPlanner:
         behind = len(state.queue) - state.position(state.changes[suspect.change or 0])
         return min(behind, self._pauses.workers // self._shards)
 
-    def start_round(self, suspect: Candidate, priority: int, base: Base, copies: int | None) -> None:
+    def start_round(self, suspect: Candidate, priority: int, copies: int | None) -> None:
         state = self._state
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
         ended = [each for each in controls.of(state, suspect) if each.state in ("passed", "failed")]
-        own = (
-            each for each in state.builds_of(ahead) if each.subject == change.id and each.purpose == "control"
-        )
-        width = min((controls.width(each) for each in own if each.state == "passed"), default=Width.NOTHING)
-        widths = [width] * (copies or 1 + bisect_left(COPY_AT, self.holds_up(suspect)))
         is_in_doubt = change is state.head and change.id in state.doubt.failing
         if is_in_doubt or (ended and all(each.state == "failed" for each in ended)):
-            widths = _widths(state, ahead, change)
-        also = debts.to_blame(state, suspect, base.depth)
-        for width in widths:
-            self._start(
-                ahead, change, priority, f"runs the tests of change {change.id} without it", base, also, width
-            )
+            copies = COPIES_IN_DOUBT
+        why, base = f"runs the tests of change {change.id} without it", diffs.base_for(state, suspect)
+        for _ in range(copies or 1 + bisect_left(COPY_AT, self.holds_up(suspect))):
+            self._start(ahead, change, priority, why, base)
 
     def test_main(self, change: Change | None, why: str) -> None:
-        """Has main run the tests of this change, or with None those of what has just landed.
-
-        Once main is red, the widths take turns.
-        """
-        state, base = self._state, bases.of_main(self._state)
-        if change is None:
-            self._start(state.root, None, FIRST, why, base, (), Width(state.root.depth > 0))
-            return
-        also = tuple[Span, ...]()
-        if suspect := state.child(state.root, change.id):
-            base = bases.required(state, suspect, max_carry=1)
-            also = debts.to_blame(state, suspect, base.depth)
-            if aborted := lost_builds.last_abort(state, suspect):
-                base, also = min(base, Base.of(aborted)), aborted.also
-        failures = state.doubt.failing.get(change.id, 0)
-        widths = _widths(state, state.root, change) if failures else [Width.NOTHING]
-        if state.health == "red":
-            widths = [Width(failures % 2), *widths[2:] * (failures % 3 == 2)]
-        for width in widths:
-            self._start(state.root, change, FIRST, why, base, also, width)
+        """Has main run the tests of this change, or with None its own."""
+        state = self._state
+        suspect = state.child(state.root, change.id) if change else None
+        base = diffs.base_for(state, suspect) if suspect else diffs.main_as_base(state)
+        is_in_doubt = change and change.id in state.doubt.failing and state.health != "red"
+        for _ in range(COPIES_IN_DOUBT if is_in_doubt else 1):
+            self._start(state.root, change, FIRST, why, base)
 
     def check_fix(self, change: Change, passed: Build) -> None:
         """Has the red main run the tests that this change has passed."""
         why = f"tells whether change {change.id} is what mends main"
-        self._start(self._state.root, change, FIRST, why, Base.of(passed), passed.also, purpose="fix_search")
+        self._start(self._state.root, change, FIRST, why, Base.of(passed), "fix_search")
 
     def _start(
         self,
@@ -114,22 +91,7 @@ class ControlPlanner:
         priority: int,
         why: str,
         base: Base,
-        also: tuple[Span, ...],
-        width: Width = Width.NOTHING,
         purpose: Purpose = "control",
     ) -> None:
         planned = self._ledger.planned(tested, "main", self._shards, priority, why, base)
-        self._ledger.begin(
-            replace(as_control(planned, change.id if change else None, also, width), purpose=purpose)
-        )
-
-
-def as_control(planned: Planned, subject: int | None, also: tuple[Span, ...], width: Width) -> Planned:
-    also = (*also, EVERYTHING) if width == Width.EVERYTHING else also
-    return replace(planned, subject=subject, also=also, with_landed=width == Width.LAST_LANDINGS)
-
-
-def _widths(state: State, tested: Candidate, change: Change) -> list[Width]:
-    """All of them, but for the widest while one such is still running."""
-    live = (each for each in state.builds_of(tested) if each.live and each.subject == change.id)
-    return list(Width)[: -1 if any(controls.width(each) == Width.EVERYTHING for each in live) else None]
+        self._ledger.begin(replace(planned, subject=change.id if change else None, purpose=purpose))

@@ -1,47 +1,16 @@
 """Tells a broken change from a broken main or test system.
 
-A *control* runs a suspect's tests without the suspect: it builds the tree just ahead of it, on a base that
-differs in the suspect's paths.
+A *control* runs a suspect's tests without the suspect: it builds the tree just ahead of it, with a diff that
+selects them. See `diffs`.
 
 `order` says which of them a verdict needs, `trial` when they start, and `rules` demands them.
 """
 
-import re
-from enum import IntEnum
-
-from tollgate.core.diffs.bases import selects_all_of
-from tollgate.core.model import EVERYTHING, Build, Candidate, Change
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 
 # A build with the next longer limit runs at least so many times as long.
 LONGER_LIMIT_FROM = 1.5
-
-
-class Width(IntEnum):
-    """What a control's diff shows besides the suspect's tests. A pass of any of them counts.
-
-    A job may fail a made diff for want of something, such as a news file, which a wider one has.
-    """
-
-    NOTHING = 0
-    LAST_LANDINGS = 1
-    # The base's version of the suspect's files is then empty, for a job that lets no line go.
-    EVERYTHING = 2
-
-
-def width(control: Build) -> Width:
-    return Width.EVERYTHING if EVERYTHING in control.also else Width(control.with_landed)
-
-
-def is_long_shot(state: State, control: Build) -> bool:
-    """With every file in its diff it may run for very long, so nothing waits for it unless one has passed."""
-    alike = (
-        each
-        for each in state.builds_of(state.candidates[control.candidate])
-        if each.subject == control.subject
-    )
-    is_widest = control.live and width(control) == Width.EVERYTHING
-    return is_widest and not any(each.state == "passed" and width(each) == Width.EVERYTHING for each in alike)
 
 
 def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build]:
@@ -56,15 +25,6 @@ def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build
     ]
 
 
-def files_of_failed_tests(state: State, control: Build, suspect: Candidate) -> list[bytes]:
-    """How the tests that it must run begin their names, as in `db/test_db.py::test_it`. Not all are paths."""
-    if control.purpose == "fix_search":
-        return []
-    covered = (each for each in state.chain_builds(suspect) if selects_all_of(state, control, each))
-    tests = {test for each in covered for test in each.named_at}
-    return sorted({re.split(end, test)[0].encode() for test in tests for end in ("::", r"::|\s")})
-
-
 def of_main(state: State) -> list[Build]:
     """Every build of today's main alone, whoever's tests it runs."""
     return [build for build in state.builds_of(state.root) if build.kind == "main" and not build.is_of_ladder]
@@ -77,13 +37,13 @@ def first_failing(state: State) -> Change | None:
 
 
 def has_passed_copy(state: State, control: Build) -> bool:
-    """Whether a control of the same round, or of a later one, has passed on another diff."""
+    """Whether a control of the same round, which ran beside it, has passed."""
     return any(
         each.state == "passed"
         and each.subject == control.subject
         and each.purpose == control.purpose
-        and (each.planned_at == control.planned_at or each.id > control.id)
-        and width(each) != width(control)
+        and each.planned_at == control.planned_at
+        and each.ended_index > control.started_index
         for each in state.builds_of(state.candidates[control.candidate])
     )
 
@@ -116,17 +76,10 @@ def limits_outgrown(state: State, candidate: Candidate) -> int:
     return count
 
 
-def runs_tests(control: Build) -> bool:
-    """Bare main has an empty diff, so a job that tests only what changed passes it whatever is wrong."""
-    return control.subject is not None or control.with_landed
-
-
 def is_needed(state: State, control: Build) -> bool:
     """Of a live control that has a subject."""
     ahead, change = state.candidates[control.candidate], state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
-        return False
-    if width(control) and has_passed_copy(state, control):
         return False
     if ahead is state.root and state.doubt.failing:
         return True

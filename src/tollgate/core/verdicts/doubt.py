@@ -10,6 +10,4 @@ class Doubt(Struct, gc=False):
     since: int = 0
     # If main's tree had passed before: the start of its first failure. An earlier pass is no sign of a fix.
     well_until: int = 0
-    # The change of `failing` for which main has failed with every file in its diff too.
-    widest_failed: int | None = None
     is_red: bool = False

@@ -60,13 +60,8 @@ def explanation(state: State, change: Change, because_of: Sequence[int], said: S
             # What made it a suspect only repeats the verdict, unless it is about a partner.
             said = said if because_of else ()
             facts = [f"{_failure(build)}, on exactly what had landed ahead of it.{_repeats(state, build)}"]
-            if change.control and state.runs_all_tests:
+            if change.control:
                 facts.append(f"Build {change.control} passed without it.")
-            elif change.control:
-                facts.append(
-                    f"Build {change.control} passed without it. Its diff showed the change's files, and"
-                    " existing neighbours in place of any that the change adds."
-                )
             if rungs := sum(each.is_of_ladder and each.binds for each in state.builds_of(candidate)):
                 facts.append(
                     f"It also failed in {rungs} further runs of that tree, begun at different times."

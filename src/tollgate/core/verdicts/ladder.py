@@ -21,9 +21,8 @@ from collections import Counter
 from collections.abc import Iterable
 from itertools import pairwise
 
-from tollgate.core.model import Build, Candidate, shows
+from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.ladder_model import Cited, Setback
 from tollgate.core.verdicts.order import Order, begins_after, is_failure
 from tollgate.core.verdicts.proof import MORE_FAILURES
@@ -47,7 +46,7 @@ class Evidence:
         builds = state.builds_of(self.ladder)
         self.rungs = [each for each in builds if each.purpose == "ladder"]
         self.sentries = [each for each in builds if each.purpose == "sentry"]
-        self.controls = list(filter(self._runs_its_tests, self.order.controls))
+        self.controls = self.order.controls
         # Those that have passed, or still may.
         self.hopeful_controls = [each for each in self.controls if each.state == "passed" or each.may_pass]
         self.passes = [each for each in self.rungs if each.state == "passed"]
@@ -58,11 +57,6 @@ class Evidence:
         self._unlike = len(failed) - len(self.failures)
         without = failed_alike((*self.controls, *self.sentries), self.failures or self.order.failures)
         self._struck = {each.id for each in without}
-
-    def _runs_its_tests(self, control: Build) -> bool:
-        state, setup = self._state, self.ladder.setup
-        is_wide_enough = control.base_depth <= setup.base.depth and shows(control.also, setup.also)
-        return (state.runs_all_tests or is_wide_enough) and not controls.is_long_shot(state, control)
 
     @property
     def failures_needed(self) -> int:

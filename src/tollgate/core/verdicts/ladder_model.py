@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct, field
 
-from tollgate.core.model import Base, Build, Span
+from tollgate.core.model import Base, Build
 
 # Why one ended without a proof: its tree passed, its sentries failed, its builds failed in another way or
 # were lost, or it was no longer wanted. Only format 5 has "unfit".
@@ -45,7 +45,6 @@ class Setup(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=False):
     """What its builds are given."""
 
     base: Base
-    also: tuple[Span, ...] = ()
     firsts: tuple[FirstFailure, ...]
     priority: int = 0
     # Only results count in it. A new leader closes any other, which an earlier release has opened.

@@ -5,14 +5,12 @@ from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
+from tollgate.core import diffs
 from tollgate.core import records as r
-from tollgate.core.diffs import debts
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Base, Build, Candidate
+from tollgate.core.model import Build, Candidate
 from tollgate.core.pauses import Pauses
 from tollgate.core.verdicts import controls, rungs
-from tollgate.core.verdicts.control_planner import as_control
-from tollgate.core.verdicts.controls import Width
 from tollgate.core.verdicts.ladder import FAILURES, Evidence
 from tollgate.core.verdicts.ladder_model import Cited, FirstFailure, Ladder, Setback, Setup
 
@@ -82,11 +80,11 @@ class LadderPlanner:
                 self._held[1].append((state.candidates[id].depth, held * ladder.is_open))
         return self._held[1]
 
-    def open(self, suspect: Candidate, failures: Sequence[Build], priority: int, base: Base) -> None:
+    def open(self, suspect: Candidate, failures: Sequence[Build], priority: int) -> None:
         """`failures` are of whole builds of this very tree."""
-        state, also = self._state, debts.to_blame(self._state, suspect, base.depth)
+        state, base = self._state, diffs.base_for(self._state, suspect)
         firsts = (_likeliest(failures, state.flaky_tests),)
-        setup = Setup(base=base, also=also, firsts=firsts, priority=priority, by_results=True)
+        setup = Setup(base=base, firsts=firsts, priority=priority, by_results=True)
         self._stop(suspect.id)
         # If a change ahead hangs, those of each try would run for hours. Main's own must end, to show it red.
         for control in controls.of(state, suspect) if suspect.parent != state.root_id else ():
@@ -166,13 +164,12 @@ class LadderPlanner:
             why = f"runs the tests of change {suspect.change} without it"
             ahead = state.candidates[suspect.parent or 0]
             planned = ledger.planned(ahead, "main", self._shards, setup.priority, why, setup.base)
-            width = min(map(controls.width, evidence.hopeful_controls), default=Width.NOTHING)
-            sentry = as_control(planned, suspect.change, setup.also, width)
-            ledger.begin(replace(sentry, purpose="sentry", only=() if evidence.passes else only))
+            shards = () if evidence.passes else only
+            ledger.begin(replace(planned, subject=suspect.change, purpose="sentry", only=shards))
         for _ in range(due.rungs):
             why = "It shows whether this change is broken"
             planned = ledger.planned(suspect, "scout", self._shards, setup.priority, why, setup.base)
-            ledger.begin(replace(planned, purpose="ladder", also=setup.also, only=only))
+            ledger.begin(replace(planned, purpose="ladder", only=only))
 
     def _live(self, ladder: Ladder) -> list[Build]:
         return [self._state.builds[id] for id in ladder.builds if id in self._state.live_builds]

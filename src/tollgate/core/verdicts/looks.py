@@ -55,4 +55,4 @@ class Looks:
     def _circumstances(self, suspect: Candidate, copies: int | None) -> Hashable:
         state = self._state
         is_first = (suspect.parent == state.root_id, suspect.change == state.queue[0])
-        return copies, is_first, state.excused, state.blame_from, suspect.owes
+        return copies, is_first, state.excused, state.blame_from

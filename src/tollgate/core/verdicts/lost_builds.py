@@ -10,7 +10,6 @@ pool's own rate of loss explains. That pauses the gate.
 from collections.abc import Iterable, Sequence
 from functools import partial
 
-from tollgate.core.diffs.bases import selects_all_of
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Build, Candidate
 from tollgate.core.records import MAIN, Paused, PoolLost
@@ -87,7 +86,7 @@ def _passed_controls(state: State, aborted: Build) -> list[Build]:
     return [
         control
         for control in controls.of(state, suspect)
-        if control.state == "passed" and selects_all_of(state, control, aborted)
+        if control.state == "passed" and state.selects_all_of(control, aborted)
         if any(begins_after(control, each) for each in earlier)
     ]
 
@@ -197,7 +196,7 @@ def _has_passed(state: State, candidate: Candidate) -> bool:
     trees = {
         state.candidates[build.candidate].tree
         for build in passes
-        if all(selects_all_of(state, build, each) for each in deaths)
+        if all(state.selects_all_of(build, each) for each in deaths)
     }
     return candidate.tree in trees or (candidate is state.root and state.main_passed)
 

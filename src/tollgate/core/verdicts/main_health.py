@@ -10,7 +10,7 @@ from tollgate.core.planner import Planner
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls, lost_builds
-from tollgate.core.verdicts.controls import Width
+from tollgate.core.verdicts.control_planner import COPIES_IN_DOUBT
 
 MAX_RETEST_SECONDS = 60.0
 # A retest that has outlasted the last failures by this factor and this margin will probably pass.
@@ -71,8 +71,8 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
     for build in live[1:]:
         if build.why == FRESH_TEST:
             planner.cancel(build, "it seems to hang too")
-    # It may start a build of each width, and a fix of main must still find workers.
-    if planner.room > len(Width):
+    # It may start several builds, and a fix of main must still find workers.
+    if planner.room > COPIES_IN_DOUBT:
         planner.controls.test_main(_whose_tests(state), FRESH_TEST)
     return None
 
@@ -117,8 +117,7 @@ def _retest_red_main(state: State, planner: Planner) -> float | None:
 
 def _retests(state: State) -> list[Build]:
     subject = change.id if (change := _whose_tests(state)) else None
-    own = (each for each in _tests_of_main(state) if each.subject == subject)
-    return [each for each in own if controls.width(each) != Width.EVERYTHING]
+    return [each for each in _tests_of_main(state) if each.subject == subject]
 
 
 def _tests_of_main(state: State) -> list[Build]:
@@ -202,8 +201,8 @@ def likely_fix(state: State) -> Change | None:
     if state.health != "red":
         return None
     tests = controls.of_main(state)
-    # What main fails with an empty diff, it fails with any.
-    bare = (each for each in tests if not controls.runs_tests(each) and each.state == "failed")
+    # What main fails with no change's files in its diff, it fails with any.
+    bare = (each for each in tests if not each.subject and each.state == "failed")
     always_fail = set(map(_failed_test, bare)) if MAIN in state.doubt.failing else set()
     failures = (each.id for each in tests if each.state == "failed" and _failed_test(each) in always_fail)
     last_failure, checks = max(failures, default=0), _checks(tests)

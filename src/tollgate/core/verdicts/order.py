@@ -14,7 +14,6 @@ from collections import Counter
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from tollgate.core.diffs import bases, debts
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
@@ -34,8 +33,7 @@ class Order:
 
     def __init__(self, state: State, suspect: Candidate, since: int = 0) -> None:
         self.state, self.suspect = state, suspect
-        own = state.chain_builds(suspect)
-        self.tries = [each for each in own if debts.may_blame(state, suspect, each.also)]
+        self.tries = list(state.chain_builds(suspect))
         self.failures = [each for each in self.tries if is_failure(state, each)]
         self.controls = controls.of(state, suspect, max(since, state.blame_from))
         self.passed_controls = [each for each in self.controls if each.state == "passed"]
@@ -44,11 +42,11 @@ class Order:
     def passes(self) -> list[Build]:
         """The suspect's own that ran all the tests of its last failure."""
         passed = (each for each in self.tries if each.state == "passed" and self.failures)
-        return [each for each in passed if bases.selects_all_of(self.state, each, self.failures[-1])]
+        return [each for each in passed if self.state.selects_all_of(each, self.failures[-1])]
 
     def failure_before(self, control: Build) -> Build | None:
         earlier = (each for each in self.failures if begins_after(control, each))
-        return next((each for each in earlier if bases.selects_all_of(self.state, control, each)), None)
+        return next((each for each in earlier if self.state.selects_all_of(control, each)), None)
 
     def repeats(self, failed: Iterable[Build]) -> Iterator[Repeat]:
         """For those of these builds that failed after a failure and a control's pass."""
@@ -68,7 +66,7 @@ class Order:
 
     def last_control(self, deciding: Build) -> Build | None:
         later = (each for each in self.passed_controls if self._ended_after(each, deciding))
-        return next((each for each in later if bases.selects_all_of(self.state, each, deciding)), None)
+        return next((each for each in later if self.state.selects_all_of(each, deciding)), None)
 
     def _ended_after(self, control: Build, failed: Build) -> bool:
         """A pass may be reported late. But its job began after it was planned, and says how long it ran."""

@@ -170,7 +170,6 @@ class PartnerSearch:
                 kind="scout",
                 candidate=candidate,
                 base=base,
-                also=verdict.also,
                 job=state.job,
                 shards=verdict.shards,
                 fail_fast=True,

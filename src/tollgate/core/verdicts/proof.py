@@ -11,7 +11,6 @@ from typing import NamedTuple
 
 from tollgate.core.model import Build
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.order import Order, begins_after
 from tollgate.core.verdicts.tally import failed_alike
 
@@ -94,11 +93,7 @@ def _doubts(order: Order) -> int:
     doubts = len(order.passes)
     if ladder := order.state.ladders.get(order.suspect.id):
         doubts += ladder.void_tries
-    # A control that fails only on a narrower or wider diff says nothing of chance.
-    widths = set(map(controls.width, order.passed_controls))
-    return doubts + sum(
-        controls.width(each) in widths for each in failed_alike(order.controls, order.failures)
-    )
+    return doubts + len(failed_alike(order.controls, order.failures)) * bool(order.passed_controls)
 
 
 def untried_machine(order: Order) -> str | None:

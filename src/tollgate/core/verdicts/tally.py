@@ -1,7 +1,7 @@
 """Weighs the results of one tree against those of its controls. It reads builds, and nothing else."""
 
 from collections import Counter
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 from tollgate.core.model import HUNG, Build
 from tollgate.core.thresholds import Thresholds
@@ -22,16 +22,14 @@ def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
 
 
-def passes_owed(
-    own: Sequence[Build], controls: Iterable[Build], limits: Thresholds, is_flake: Callable[[str], bool]
-) -> int:
+def passes_owed(own: Sequence[Build], controls: Iterable[Build], limits: Thresholds) -> int:
     """How many more passes a tree needs to land, once it has failed `outvoted_from` times.
 
     They must equal its failures, less so many that are forgiven for each like failure of a control,
     and for each of its own that was excused.
     """
     tries = [each for each in own if each.kind == "chain" or each.purpose == "ladder"]
-    failed = [each for each in tries if _counts_against(each, limits, is_flake)]
+    failed = [each for each in tries if _counts_against(each)]
     passed = [each for each in tries if each.state == "passed" and not each.focus]
     # A pass comes sooner than a timeout, so it waits for builds that show a sign which no pass has shown.
     harmless = set[str]().union(*map(_signs, passed))
@@ -47,12 +45,8 @@ def passes_owed(
     return max(0, len(failed) - len(passed) - limits.forgiven_failures * excuses)
 
 
-def _counts_against(build: Build, limits: Thresholds, is_flake: Callable[[str], bool]) -> bool:
-    """Few passes show a build's borrowed files, so to count its known flakes would make the queue crawl."""
-    if build.reason not in ("tests", "timeout") or build.is_explained or build.focus:
-        return False
-    borrows = all(span.new for span in build.also) and any(span.is_borrowed for span in build.also)
-    return not borrows or (limits.counts_borrowed and not (build.failure and is_flake(build.failure.cause)))
+def _counts_against(build: Build) -> bool:
+    return build.reason in ("tests", "timeout") and not (build.is_explained or build.focus)
 
 
 def _signs(build: Build) -> set[str]:

@@ -4,8 +4,7 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from tollgate.core.diffs import debts
-from tollgate.core.model import ALL_FILES, Base, Build, Span, shows
+from tollgate.core.model import Build
 from tollgate.core.verdicts import controls, proof
 from tollgate.core.verdicts.order import Order, begins_after
 from tollgate.core.verdicts.tally import failed_alike, unstuck
@@ -34,9 +33,8 @@ class Needs(NamedTuple):
     # The live controls that will serve, and how many it takes at least. With 0, none is wanted.
     serving: int = 0
     controls: int = 0
-    # When to start those that it lacks, and on which base.
+    # When to start those that it lacks.
     controls_at: float = 0.0
-    base: Base | None = None
     # In a short pool they run in turn. The first control must end before a build, and the last one after.
     controls_first: bool = False
     # When the plain proof's next round is due.
@@ -44,37 +42,28 @@ class Needs(NamedTuple):
 
 
 class Trial:
-    """`failed` are the suspect's failures that count, and `base` is what its next build would get."""
+    """`failed` are the suspect's failures that count."""
 
-    def __init__(self, order: Order, failed: Sequence[Build], base: Base, now: float) -> None:
+    def __init__(self, order: Order, failed: Sequence[Build], now: float) -> None:
         self._order, self._state, self._failed = order, order.state, failed
-        self._base, self._now = base, now
-        self._also = debts.to_blame(order.state, order.suspect, base.depth)
-        self._live = unstuck(filter(self._is_quick, order.tries), order.state.builds_of(order.suspect))
-        self._controls = [
-            each
-            for each in order.controls
-            if not controls.is_long_shot(order.state, each) and (self._is_quick(each) or not each.live)
-        ]
+        self._now = now
+        self._live = unstuck(order.tries, order.state.builds_of(order.suspect))
+        self._controls = order.controls
 
     def needs(self, *, in_a_hurry: bool, has_ladder: bool, has_room: bool = False) -> Needs:
         """In a hurry, more builds start before the first control has shown that the prefix is sound."""
-        order, state, suspect = self._order, self._state, self._order.suspect
-        if not debts.may_blame(state, suspect, self._also):
-            # It passes by itself, and is on its way to wider diffs.
-            return Needs(int(not any(each.live for each in state.chain_builds(suspect))))
-        if ALL_FILES in self._also and ALL_FILES not in debts.to_land(state, suspect):
-            # Main goes first.
-            return self._one_control()
-        if not (firsts := list(filter(self._can_be_covered, order.failures))):
+        order, state = self._order, self._state
+        if not order.failures:
             return Needs(int(not self._live))
         between = [each for each in self._controls if order.failure_before(each)]
         passed = [each for each in between if each.state == "passed"]
         if control := min(passed, key=lambda each: each.ended_index, default=None):
             needs = self._after(control, has_ladder=has_ladder)
         else:
-            needs = self._first_control(firsts, between, has_ladder=has_ladder)
-        is_likely = control or (in_a_hurry and len(firsts) >= PROMPT_TRIES and not self._is_in_doubt())
+            needs = self._first_control(between, has_ladder=has_ladder)
+        is_likely = control or (
+            in_a_hurry and len(order.failures) >= PROMPT_TRIES and not self._is_in_doubt()
+        )
         run = control.seconds if control else state.trend.median_run_seconds
         return (
             self._with_round(needs, run, SPARES * (in_a_hurry and has_room))
@@ -82,7 +71,7 @@ class Trial:
             else needs
         )
 
-    def _first_control(self, firsts: Sequence[Build], between: Sequence[Build], *, has_ladder: bool) -> Needs:
+    def _first_control(self, between: Sequence[Build], *, has_ladder: bool) -> Needs:
         # A second try is a flake's chance to pass, without waiting for the control.
         builds = int(not self._live and len(self._order.failures) < PROMPT_TRIES)
         began = min((each.started_at or 0 for each in between if each.state == "running"), default=None)
@@ -91,9 +80,9 @@ class Trial:
             early = self._last_control(began + run, run)._replace(builds=builds)
             if early.controls_at > began + MARGIN * run / 2:
                 return early
-        base, serving = min(self._base, max(map(Base.of, firsts))), sum(each.may_pass for each in between)
+        serving = sum(each.may_pass for each in between)
         wanted = CONTROL_COPIES if has_ladder and not serving else 1
-        return Needs(builds, serving, wanted, self._now, base, controls_first=True)
+        return Needs(builds, serving, wanted, self._now, controls_first=True)
 
     def _after(self, control: Build, *, has_ladder: bool) -> Needs:
         """The deciding build, and the last control."""
@@ -101,11 +90,10 @@ class Trial:
         deciding = [each.deciding for each in order.repeats(self._failed)]
         if any(map(order.last_control, deciding)):
             return Needs()
-        if coverable := list(filter(self._can_be_covered, deciding)):
-            build = min(coverable, key=lambda each: each.ended_index)
+        if deciding:
+            build = min(deciding, key=lambda each: each.ended_index)
             outlasting = min(build.ended_at or 0, self._now) - control.seconds
-            serving = self._serving(build.base_depth, build.also, outlasting)
-            return Needs(0, serving, 1, self._now, min(self._base, Base.of(build)))
+            return Needs(0, self._serving(outlasting), 1, self._now)
         later = [each for each in self._live if begins_after(each, control)]
         if not later and not has_ladder and self._is_in_doubt():
             return self._one_control()
@@ -119,8 +107,8 @@ class Trial:
     def _last_control(self, deciding_starts_at: float, run: float) -> Needs:
         fails_after = max(each.seconds for each in self._order.failures)
         just_in_time = deciding_starts_at + fails_after - run
-        serving = self._serving(self._base.depth, self._also, min(just_in_time, self._now))
-        return Needs(0, serving, 1, just_in_time + MARGIN * max(run, fails_after), self._base)
+        serving = self._serving(min(just_in_time, self._now))
+        return Needs(0, serving, 1, just_in_time + MARGIN * max(run, fails_after))
 
     def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
         """Adds what the plain proof lacks, if its next round is due."""
@@ -144,8 +132,8 @@ class Trial:
         needs = needs._replace(builds=max(needs.builds, lacks_build), next_round_at=next_round_at)
         if not lacks_control:
             return needs
-        running, base = len(live_controls), needs.base or self._base
-        return needs._replace(serving=running, controls=running + 1, controls_at=self._now, base=base)
+        running = len(live_controls)
+        return needs._replace(serving=running, controls=running + 1, controls_at=self._now)
 
     def _next_round_at(self, run: float) -> float:
         builds = (*self._order.tries, *self._controls)
@@ -156,15 +144,7 @@ class Trial:
         return last + max(uneven(ROUND_GAP * run, len(builds)), LEAST_GAP_SECONDS)
 
     def _one_control(self) -> Needs:
-        return Needs(0, self._serving(self._base.depth, self._also), 1, self._now, self._base)
-
-    def _can_be_covered(self, build: Build) -> bool:
-        """Whether a control that was planned now could show all that it did, on no needlessly slow base."""
-        return self._is_quick(build) and shows(self._also, build.also)
-
-    def _is_quick(self, build: Build) -> bool:
-        base = Base.of(build)
-        return base >= self._base or not self._state.is_slow(base)
+        return Needs(0, self._serving(), 1, self._now)
 
     def _is_in_doubt(self) -> bool:
         """Its last control failed as it may have, so a failure now would prove little."""
@@ -174,12 +154,9 @@ class Trial:
             return False
         return not last.named_at or bool(failed_alike([last], self._order.failures))
 
-    def _serving(self, base_depth: int, also: Sequence[Span], begun_from: float = -math.inf) -> int:
+    def _serving(self, begun_from: float = -math.inf) -> int:
         return sum(
-            each.live
-            and (self._state.runs_all_tests or (each.base_depth <= base_depth and shows(each.also, also)))
-            for each in self._controls
-            if each.started_at is None or each.started_at >= begun_from
+            each.live for each in self._controls if each.started_at is None or each.started_at >= begun_from
         )
 
 

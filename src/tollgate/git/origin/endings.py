@@ -5,7 +5,7 @@ commits form a chain that hangs from the fence. So the origin has a pin or an en
 """
 
 import asyncio
-from collections.abc import AsyncIterator, Container, Sequence
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 from msgspec import Struct
@@ -36,26 +36,17 @@ async def read_endings(git: Run, newest: str, lowest_id: int) -> list[Ending]:
 
 class _Change(Struct):
     id: int
-    commit: str
-    state: str = ""
 
 
 class _Ended(Struct):
     change: _Change
-    failed_with: tuple[msgspec.Raw, ...] = ()
 
 
-async def ended_ids(git: Run, newest: str | None, failed: Container[str]) -> set[int]:
-    """Not those of `failed` commits whose endings don't say what they failed with, as before format 4."""
+async def ended_ids(git: Run, newest: str | None) -> set[int]:
     decoder = msgspec.json.Decoder(list[_Ended])
     if not newest:
         return set()
-    return {
-        each.change.id
-        async for body in _bodies(git, newest, 1)
-        for each in decoder.decode(body)
-        if each.failed_with or each.change.state == "merged" or each.change.commit not in failed
-    }
+    return {each.change.id async for body in _bodies(git, newest, 1) for each in decoder.decode(body)}
 
 
 async def _bodies(git: Run, newest: str, lowest_id: int) -> AsyncIterator[bytes]:

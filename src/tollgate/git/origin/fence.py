@@ -10,7 +10,6 @@ from typing import Final, Literal
 import msgspec
 from msgspec import Struct, field
 
-from tollgate.core.model import Span
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.mirror import FENCE, Mirror
 from tollgate.git.mirror.remote import OriginDown
@@ -80,8 +79,6 @@ class Orders(Struct, frozen=True, omit_defaults=True):
     forced_off: dict[str, int] = {}
     # Main as the gate knew it, until a landing follows. It shows what main lost while no leader ran.
     main: str = ""
-    # As `State.widened`.
-    widened: dict[int, tuple[Span, ...]] = {}
     more_freezes: tuple[Freeze, ...] = ()
 
     @property

@@ -128,10 +128,8 @@ class Attempt:
     path: Path
     candidate: int
     base: str
-    also: list[Json]
-    # For a control: the change whose tests it runs, and whether it runs those of the last landings too.
+    # For a control: the change whose tests it runs.
     subject: int | None
-    with_landed: bool
     # How many records came before its planning, its start and its end.
     planned: int = 0
     started: int = 0

@@ -9,7 +9,6 @@ from typing import Generic, TypeVar
 
 from tollgate.core.model import Landing
 
-RECENT_LANDINGS = 8
 MOST_ADDED = 12
 DECLINED = "hook declined"
 
@@ -164,20 +163,6 @@ class Origin(ABC, Generic[AnyPatch]):
         self.line.append(commit)
         self.commits[self.main] = tree
         return self.main
-
-    def before_recent_landings(self, commit: str) -> str:
-        before = self.landed_on if commit in self.landed_on else self._parents
-        for _ in range(RECENT_LANDINGS):
-            commit = before.get(commit, commit)
-        return commit
-
-    def touched(self, old: str, new: str) -> Content:
-        """The patches that one commit has and an older one lacks. Each is of main, or is a patch."""
-        before, after = (
-            self.content(each) if each in self.commits else self.empty.plus(self.ancestry(each))
-            for each in (old, new)
-        )
-        return after.minus(before)
 
     def ancestry(self, name: str | None) -> list[str]:
         """The commit, and those that it was made on."""

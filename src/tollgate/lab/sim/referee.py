@@ -74,11 +74,11 @@ class Referee:
         self._main = ""
         # Main, and the commits from which the gate's own landings led to it.
         self._bases: set[str] = set()
-        # The chain builds in which a shard has failed, by their last change.
+        # The chain builds in which a shard has failed, by candidate.
         self._failures: dict[int, list[Attempt]] = defaultdict(list)
         self._main_has_failed = False
-        # The jobs declare it, so what a diff shows makes no difference.
-        self._runs_all_tests = False
+        # What the jobs declare. One that declares nothing must be shown every file.
+        self._selects_tests = self._shows_every_file = False
         self._movable_shards: list[int] = []
         self._records = 0
         self._prospects = Prospects()
@@ -128,17 +128,9 @@ class Referee:
     def diff(self, id: int, tree: str) -> Content:
         """The patches whose paths differ between a build's tree and the base that its job is given."""
         origin, build = self._origin, self.builds[id]
-        base = origin.before_recent_landings(build.base) if build.with_landed else build.base
-        diff = origin.trees[tree].minus(origin.content(base))
-        for span in build.also:
-            old, new = span["old"], span["new"]
-            if new and not old and span.get("of_main"):
-                old = origin.before_recent_landings(new)
-            touched = origin.touched(old, new) if new else origin.patches
-            on_main = origin.content(build.base)
-            diff = diff.plus(
-                [name for name in touched if name in on_main] if span.get("reached") else touched
-            )
+        if self._shows_every_file and (build.kind, build.purpose) != ("scout", "queue"):
+            return origin.empty.plus(origin.patches)
+        diff = origin.trees[tree].minus(origin.content(build.base))
         selected = self._probes.get(build.candidate, {}).get("also_selects")
         return diff.plus(origin.ancestry(self._commit(build.subject) if build.subject else selected))
 
@@ -253,9 +245,8 @@ class Referee:
 
     def _on_configured(self, record: Json) -> None:
         self._movable_shards = record.get("movable_shards", self._movable_shards)
-        self._runs_all_tests = record.get("runs_all_tests", self._runs_all_tests)
-        if self._runs_all_tests:
-            self._failures.clear()
+        self._selects_tests = record.get("selects_tests", self._selects_tests)
+        self._shows_every_file = record.get("shows_every_file", self._shows_every_file)
         self._paths[record["root"]] = self._prospects.start_anew()
         self._bases, self._main_has_failed = {self._main}, False
 
@@ -290,7 +281,7 @@ class Referee:
         shards = record.get("only") or list(range(record["shards"]))
         build = self.builds[id] = Attempt(
             *(id, record["kind"], record["job"], shards, path, record["candidate"]),
-            *(record["base"], record["also"], record["subject"], record["with_landed"]),
+            *(record["base"], record["subject"]),
         )
         build.displaced, build.purpose, build.is_whole = (
             bool(probe),
@@ -385,8 +376,8 @@ class Referee:
         if result["outcome"] != "passed":
             build.is_troubled = True
             build.named.update(filter(None, [result.get("test")]))
-        if build.kind == "chain" and result["outcome"] != "passed" and not self._runs_all_tests:
-            self._failures[build.path.last].append(build)
+        if build.kind == "chain" and result["outcome"] != "passed" and self._selects_tests:
+            self._failures[build.candidate].append(build)
 
     def _on_build_ended(self, record: Json) -> None:
         build = self.builds[record["build"]]
@@ -447,9 +438,10 @@ class Referee:
         self.seen["carried"] += len(step["changes"]) > 1
 
     def _check_selection(self, passed: Attempt, changes: list[int]) -> None:
-        if self._runs_all_tests:
-            return
-        for failed in (each for id in changes for each in self._failures.get(id, ())):
+        candidates = [passed.candidate]
+        while len(candidates) < len(changes):
+            candidates.append(self._extends[candidates[-1]])
+        for failed in (each for id in candidates for each in self._failures.get(id, ())):
             lacking = self._diff_of(failed).minus(self._diff_of(passed))
             promise(
                 4, not lacking, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had"
@@ -461,7 +453,7 @@ class Referee:
 
     def _holds_diff_of(self, build: Attempt, other: Attempt) -> bool:
         content = self._origin.content
-        return self._runs_all_tests or not content(build.base).minus(content(other.base))
+        return not self._selects_tests or not content(build.base).minus(content(other.base))
 
     def _missing_parents(self, change: int) -> set[int]:
         return {parent for parent in self._parents[change] if self.endings.get(parent) != "merged"}
@@ -555,7 +547,7 @@ class Referee:
             passes = (
                 each for each in self._builds_like(build) if (each.kind, each.state) == ("chain", "passed")
             )
-            is_steady = not any((each.base, each.also) == (build.base, build.also) for each in passes)
+            is_steady = not any(each.base == build.base for each in passes)
             promise(3, is_steady, f"a ladder fails change {change}, though its tree has passed")
             return
         failures = [
@@ -569,9 +561,6 @@ class Referee:
         promise(3, is_enough, f"chance may have failed change {change}")
 
     def _check_pass_without(self, change: int, passed: Attempt, failed: Attempt) -> None:
-        is_own = all(span.get("reached") or (span.get("of_main") and span["old"]) for span in failed.also)
-        is_widest = any(not span["new"] for span in failed.also)
-        promise(3, is_own or is_widest, f"the files of other changes may have failed build {failed.id}")
         same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
         is_control = passed.kind == "main" and passed.is_whole and passed.path is failed.path.before
         promise(3, same_tests and is_control, f"build {passed.id} is no control for {change}")

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
+from tollgate.protocol.abilities import OWN
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 
 
@@ -87,6 +88,7 @@ class Node:
         self.serial += 1
         worker, machine = self.seat.worker, self.seat.machine
         return Report(
+            abilities=OWN,
             worker=worker,
             machine=machine,
             boot=str(self.boots),

@@ -4,7 +4,7 @@ import math
 from collections.abc import Iterator
 from itertools import takewhile
 
-from tollgate.core.model import Build, Candidate, shows
+from tollgate.core.model import Build, Candidate
 from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
@@ -145,9 +145,7 @@ class Chain:
         planner, carried = self._planner, self._carried
         # A pause may begin at any time, and an ordinary change's pass then lands nothing.
         is_last_urgent = entry.change.urgent and not (behind and behind.change.urgent)
-        is_barred = behind and (
-            planner.would_slow(entry.change, behind.change) or not _may_carry(behind, candidate)
-        )
+        is_barred = behind and behind.out
         if planner.max_carry == 1 or is_last_urgent or is_barred:
             return self._copies(entry), "Nothing can carry it"
         if self._is_first(entry):
@@ -219,9 +217,3 @@ class Chain:
     def reserve(self) -> int:
         """The room that builds which can wait leave free."""
         return int(self._tuning.reserve[0] * self._planner.capacity)
-
-
-def _may_carry(behind: Entry, candidate: Candidate) -> bool:
-    """A build shows only what its own change owes, which is known once one is planned on top of it."""
-    shown = behind.candidate.owes if behind.candidate else None
-    return not behind.out and (shown is None or shows(shown, candidate.owes or ()))

@@ -7,6 +7,8 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tollgate.packs.declarations import MOST_NESTING, MOST_SUBMODULES
 from tollgate.packs.disk import folder_for
 from tollgate.packs.faults import ServerFault, TooLarge, Unbuildable
@@ -21,6 +23,7 @@ from tollgate.worker.checkout import git_dir as repository
 from tollgate.worker.checkout.git_dir import History
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_content import LfsContent
+from tollgate.worker.checkout.made_base import show_every_file
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.tree_settings import Declared, declared_in, limit_urls, read_config
 from tollgate.worker.checkout.trees import Difference, Trees
@@ -64,6 +67,8 @@ class Contents:
         self._ticket, self._through_cell = supply
         self._settings = supply.ticket.checkout
         self._places = places
+        # The commit that the job compares its tree with.
+        self.base = supply.ticket.base
 
     async def write(self, memory: Memory) -> None:
         await self._write(Wanted(self._places.workdir, (), self._ticket.base, self._ticket.bases), memory)
@@ -144,8 +149,14 @@ class Contents:
         if via:
             repository.lay_out_submodule(work.git_dir, loan.folder, history)
         else:
-            base = trees.commit(self._ticket.base)
-            repository.lay_out_build(work.git_dir, loan.folder, history, self._ticket, base)
+            ticket = self._ticket
+            signature = repository.signature_after(trees.commit(ticket.base), ticket)
+            if ticket.every_file:
+                base_tree = trees.tree_of(ticket.base).hex()
+                self.base = show_every_file(ticket, base_tree, signature, loan, work.memory.made)
+            repository.lay_out_build(
+                work.git_dir, loan.folder, history, replace(ticket, base=self.base), signature
+            )
         # Git fetches only from a repository that its own account owns.
         work.give_away(repository.origin_in(loan.folder))
         return trees, trees.tree_of(history.commits[0]) if via else bytes.fromhex(self._ticket.tree), root

@@ -48,9 +48,15 @@ def origin_in(borrowed: Path) -> Path:
     return borrowed / "origin.git"
 
 
-def lay_out_build(
-    git_dir: Path, borrowed: Path, history: History, ticket: Ticket, base_commit: bytes
-) -> None:
+def signature_after(base_commit: bytes, ticket: Ticket) -> str:
+    """For the commits that are made on top of that one."""
+    committer = next(line for line in base_commit.split(b"\n") if line.startswith(b"committer "))
+    base_at = committer.split()[-2]
+    at = max(int(ticket.planned_at), int(base_at) if base_at.isdigit() and len(base_at) <= 10 else 0)
+    return f"Tollgate <tollgate@localhost> {at} +0000"
+
+
+def lay_out_build(git_dir: Path, borrowed: Path, history: History, ticket: Ticket, signature: str) -> None:
     """HEAD is one commit on the base, and the same one in every shard. The origin's branch is at the base."""
     branch, tracking = f"refs/heads/{ticket.branch}", f"refs/remotes/origin/{ticket.branch}"
     # Each base is the parent of the one before.
@@ -61,10 +67,6 @@ def lay_out_build(
         f"refs/{'remotes' if name.startswith('origin/') else 'heads'}/{name}": ticket.base for name in names
     }
     _lay_out(git_dir, borrowed, history, heads, f"ref: {branch}", own)
-    committer = next(line for line in base_commit.split(b"\n") if line.startswith(b"committer "))
-    base_at = committer.split()[-2]
-    at = max(int(ticket.planned_at), int(base_at) if base_at.isdigit() and len(base_at) <= 10 else 0)
-    signature = f"Tollgate <tollgate@localhost> {at} +0000"
     commit = f"tree {ticket.tree}\nparent {ticket.base}\nauthor {signature}\ncommitter {signature}\n"
     # Jobs for shallow clones fetch HEAD by its id, to deepen it.
     for each in (git_dir, origin_in(borrowed)):

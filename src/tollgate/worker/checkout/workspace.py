@@ -71,6 +71,12 @@ class Workspace:
         self._contents: Contents | None = None
 
     @property
+    def base(self) -> str:
+        """The commit that the last checkout knows as the origin's branch."""
+        assert self._contents, "it was checked out first"
+        return self._contents.base
+
+    @property
     def _loans_folder(self) -> Path:
         """Hard links must be on the cache's own file system, and a job may read there but not write."""
         return folder_for(self.cache.git_dir / "loans", str(self.checkout))

@@ -23,6 +23,7 @@ from tollgate.worker.checkout.file_times import times_show_edits
 from tollgate.worker.checkout.index_slices import SECOND
 from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.checkout.lfs_files import CLEAN
+from tollgate.worker.checkout.made_base import MadeObjects
 from tollgate.worker.checkout.recursion import run_recursive
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.trees import Trees
@@ -53,6 +54,7 @@ class Memory:
     doubted_second: int | None = None
     # The files that were filled with LFS content, by path: the id of the pointer's blob, and its object.
     lfs_pointers: dict[str, tuple[bytes, Pointer]] = field(default_factory=dict)
+    made: MadeObjects = field(default_factory=MadeObjects)
     # By path and URL.
     submodules: dict[tuple[str, str], "Memory"] = field(default_factory=dict)
 

@@ -282,7 +282,7 @@ class ShellRunner(Runner):
             "TOLLGATE_BUILD": str(given.build),
             "TOLLGATE_RUN": given.run,
             "TOLLGATE_TREE": given.tree,
-            "TOLLGATE_BASE": given.supply.ticket.base,
+            "TOLLGATE_BASE": self.workspace.base,
             "TOLLGATE_TRUE_BASE": given.supply.ticket.bases[-1],
             "TOLLGATE_KIND": self._kind,
             "TOLLGATE_JOB": given.job.name,

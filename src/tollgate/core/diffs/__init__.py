@@ -1,1 +1,0 @@
-"""What each job's diff must show, for jobs that test only what changed."""
