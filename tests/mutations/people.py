@@ -4,7 +4,7 @@ from tests.mutations.mutation import Mutation
 
 TOKENS, OWNERS = "tests/signin/test_tokens.py", "tests/coordinator/test_owners.py"
 CLOCK, RESTORES = "tests/stories/test_timed_pauses.py", "tests/coordinator/test_timed_pauses.py"
-WEBHOOKS = "tests/coordinator/test_webhooks.py"
+WEBHOOKS, RENEWALS = "tests/coordinator/test_webhooks.py", "tests/signin/test_renewals.py"
 
 LISTED = {
     ("coordinator/signin/provider.py", TOKENS): [
@@ -14,7 +14,15 @@ LISTED = {
         ("an ID token is for this client", '"verify_aud": True', '"verify_aud": False'),
         ("an ID token was given to this client", '.get("azp", client) != client', " is None"),
         ("a code belongs to one sign-in", 'claims.get("nonce") != _challenge(verifier)', "False"),
-        ("userinfo is of the same person", 'more.get("sub") == claims["sub"]', "True"),
+        ("userinfo is of the same person", 'more.get("sub") != claims["sub"]', "False"),
+    ],
+    ("coordinator/signin/provider.py", RENEWALS): [
+        ("a refresh is of the same person", 'claims["sub"] != subject', "False"),
+    ],
+    ("coordinator/signin/renewals.py", RENEWALS): [
+        ("a write asks the provider", "if anew or not standing.is_fresh", "if not standing.is_fresh"),
+        ("a read asks the provider in time", "if anew or not standing.is_fresh", "if anew"),
+        ("one coordinator at a time refreshes", "if is_free and (", "if ("),
     ],
     ("coordinator/signin/people.py", TOKENS): [
         ("a person needs the right", "person.right not in allowed", "False"),

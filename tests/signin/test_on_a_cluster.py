@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import urllib.request
 from pathlib import Path
 
 import pytest
@@ -81,6 +82,19 @@ def test_people_sign_in_act_under_their_names_and_outlast_the_provider(gate, tmp
         assert Api([url], tokens["ada"]).ask("POST", "/v1/pause", {})[0] == 401
         until(lambda url=url: Api([url], tokens["ada"]).send("GET", "/v1/status")[0] == 401)
     tollgate("status", **as_("bob"))
+
+
+def test_someone_whom_the_provider_removes_is_refused_at_once_at_any_coordinator(gate, tmp_path):
+    with running_provider(tmp_path) as provider:
+        api = provider.serve(gate, "--workers", 1, "--coordinators", 2, "--store", "etcd")
+        for url in api.urls:
+            ada = Api([url], json.loads(log_in("ada", url, tmp_path))["token"])
+            assert ada.ask("POST", "/v1/pause", {"reason": url})[0] == 200
+            to_provider = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+            to_provider.open(f"{provider.url}/users/ada/revoke-tokens", b"").close()
+            status, answer = ada.ask("POST", "/v1/pause", {"reason": "once removed"})
+            assert status == 401 and "provider has ended" in answer["error"]
+    assert [each["reason"] for each in api.status()["pauses"]] == api.urls
 
 
 def test_while_the_store_is_silent_a_session_learns_only_that(gate, tmp_path):

@@ -1,5 +1,6 @@
 """Which tokens pass for a person. The provider here is a few handlers, so that tests hold its key."""
 
+import asyncio
 import time
 from types import SimpleNamespace
 
@@ -18,6 +19,8 @@ from tollgate.coordinator.http.routes import READ
 from tollgate.coordinator.signin import provider
 from tollgate.coordinator.signin.people import People
 from tollgate.runtime.tokens import Forbidden, Tokens, Unauthorized, create_tokens
+from tollgate.store.fenced import FencedStore
+from tollgate.store.sqlite import SqliteBackend
 
 
 def new_key():
@@ -41,27 +44,40 @@ async def idp(tmp_path, monkeypatch):
             "/userinfo": idp.userinfo,
         }
         if request.path == "/token":
-            idp.named_client = ("Authorization" in request.headers, "client_id" in await request.post())
+            form = await request.post()
+            idp.named_client = ("Authorization" in request.headers, "client_id" in form)
+            if form["grant_type"] == "refresh_token":
+                await idp.may_answer.wait()
+                if form["refresh_token"] != idp.refresh_token:
+                    return web.json_response({"error": "invalid_grant"}, status=400)
+                # Each is good only once.
+                idp.refresh_token += "+"
+            answers["/token"]["refresh_token"] = idp.refresh_token
         found = answers[request.path]
         return web.Response(status=401) if found is None else web.json_response(found)
 
     monkeypatch.setattr(provider, "LEAST_REFRESH_SECONDS", 0)
     create_tokens(tmp_path)
     (app := web.Application()).router.add_route("*", "/{any:.*}", answer)
+    store = FencedStore(SqliteBackend(tmp_path / "store.sqlite"), 1)
     async with TestServer(app) as server:
-        url = str(server.make_url(""))
-        yield (
-            idp := SimpleNamespace(
-                url=url, key=new_key(), granted="", userinfo={}, server=server, folder=tmp_path
-            )
-        )
+        idp = SimpleNamespace(url=str(server.make_url("")), server=server, folder=tmp_path, store=store)
+        idp.key, idp.granted, idp.userinfo, idp.refresh_token = new_key(), "", {}, ""
+        idp.may_answer = asyncio.Event()
+        idp.may_answer.set()
+        yield idp
+    await store.close()
 
 
 def coordinator(idp, **settings):
     oidc = replace(Oidc(issuer=idp.url, client_id="gate", approvers=("devs",), admins=("ops",)), **settings)
     security = Security(tokens_dir=str(idp.folder))
     config = Config(repo=Repo(url="origin"), jobs=(Job(command="true"),), security=security, oidc=oidc)
-    return People(config, oidc, Tokens(idp.folder))
+    return People(config, oidc, Tokens(idp.folder), idp.store)
+
+
+async def identify(people, token, *allowed, anew=False):
+    return await people.identify(await people.facts_in(token), *allowed, anew=anew)
 
 
 def id_token(idp, key=None, algorithm="ES256", **claims):
@@ -98,28 +114,28 @@ async def sign_in(idp, people, **claims):
 )
 async def test_expired_foreign_and_unsigned_tokens_are_refused(idp, fault):
     people = coordinator(idp)
-    assert (await people.identify(id_token(idp), *READ))[:2] == ("Ann@example.com", "approver")
+    assert (await identify(people, id_token(idp), *READ))[:2] == ("Ann@example.com", "approver")
     with pytest.raises(Unauthorized):
-        await people.identify(id_token(idp, **fault), *READ)
+        await identify(people, id_token(idp, **fault), *READ)
 
 
 @pytest.mark.parametrize("groups", [None, [], "devops", ["Ops"], {"ops": False}, [["ops"]]], ids=str)
 async def test_only_the_very_name_of_a_group_gives_a_right(idp, groups):
     people = coordinator(idp)
-    assert (await people.identify(id_token(idp, groups="ops"), *READ)).right == "admin"
+    assert (await identify(people, id_token(idp, groups="ops"), *READ)).right == "admin"
     with pytest.raises(Forbidden, match="none of the groups"):
-        await people.identify(id_token(idp, groups=groups), *READ)
+        await identify(people, id_token(idp, groups=groups), *READ)
 
 
 @pytest.mark.parametrize("verified", [False, "false", None])
 async def test_nobody_is_known_by_an_unverified_address_or_a_display_name(idp, verified):
     token = id_token(idp, email_verified=verified, name="Bob", preferred_username="Ann")
-    assert await coordinator(idp).identify(token, *READ) == ("Ann (7)", "approver", {"ann (7)", "7"})
+    assert await identify(coordinator(idp), token, *READ) == ("Ann (7)", "approver", {"ann (7)", "7"})
 
 
 async def test_nor_by_a_username(idp):
     token = id_token(idp, preferred_username="bob@example.com")
-    assert (await coordinator(idp).identify(token, *READ)).known_as == {"ann@example.com", "7"}
+    assert (await identify(coordinator(idp), token, *READ)).known_as == {"ann@example.com", "7"}
 
 
 async def test_the_userinfo_vouches_only_for_its_own_address(idp):
@@ -131,41 +147,41 @@ async def test_a_session_that_may_hold_a_chosen_name_has_ended(idp):
     people, facts = coordinator(idp), {"names": ["ann"], "groups": ["devs"], "exp": time.time() + 3600}
     token = jwt.encode(facts, people._key(Tokens(idp.folder).own("cluster")), "HS256")
     with pytest.raises(Unauthorized, match="sign in again"):
-        await people.identify(token, *READ)
+        await identify(people, token, *READ)
 
 
 async def test_a_new_key_counts_at_once_and_known_keys_outlast_the_provider(idp):
     people, old = coordinator(idp), id_token(idp)
-    await people.identify(old, *READ)
+    await identify(people, old, *READ)
     idp.key = new_key()
-    await people.identify(id_token(idp), *READ)
+    await identify(people, id_token(idp), *READ)
     with pytest.raises(Unauthorized):
-        await people.identify(old, *READ)
+        await identify(people, old, *READ)
     await idp.server.close()
-    await people.identify(id_token(idp), *READ)
+    await identify(people, id_token(idp), *READ)
     with pytest.raises(Unavailable, match="sign-in provider"):
-        await coordinator(idp).identify(id_token(idp), *READ)
+        await identify(coordinator(idp), id_token(idp), *READ)
 
 
 async def test_a_session_serves_any_coordinator_with_the_rights_that_its_groups_have_now(idp):
     token = (await sign_in(idp, coordinator(idp), groups=["devs", "ops"])).token
     await idp.server.close()
-    assert (await coordinator(idp).identify(token, *READ)).right == "admin"
+    assert (await identify(coordinator(idp), token, *READ)).right == "admin"
     with pytest.raises(Forbidden, match="needs the admin right"):
-        await coordinator(idp, admins=()).identify(token, "admin")
+        await identify(coordinator(idp, admins=()), token, "admin")
     with pytest.raises(Unauthorized):
-        await coordinator(idp, client_id="new").identify(token, *READ)
+        await identify(coordinator(idp, client_id="new"), token, *READ)
     (cluster := idp.folder / "cluster").write_text(f"new\n{cluster.read_text()}")
-    await coordinator(idp).identify(token, *READ)
+    await identify(coordinator(idp), token, *READ)
     cluster.write_text("new\n")
     with pytest.raises(Unauthorized):
-        await coordinator(idp).identify(token, *READ)
+        await identify(coordinator(idp), token, *READ)
 
 
 async def test_a_session_expires(idp):
     people = coordinator(idp, session_hours=1e-12)
     with pytest.raises(Unauthorized, match="expired"):
-        await people.identify((await sign_in(idp, people)).token, *READ)
+        await identify(people, (await sign_in(idp, people)).token, *READ)
 
 
 async def test_a_code_from_another_sign_in_is_refused(idp):
@@ -203,14 +219,14 @@ async def test_a_userinfo_that_refuses_stops_only_a_sign_in_that_lacks_its_group
 async def test_a_person_in_too_many_groups_is_told_so(idp):
     token = id_token(idp, groups=None, _claim_names={"groups": "src1"})
     with pytest.raises(Forbidden, match="too many"):
-        await coordinator(idp).identify(token, *READ)
+        await identify(coordinator(idp), token, *READ)
 
 
 async def test_a_malformed_list_of_left_out_claims_is_a_plain_refusal(idp):
     with pytest.raises(Forbidden, match="none of the groups"):
-        await coordinator(idp).identify(id_token(idp, groups=None, _claim_names=5), *READ)
+        await identify(coordinator(idp), id_token(idp, groups=None, _claim_names=5), *READ)
 
 
 async def test_an_address_with_a_lookalike_letter_is_not_anothers(idp):
     token = id_token(idp, email="\N{KELVIN SIGN}im@example.com")
-    assert "kim@example.com" not in (await coordinator(idp).identify(token, *READ)).known_as
+    assert "kim@example.com" not in (await identify(coordinator(idp), token, *READ)).known_as

@@ -193,6 +193,14 @@ async def test_a_dump_of_a_log_of_full_appends_comes_a_few_at_a_time(store, back
     assert max(sizes) < 5 * BATCH_BYTES < 20 * BATCH_BYTES < sum(sizes)
 
 
+async def test_a_grant_changes_only_from_what_it_was_and_goes_once_it_has_long_expired(store):
+    assert await store.swap_grant("old", 1, None, b"0") and await store.grant("old", 1)
+    assert await store.swap_grant("new", 2**32, None, b"1")
+    assert not await store.swap_grant("new", 2**32, b"0", b"2")
+    assert (await store.grant("old", 1), await store.grant("new", 2**32)) == (None, b"1")
+    assert await store.swap_grant("new", 2**32, b"1", None) and not await store.grant("new", 2**32)
+
+
 async def test_the_log_takes_no_gap_and_no_rewrite(store):
     term = await lead(store)
     await store.append(term, 1, [b"a", b"b"])

@@ -366,7 +366,7 @@ class Oidc(Section, frozen=True, kw_only=True):
     approvers: tuple[str, ...] = ()
     admins: tuple[str, ...] = ()
     groups_claim: str = "groups"
-    # Besides `openid`. Unset: `profile` and `email`, and `groups` if the provider has that.
+    # Besides `openid`. Unset: `profile`, `email`, and `groups` and `offline_access` if the provider has them.
     scopes: tuple[str, ...] = ()
     session_hours: Annotated[float, Meta(gt=0, le=24 * 90)] = 12.0
 

@@ -182,6 +182,19 @@ class FencedStore:
     async def signed_out(self) -> Collection[str]:
         return (await self._read_sign_outs())[1]
 
+    async def grant(self, session: str, expires_at: int) -> bytes | None:
+        return (await whole_of(self._backend).get([layout.grant_key(expires_at, session)]))[0]
+
+    async def swap_grant(self, session: str, expires_at: int, old: bytes | None, new: bytes | None) -> bool:
+        key, long_ago = layout.grant_key(expires_at, session), int(time.time() - EXPIRED_KEPT_SECONDS)
+        expired = layout.grant_key(0), layout.grant_key(min(long_ago, expires_at))
+        write = Write(
+            expect=[(key, old)],
+            put=[(key, new)] if new else [],
+            delete=[expired if new else (key, just_after(key))],
+        )
+        return await whole_of(self._backend).commit(write) or await self.grant(session, expires_at) == new
+
     async def _read_sign_outs(self) -> tuple[bytes | None, dict[str, float]]:
         whole, known = whole_of(self._backend), self._sign_outs
         if await whole.get([SIGNED_OUT_SERIAL]) == [known[0]]:

@@ -79,6 +79,12 @@ class Store(Protocol):
 
     async def signed_out(self) -> Collection[str]: ...
 
+    async def grant(self, session: str, expires_at: int) -> bytes | None:
+        """What a sign-in is renewed with. It is for every gate, and is deleted some time after it expires."""
+
+    async def swap_grant(self, session: str, expires_at: int, old: bytes | None, new: bytes | None) -> bool:
+        """Returns whether it is now `new`. It needs no term, and no value may be used twice."""
+
     async def save_snapshot(self, term: Term, data: bytes) -> None:
         """Replaces the snapshot, of any size, atomically. Repeated after a failure, it goes on from there."""
 

@@ -88,6 +88,11 @@ def archive_key(key: str) -> bytes:
     return b"a/" + key.encode()
 
 
+def grant_key(expires_at: int, session: str = "") -> bytes:
+    """All gates share these too, and no backup has them."""
+    return b"\xff/grant/%012d/%s" % (expires_at, session.encode())
+
+
 def chunk_key(slot: int, number: int) -> bytes:
     return b"s/%d/%08d" % (slot, number)
 

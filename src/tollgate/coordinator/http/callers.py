@@ -2,7 +2,7 @@
 
 import asyncio
 import re
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 import msgspec
 from aiohttp import web
@@ -16,14 +16,15 @@ from tollgate.coordinator.signin.people import People, way_back
 from tollgate.coordinator.signin.sign_outs import SignOuts
 from tollgate.runtime.net import json_response
 from tollgate.runtime.tokens import Caller, Right, Tokens, Unauthorized
+from tollgate.store.interface import Store
 
 _JWT = re.compile(r"Bearer ([\w-]+\.[\w-]+\.[\w-]*)", re.ASCII)
 
 
 class Callers:
-    def __init__(self, config: Config, tokens: Tokens, sign_outs: SignOuts) -> None:
-        self._tokens, self._sign_outs = tokens, sign_outs
-        self._people = People(config, config.oidc, tokens) if config.oidc else None
+    def __init__(self, config: Config, tokens: Tokens, store: Store, has_leader: Callable[[], bool]) -> None:
+        self._tokens, self._sign_outs = tokens, SignOuts(store, has_leader)
+        self._people = People(config, config.oidc, tokens, store) if config.oidc else None
 
     def add_routes(self, app: web.Application) -> None:
         app.router.add_get("/v1/me", self._me)
@@ -35,16 +36,16 @@ class Callers:
         if self._people:
             app.cleanup_ctx.append(self._following_provider)
 
-    async def identify(self, request: web.Request, *allowed: Right) -> Caller:
+    async def identify(self, request: web.Request, *allowed: Right, anew: bool = False) -> Caller:
         shown = request.headers.get("Authorization", "")
         try:
             return self._tokens.identify(shown, *allowed)
         except (Unauthorized, Unavailable):
             if not (self._people and (token := _JWT.fullmatch(shown))):
                 raise
-        person = await self._people.identify(token[1], *allowed)
+        facts = await self._people.facts_in(token[1])
         await self._sign_outs.require_absent(token[1])
-        return person
+        return await self._people.identify(facts, *allowed, anew=anew)
 
     def _require_people(self) -> People:
         if not self._people:

@@ -26,7 +26,6 @@ from tollgate.coordinator.leadership.merge_trial import MERGE_TRIAL_PATH, try_me
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.restore.peer_sightings import SIGHTING_PATH
-from tollgate.coordinator.signin.sign_outs import SignOuts
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
@@ -47,8 +46,9 @@ class Api:
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
         watch_freezes(self.app)
-        sign_outs = SignOuts(context.store, lambda: bool(election.leader or election.other))
-        self._callers = Callers(context.config, context.tokens, sign_outs)
+        self._callers = Callers(
+            context.config, context.tokens, context.store, lambda: bool(election.leader or election.other)
+        )
         self._callers.add_routes(self.app)
         for route in ROUTES:
             self.app.router.add_route(route.method, route.path, functools.partial(self._handle, route))
@@ -65,8 +65,10 @@ class Api:
         add_routes(self.app, context.config.cluster.coordinators.values())
 
     async def _handle(self, route: Route, request: web.Request) -> web.StreamResponse:
+        # A standby leaves it to the leader to ask the sign-in provider.
+        may_write_here = route.method != "GET" and not self._election.other
         try:
-            caller = await self._callers.identify(request, *route.rights)
+            caller = await self._callers.identify(request, *route.rights, anew=may_write_here)
         except StoreUnavailable as error:
             # The session is genuine, but may have been ended. It learns only that the store is down.
             return self._readers.without_leader(route, error).to(request)

@@ -1,6 +1,6 @@
 """Who a person is and what they may do, from the provider's ID token or from a session of the gate's own.
 
-A session is a signed token and is stored nowhere, so every coordinator and gate takes it, in any outage.
+A session is a signed token, so every coordinator and gate takes it, even while the provider is down.
 """
 
 import contextlib
@@ -15,9 +15,11 @@ import jwt
 from tollgate.api.schemas import Session, SessionRequest, SignInRequest, SignInStart
 from tollgate.base.config import Config, Oidc
 from tollgate.base.gates import DEFAULT_GATE, GATE_NAME, gate_path
-from tollgate.coordinator.signin.provider import Claims, Provider
+from tollgate.coordinator.signin.provider import Claims, Grant, Provider
+from tollgate.coordinator.signin.renewals import Renewals
 from tollgate.core.owners import caseless
 from tollgate.runtime.tokens import Caller, Forbidden, Right, Tokens, Unauthorized
+from tollgate.store.interface import Store
 
 SESSION_ALGORITHM = "HS256"
 # A session with no `sub` is from a release that believed the names which people choose.
@@ -25,9 +27,10 @@ SESSION_CLAIMS = ["exp", "sub"]
 
 
 class People:
-    def __init__(self, config: Config, settings: Oidc, tokens: Tokens) -> None:
+    def __init__(self, config: Config, settings: Oidc, tokens: Tokens, store: Store) -> None:
         self._config, self._settings, self._tokens = config, settings, tokens
         self.provider = Provider(settings, config.security)
+        self._renewals = Renewals(store, self.provider, self._groups_in)
         self._groups: dict[Right, tuple[str, ...]] = {
             "admin": settings.admins,
             "approver": settings.approvers,
@@ -43,10 +46,17 @@ class People:
 
     async def finish(self, request: SessionRequest) -> Session:
         with _refusals():
-            claims = await self.provider.redeem(request.code, request.redirect_uri, request.verifier)
+            claims, refresh_token = await self.provider.redeem(
+                request.code, request.redirect_uri, request.verifier
+            )
         expires_at = int(time.time() + 3600 * self._settings.session_hours)
+        if not refresh_token:
+            # The provider can't be asked again, so it is believed only for as long as it vouches.
+            expires_at = min(expires_at, int(claims["exp"]))
         facts = self._facts(claims) | {"exp": expires_at, "jti": secrets.token_urlsafe(8)}
         person = self._person(facts)
+        if refresh_token:
+            facts = await self._renewals.keep(facts, refresh_token)
         return Session(
             token=jwt.encode(facts, self._key(self._tokens.own("cluster")), SESSION_ALGORITHM),
             name=person.name,
@@ -55,12 +65,18 @@ class People:
             api=list(self._config.cluster.coordinators.values()),
         )
 
-    async def identify(self, token: str, *allowed: Right) -> Caller:
+    async def facts_in(self, token: str) -> Claims:
+        """What a genuine token says. It needs no store."""
         with _refusals():
             if jwt.get_unverified_header(token).get("alg") == SESSION_ALGORITHM:
-                person = self._person(self._read_session(token))
-            else:
-                person = self._person(self._facts(await self.provider.verify(token)))
+                return self._read_session(token)
+            return self._facts(await self.provider.verify(token))
+
+    async def identify(self, facts: Claims, *allowed: Right, anew: bool = False) -> Caller:
+        """With `anew`, the provider is asked first, and otherwise only every few minutes."""
+        if "key" in facts:
+            facts = facts | {"groups": await self._renewals.groups(facts, anew=anew)}
+        person = self._person(facts)
         if person.right not in allowed:
             raise Forbidden(
                 f"this needs the {allowed[0]} right, and {person.name} has the {person.right} right"
@@ -83,6 +99,16 @@ class People:
         return jwt.Key.from_secret(
             hmac.digest(secret.encode(), purpose.encode(), "sha256"), SESSION_ALGORITHM
         )
+
+    async def _groups_in(self, refreshed: Grant, session: Claims) -> list[str] | None:
+        with _refusals():
+            claims = await self.provider.claims_in(refreshed, session["sub"])
+        if not refreshed.id_token and self._settings.groups_claim not in claims:
+            return None
+        try:
+            return list(self._facts(claims)["groups"])
+        except Forbidden:
+            return []
 
     def _facts(self, claims: Claims) -> Claims:
         """What a session holds. Of a person's groups, which may be hundreds, it has those that count here."""

@@ -58,9 +58,10 @@ class _Description(Struct):
     token_endpoint_auth_methods_supported: list[str] = []
 
 
-class _Grant(Struct):
-    id_token: str
+class Grant(Struct):
     access_token: str
+    id_token: str = ""
+    refresh_token: str = ""
 
 
 class _Refusal(Struct):
@@ -73,6 +74,7 @@ class Provider:
         self._settings, self._security = settings, security
         self._tokens = Tokens(security.tokens_dir)
         self._keys: list[jwt.PyJWK] = []
+        self._told: _Description | None = None
         self._reading: asyncio.Task[_Description] | None = None
         self._read_at = -math.inf
 
@@ -106,7 +108,11 @@ class Provider:
         except jwt.PyJWTError as error:
             raise Unavailable(f"can't use the sign-in provider's keys: {error}") from None
         self._keys = [key for key in keys if key.algorithm_name in ALGORITHMS and key.public_key_use != "enc"]
+        self._told = told
         return told
+
+    async def _described(self) -> _Description:
+        return self._told or await self.describe()
 
     @property
     def _issuers(self) -> list[str]:
@@ -114,7 +120,11 @@ class Provider:
 
     async def sign_in_page(self, redirect_uri: str, state: str, verifier: str) -> str:
         told = await self.describe()
-        usual = ("profile", "email", *{"groups"}.intersection(told.scopes_supported))
+        usual = (
+            "profile",
+            "email",
+            *sorted({"groups", "offline_access"}.intersection(told.scopes_supported)),
+        )
         query = {
             "response_type": "code",
             "client_id": self._settings.client_id,
@@ -127,10 +137,31 @@ class Provider:
         }
         return str(URL(told.authorization_endpoint).update_query(query))
 
-    async def redeem(self, code: str, redirect_uri: str, verifier: str) -> Claims:
-        told, client = await self.describe(), self._settings.client_id
-        form = {"grant_type": "authorization_code", "client_id": client, "code": code}
-        form |= {"redirect_uri": redirect_uri, "code_verifier": verifier}
+    async def redeem(self, code: str, redirect_uri: str, verifier: str) -> tuple[Claims, str]:
+        """With the refresh token, if the provider gives one."""
+        form = {"grant_type": "authorization_code", "code": code}
+        grant = await self._grant(form | {"redirect_uri": redirect_uri, "code_verifier": verifier})
+        claims = await self.verify(grant.id_token, CLOCK_SLACK_SECONDS)
+        # This ties the code to whoever began, even if the provider ignores the challenge.
+        if claims.get("nonce") != _challenge(verifier):
+            raise Unauthorized("that code belongs to another sign-in: begin again")
+        return await self._with_userinfo(claims, grant), grant.refresh_token
+
+    async def refresh(self, refresh_token: str) -> Grant:
+        """Raises `Unauthorized` if the provider no longer stands by that sign-in."""
+        return await self._grant({"grant_type": "refresh_token", "refresh_token": refresh_token})
+
+    async def claims_in(self, refreshed: Grant, subject: str) -> Claims:
+        """A refresh need not bring an ID token."""
+        token = refreshed.id_token
+        claims = await self.verify(token, CLOCK_SLACK_SECONDS) if token else {"sub": subject}
+        if claims["sub"] != subject:
+            raise Unauthorized("the provider now names another person")
+        return await self._with_userinfo(claims, refreshed)
+
+    async def _grant(self, form: dict[str, str]) -> Grant:
+        told, client = await self._described(), self._settings.client_id
+        form = form | {"client_id": client}
         secret, login = next(iter(self._tokens.text(SECRET_FILE).split()), None), None
         methods = told.token_endpoint_auth_methods_supported or ["client_secret_basic"]
         if secret and "client_secret_basic" in methods:
@@ -139,24 +170,24 @@ class Provider:
             del form["client_id"]
         elif secret:
             form["client_secret"] = secret
-        grant = await self._ask(told.token_endpoint, _Grant, form, login)
-        claims = await self.verify(grant.id_token, CLOCK_SLACK_SECONDS)
-        # This ties the code to whoever began, even if the provider ignores the challenge.
-        if claims.get("nonce") != _challenge(verifier):
-            raise Unauthorized("that code belongs to another sign-in: begin again")
-        if told.userinfo_endpoint and not {self._settings.groups_claim, *_ADDRESS} <= claims.keys():
-            try:
-                more = await self._ask(told.userinfo_endpoint, Claims, None, f"Bearer {grant.access_token}")
-            except Unavailable:
-                # Some providers refuse their own access token there, and only the groups are needed.
-                if self._settings.groups_claim in claims:
-                    return claims
-                raise
-            if more.get("sub") == claims["sub"]:
-                # Each source vouches only for the address that it gives.
-                source = claims if claims.keys() >= _ADDRESS or "email" not in more else more
-                return more | claims | {name: source.get(name) for name in _ADDRESS}
-        return claims
+        return await self._ask(told.token_endpoint, Grant, form, login)
+
+    async def _with_userinfo(self, claims: Claims, grant: Grant) -> Claims:
+        endpoint = (await self._described()).userinfo_endpoint
+        if not endpoint or {self._settings.groups_claim, *_ADDRESS} <= claims.keys():
+            return claims
+        try:
+            more = await self._ask(endpoint, Claims, None, f"Bearer {grant.access_token}")
+        except Unavailable:
+            # Some providers refuse their own access token there, and only the groups are needed.
+            if self._settings.groups_claim in claims:
+                return claims
+            raise
+        if more.get("sub") != claims["sub"]:
+            return claims
+        # Each source vouches only for the address that it gives.
+        source = claims if claims.keys() >= _ADDRESS or "email" not in more else more
+        return more | claims | {name: source.get(name) for name in _ADDRESS}
 
     async def verify(self, token: str, slack_seconds: float = 0) -> Claims:
         """Raises `jwt.PyJWTError` unless it is a live ID token that the provider made for this gate."""
