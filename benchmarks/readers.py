@@ -3,7 +3,8 @@
     python -m benchmarks.readers [--queued 10000] [--readers 2600] [KIND...]
 
 Each kind of reader asks what a page or a command asks, at its pace. `lists` is a script that reads the parts
-of the front page one by one. Readers are spread over the coordinators, unless `--at-leader` is given.
+of the front page one by one. `events` asks for the largest pages of the record.
+Readers are spread over the coordinators, unless `--at-leader` is given.
 """
 
 import asyncio
@@ -36,6 +37,7 @@ KINDS = {
     "page": ["status", "changes/{id}/story"],
     "wait": ["changes/{id}"],
     "search": ["overview", "changes?q={id}&limit=600", "changes?q={id}&state=ended&limit=20"],
+    "events": ["events?limit=10000&after={id}"],
     "lists": [
         "status",
         "changes?limit=600",
@@ -97,6 +99,16 @@ async def approve(client: Client, commit: str, delay: float) -> float:
     return time.monotonic() - began
 
 
+def peak_memory(cluster: LocalCluster) -> dict[str, int]:
+    """In MiB since the start, by role: the sum of its processes' peaks, with each member's etcd."""
+    peaks = Counter()
+    for node in (*cluster.nodes("store"), *cluster.nodes("coordinator")):
+        for process in (top := psutil.Process(node.pid), *(top.children() if node.role == "store" else ())):
+            status = Path(f"/proc/{process.pid}/status").read_text()
+            peaks[node.role] += int(status.partition("VmHWM:")[2].split()[0]) // 1024
+    return peaks
+
+
 async def play(cluster: LocalCluster, client: Client, kind: str, commits: list[str], **crowd_of) -> dict:
     status, seconds = await client.get("/v1/status"), len(commits) / APPROVALS_A_SECOND
     urls, leader = status["api"], status["leader"]
@@ -115,6 +127,7 @@ async def play(cluster: LocalCluster, client: Client, kind: str, commits: list[s
         acks = await asyncio.gather(
             *(approve(client, each, n / APPROVALS_A_SECOND) for n, each in enumerate(commits))
         )
+        most_mib = peak_memory(cluster)
         cores = {name: round(process.cpu_percent() / 100, 2) for name, process in coordinators.items()}
         results = await asyncio.gather(*crowds)
     return {
@@ -124,6 +137,7 @@ async def play(cluster: LocalCluster, client: Client, kind: str, commits: list[s
         "replies": sum((statuses for _, statuses in results), Counter()),
         "leader_cores": cores.pop(leader),
         "standby_cores": list(cores.values()),
+        "most_mib": most_mib,
         "failovers": (await client.get("/v1/status"))["epoch"] != status["epoch"],
     }
 

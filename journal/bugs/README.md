@@ -611,7 +611,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-two-machines-one-member](new-two-machines-one-member.md): Two live machines behind one member's name lose a confirmed write (open)
 - [new-lost-ref-never-finishes](new-lost-ref-never-finishes.md): Lost merges never reached their ref on a host that limits a push
 - [new-fresh-test-starves-fix](new-fresh-test-starves-fix.md): A fresh test of main took the last workers from its fix
-- [new-burst-over-tls-crawls](new-burst-over-tls-crawls.md): A burst of approvals over TLS crawls (open)
+- [new-burst-over-tls-crawls](new-burst-over-tls-crawls.md): A burst of approvals over TLS crawls
 - [new-unreadable-token-ends-worker](new-unreadable-token-ends-worker.md): A token file that was unreadable for a moment ended the worker
 - [new-fresh-test-cancelled-early](new-fresh-test-cancelled-early.md): A fresh test of main was cancelled before it could pass
 - [new-space-in-failed-tests-path](new-space-in-failed-tests-path.md): A space in a failed test's path let an outage fail a good change
