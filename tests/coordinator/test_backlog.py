@@ -115,6 +115,21 @@ def test_a_wait_in_a_pause_is_not_laid_at_the_rebuild_that_follows_it():
     assert delays[0].cause == "paused" and delays[0].share > 0.9
 
 
+def test_nor_once_the_pause_has_ended_even_under_another_leader():
+    gate = Story()
+    gate.pause()
+    gate.approve(*"ABCDEFGH")
+    gate.play(rounds=1)
+    gate.promote("H")
+    gate.play(rounds=1)
+    gate.wait(60_000)
+    gate.promote("G")
+    gate.resume()
+    gate.fail_over()
+    delays = slow_now(gate.world.gate, HoldUps(gate.world.gate), gate.paused, gate.world.now)
+    assert (delays[0].cause, delays[0].summary) == ("paused", "Merging was paused") and delays[0].share > 0.9
+
+
 def test_a_backlog_that_has_only_grown_since_the_queue_was_empty_is_not_shrinking():
     gate = Story()
     gate.world.state.trend.run_seconds = 600

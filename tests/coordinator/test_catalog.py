@@ -39,6 +39,21 @@ async def elect_with_catalog(site, source):
         shutil.copy(file, catalog_file(site).parent)
 
 
+async def test_a_change_is_found_by_its_authors_address_but_not_by_a_word_of_that(site):
+    await site.elect()
+    site.farm.held = True
+    change = await site.approve(site.host.change("A"))
+    address = site.host.git("log", "-1", "--format=%ae", change.commit)
+
+    async def count(**search):
+        return (await site.ask(lambda service: service.changes(ended=None, **search))).total
+
+    for _ in ("queued", "ended"):
+        assert await count(query=address.upper()) == await count(author=address) == 1
+        assert await count(query=address.partition("@")[2]) == await count(query=f"x{address}") == 0
+        await site.ask(lambda service: service.withdraw(change.id))
+
+
 async def test_archiving_and_a_new_leader_change_no_answer(site, request):
     await site.elect()
     merged, failed, withdrawn = await three_endings(site)

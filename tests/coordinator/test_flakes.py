@@ -77,6 +77,24 @@ async def test_flakes_that_fail_a_good_change_are_listed_once_its_retry_passes(h
     assert flake.wait_seconds == 700 + 2 * 100
 
 
+async def test_a_test_that_flakes_in_a_changes_controls_is_listed(history):
+    gate, controls = Story("classic", workers=2), 0
+    gate.approve("Z")
+    gate.play()
+    gate.approve("A")
+    while gate.change("A").state == "queued":
+        gate.wait(100)
+        run = gate.workers.runs[0]
+        if gate.name(run.build) == "ZA":
+            gate.shard_ends(run, 0, "failed", "test_broken")
+        elif (controls := controls + 1) == 2:
+            gate.shard_ends(run, 0, "failed", "test_clock")
+        else:
+            gate.passes(run)
+    (flake,) = (await history(gate).flakes(10)).flakes
+    assert (flake.test, flake.proven, flake.failures, flake.wasted_runs) == ("test_clock", True, 1, 1)
+
+
 async def test_a_retry_that_merges_on_a_newer_main_shows_no_flake(history):
     gate = fail_by_flakes()
     gate.play()

@@ -7,7 +7,7 @@ from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import describe_change, describe_hold_up
 from tollgate.coordinator.status.forecast import Forecast
-from tollgate.core.stalls import seconds_without_progress
+from tollgate.core.stalls import STALLED_AFTER_RUNS, seconds_without_progress
 
 
 def behind_a_suspect():
@@ -60,6 +60,44 @@ def test_a_wait_for_workers_is_still_one_when_the_pool_has_grown():
     forecast.observe(story.world.now)
     worst = slow_now(gate, forecast.hold_ups, None, story.world.now)[0]
     assert (worst.cause, worst.wait_seconds) == ("workers", pytest.approx(700))
+
+
+def proving(story):
+    """Approves a broken change in a pool of one build, and yields before each build of its proof ends."""
+    story.approve("Z")
+    story.wait(600)
+    story.play()
+    story.approve("A")
+    while story.change("A").state == "queued":
+        story.wait(600)
+        yield
+        run = story.workers.runs[0]
+        if story.name(run.build) == "ZA":
+            story.shard_ends(run, 0, "failed", "test_a")
+        else:
+            story.passes(run)
+
+
+@pytest.mark.parametrize("policy", ["classic", "scouted"])
+def test_a_proof_whose_results_keep_coming_is_no_stall(policy):
+    story = Story(policy, workers=2)
+    stalls = [story.world.gate.stall(story.world.now) for _ in proving(story)]
+    assert len(stalls) > STALLED_AFTER_RUNS and not any(stalls)
+
+
+def test_a_proof_whose_results_stop_is_a_stall():
+    story = Story("classic", workers=2)
+    rounds = proving(story)
+    for _ in range(STALLED_AFTER_RUNS):
+        next(rounds)
+    later = story.world.now + STALLED_AFTER_RUNS * story.world.state.trend.run_seconds
+    assert "has not ended" in story.world.gate.stall(later)
+
+
+def test_so_is_one_that_never_ends(monkeypatch):
+    monkeypatch.setattr("tollgate.core.stalls.LONGEST_PROOF_RUNS", STALLED_AFTER_RUNS)
+    story = Story("classic", workers=2)
+    assert any(story.world.gate.stall(story.world.now) for _ in proving(story))
 
 
 def test_a_pause_that_has_ended_is_no_stall():

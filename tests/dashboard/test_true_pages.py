@@ -26,6 +26,37 @@ def test_signing_out_clears_every_tab_and_its_title(gate, page):
         expect(tab.locator(".summary")).to_have_count(0)
 
 
+def test_a_dialog_takes_no_blank_reason_and_does_not_outlive_a_sign_out_in_another_tab(gate, page):
+    api, context = gate.up("--workers", 1), page.context.browser.new_context()
+    asking, other = context.new_page(), context.new_page()
+    for tab in (asking, other):
+        tab.goto(f"{api.urls[0]}/#token={api.token}")
+    press(asking, "Pause…")
+    asking.get_by_label("Reason").fill("   ")
+    press(asking, "Pause")
+    expect(asking.locator("dialog input:invalid")).to_have_count(1)
+    press(other, "Sign out")
+    expect(asking.locator("dialog")).to_be_empty()
+    expect(asking.get_by_label("Token")).to_be_editable()
+    assert api.status()["pauses"] == []
+
+
+def test_retry_is_not_offered_for_a_child_whose_parent_was_withdrawn(gate, page):
+    api = gate.up("--workers", 1)
+    gate.hold()
+    parent = api.approve(gate.project.branch("parent"))
+    child = api.approve(gate.project.branch("child"), after=parent)
+    gate.cli("withdraw", parent)
+    assert api.endings(child) == ["failed"]
+    with page.expect_response("**/actions") as offered:
+        page.goto(f"{api.urls[0]}/#/changes/{child}?token={api.token}")
+    assert offered.value.json() == {"actions": []}
+    expect(page.locator(".summary")).to_contain_text(f"tollgate retry {parent} {child}")
+    page.goto(f"{api.urls[0]}/#/changes/{parent}")
+    expect(page.locator(".summary button")).to_have_text(["Retry"])
+    assert len(gate.json("retry", parent, child)) == 2
+
+
 def test_signing_out_ends_the_sign_in_at_every_coordinator(gate, page, tmp_path):
     with running_provider(tmp_path) as provider:
         api = provider.serve(gate, "--workers", 1, "--coordinators", 2)

@@ -1,5 +1,6 @@
 """Why a change failed, in the words that the command line, the dashboard and a pull request all use."""
 
+import re
 from collections.abc import Sequence
 from datetime import UTC, datetime
 
@@ -12,6 +13,11 @@ FAILURES = {
     "refused": "the git host refuses it",
 }
 MOST_LISTED = 5
+
+
+def naming(branch: str, own_words: str) -> str:
+    """The gate's sentences call its branch main. Text from anyone else must be added afterwards."""
+    return re.sub(r"(?<![\w/.-])main(?![\w/-])", lambda _: branch, own_words)
 
 
 def listed(items: Sequence[str]) -> str:

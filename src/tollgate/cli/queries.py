@@ -150,7 +150,12 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
     if failure := summary["main_failure"]:
         rows.append(("red since", f"{failure['summary']}: tollgate logs --build {failure['build']}{flag}"))
     if fix := summary["likely_fix"]:
-        rows.append(("likely fix", f"change {fix} passes on the red main: tollgate promote {fix}{flag}"))
+        rows.append(
+            (
+                "likely fix",
+                f"change {fix} passes on the red {summary['branch']}: tollgate promote {fix}{flag}",
+            )
+        )
     print_table([], rows + [("notice", notice) for notice in summary["notices"]])
 
 

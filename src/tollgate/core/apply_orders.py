@@ -7,6 +7,9 @@ from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Pause
 from tollgate.core.state import State
 
+# Brief ones, as when main is read again, must not push the others out.
+MOST_PAST_PAUSES, LEAST_PAST_PAUSE_SECONDS = 50, 1.0
+
 
 def note_order(state: State) -> None:
     state.orders_index = state.event_index(state.index)
@@ -52,6 +55,8 @@ def pause_changed(state: State, record: r.PauseChanged) -> None:
     elif not record.kind:
         waited_before = state.paused_at - max(state.progress_at, state.stall_from)
         state.stall_from = record.at - max(0.0, waited_before)
+        if record.at - state.paused_at >= LEAST_PAST_PAUSE_SECONDS:
+            state.past_pauses = (*state.past_pauses, (state.paused_at, record.at))[-MOST_PAST_PAUSES:]
     state.announced_pause = record.kind
     state.announced_kinds = tuple(each.kind for each in record.holding or ())
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from tollgate.base.wording import naming
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Pause, PauseKind
 
@@ -51,11 +52,12 @@ RED_FOR_A_CHANGE = (
 )
 
 
-def pause_in_words(pause: Pause) -> str:
-    if pause.kind == "red_main" and pause.detail:
-        return pause.detail
+def pause_in_words(pause: Pause, branch: str = "main") -> str:
+    if pause.kind in ("red_main", "lost_merges") and pause.detail:
+        return naming(branch, pause.detail)
     more = RED_FOR_A_CHANGE if pause.kind == "red_main" and pause.change else ""
-    return (SENTENCES[pause.kind] + more).format(detail=pause.detail, change=pause.change)
+    sentence = naming("{branch}", SENTENCES[pause.kind] + more)
+    return sentence.format(branch=branch, detail=pause.detail, change=pause.change)
 
 
 def refusal_in_words(changes: Sequence[int], message: str) -> str:

@@ -69,7 +69,7 @@ class Pauses:
     def __init__(self, config: Config, state: State) -> None:
         self._state, self._gate_flag = state, gate_flag(config.name_among_several)
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
-        self._shards = config.shards
+        self._shards, self.branch = config.shards, config.repo.branch
         # Those that whole builds can use at once.
         self._red_words = RED_ON_A_CI if config.ci else ""
         self.workers = 0
@@ -237,4 +237,4 @@ class Pauses:
         if pause.kind == "restored" and self._state.untraced:
             untraced = UNTRACED.format(ids=listed(sorted(self._state.untraced)), flag=self._gate_flag)
             return f"{pause_in_words(pause)} {untraced}"
-        return pause_in_words(pause)
+        return pause_in_words(pause, self.branch)

@@ -1,6 +1,8 @@
 """Says when the front of the queue has not moved for a few run times, and why."""
 
-from tollgate.base.wording import duration
+import math
+
+from tollgate.base.wording import duration, naming
 from tollgate.core import rules
 from tollgate.core.ci_runs import REFUSED
 from tollgate.core.model import Build
@@ -10,6 +12,8 @@ from tollgate.core.verdicts import controls
 
 STALLED_AFTER_RUNS = 3
 LEAST_STALL_SECONDS = 30.0
+# Results that keep coming are progress only for so long. A proof beside flaky controls has taken 39 builds.
+LONGEST_PROOF_RUNS = 50
 # Until a build has passed, nothing is known of how long a run takes.
 ASSUMED_RUN_SECONDS = 1200.0
 # With quicker jobs, most of a wait is for merges, checkouts and pushes.
@@ -38,12 +42,18 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
     builds = _awaited_builds(state)
     run, seconds = state.trend.run_seconds or ASSUMED_RUN_SECONDS, seconds_without_progress(state, now)
     lost = _lost_in_a_row(builds)
-    if seconds < max(STALLED_AFTER_RUNS * run, LEAST_STALL_SECONDS) and not _keeps_losing(lost, builds, now):
+    limit = max(STALLED_AFTER_RUNS * run, LEAST_STALL_SECONDS)
+    may_be_proving = not pauses.reason and seconds < LONGEST_PROOF_RUNS * usual_run_seconds(state)
+    is_moving = seconds < limit or (may_be_proving and now - _last_result_of_proof(state) < limit)
+    if is_moving and not _keeps_losing(lost, builds, now):
         return None
     why = f"merging is paused: {pauses.reason}" if pauses.reason else trouble
-    why = why or _cause(state, builds, lost, now)
+    why = why or _cause(state, builds, lost, now, pauses.branch)
     if why is None and head and rules.failures(state, head, pauses.machines):
-        why = "it has failed, and its verdict waits for a control that shows that main is not at fault"
+        why = naming(
+            pauses.branch,
+            "it has failed, and its verdict waits for a control that shows that main is not at fault",
+        )
     why = why or "it has no build"
     return f"change {state.head.id} has been first in the queue for {_roughly(seconds)}: {why}"
 
@@ -70,6 +80,15 @@ def _awaited_builds(state: State) -> list[Build]:
     return list(builds)
 
 
+def _last_result_of_proof(state: State) -> float:
+    """Once the first change has failed, each result of its builds and controls is progress."""
+    own = state.chain_builds(state.front) if state.front else []
+    if not any(build.state == "failed" for build in own):
+        return -math.inf
+    builds = (*own, *controls.of_main(state))
+    return max(each.ended_at or -math.inf for each in builds if each.state in ("passed", "failed"))
+
+
 def _roughly(seconds: float) -> str:
     """So that a client that prints each new sentence does not print one every second."""
     return duration(seconds - seconds % STEP_SECONDS) if seconds >= STEP_SECONDS else "some seconds"
@@ -94,10 +113,10 @@ def _keeps_losing(lost: list[Build], builds: list[Build], now: float) -> bool:
     return all(age < 2 * longest + LEAST_STALL_SECONDS for age in ages)
 
 
-def _cause(state: State, builds: list[Build], lost: list[Build], now: float) -> str | None:
+def _cause(state: State, builds: list[Build], lost: list[Build], now: float, branch: str) -> str | None:
     if state.landing:
-        return "the push to main has not ended"
-    whose = "builds of main alone" if builds and builds[0].kind == "main" else "of its builds"
+        return f"the push to {branch} has not ended"
+    whose = f"builds of {branch} alone" if builds and builds[0].kind == "main" else "of its builds"
     losses = (
         f"{len(lost)} {whose} in a row were lost. The last, build {lost[-1].id}: {lost[-1].note}"
         if lost
@@ -106,14 +125,14 @@ def _cause(state: State, builds: list[Build], lost: list[Build], now: float) -> 
     if _keeps_losing(lost, builds, now):
         return losses
     if build := next((each for each in builds if each.live), None):
-        return ". ".join(filter(None, [_describe_live(build, now), losses]))
+        return ". ".join(filter(None, [_describe_live(build, now, branch), losses]))
     if any(each.kind == "chain" and each.state == "passed" for each in builds):
         return "it has passed, and has not been pushed"
     return losses
 
 
-def _describe_live(build: Build, now: float) -> str:
-    name = f"build {build.id}" + (", of main alone," if build.kind == "main" else "")
+def _describe_live(build: Build, now: float, branch: str) -> str:
+    name = f"build {build.id}" + (f", of {branch} alone," if build.kind == "main" else "")
     if build.started_at is None:
         return f"{name} waits for {'free workers' if build.attempt else 'its merge'}"
     if build.ci:

@@ -135,6 +135,8 @@ class State(Struct, kw_only=True, dict=True):
     announced_kinds: tuple[PauseKind, ...] = ()
     # When merging last stopped, whatever the cause.
     paused_at: float = 0.0
+    # When the latest pauses that are over began and ended. They only explain waits.
+    past_pauses: tuple[tuple[float, float], ...] = ()
     drained: set[str] = field(default_factory=set)
     # As in the record of that name. No retry of an earlier change brings one back.
     forced_off: dict[str, int] = field(default_factory=dict)

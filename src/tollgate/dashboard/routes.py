@@ -1,7 +1,10 @@
 """Serves the dashboard's files. They hold no data, so they need no token."""
 
 import hashlib
+import html
+import re
 from collections.abc import Iterable
+from http import HTTPStatus
 from importlib import resources
 from pathlib import PurePath
 
@@ -9,6 +12,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 from yarl import URL
 
+from tollgate.base.errors import TollgateError
 from tollgate.dashboard.other_sites import limit_other_sites
 
 CONTENT_TYPES = {".html": "text/html", ".css": "text/css", ".js": "text/javascript", ".svg": "image/svg+xml"}
@@ -20,18 +24,18 @@ POLICY = (
 HEADERS = {"X-Content-Type-Options": "nosniff", "Referrer-Policy": "no-referrer", "Cache-Control": "no-cache"}
 # The leader sends this while it has many readers. A page then takes its overviews from a standby.
 CROWDED = "Tollgate-Crowded"
+STATIC = resources.files(__package__) / "static"
+ERROR_PAGE = (resources.files(__package__) / "error.html").read_text()
 
 
 def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
     """`coordinators` are the addresses that a page may use, besides its own."""
     origins = list(dict.fromkeys(str(URL(url).origin()) for url in coordinators))
     headers = HEADERS | {"Content-Security-Policy": POLICY.format(sources=" ".join(["'self'", *origins]))}
-    folder = resources.files(__package__) / "static"
-    for file in folder.iterdir():
+    for file in STATIC.iterdir():
         if content_type := CONTENT_TYPES.get(PurePath(file.name).suffix):
             path = "/" if file.name == "index.html" else f"/static/{file.name}"
             app.router.add_get(path, _serving(file.read_bytes(), content_type, headers))
-    missing = (folder / "missing.html").read_text()
 
     @web.middleware
     async def unrouted(request: web.Request, handler: Handler) -> web.StreamResponse:
@@ -41,14 +45,39 @@ def add_routes(app: web.Application, coordinators: Iterable[str] = ()) -> None:
             raise web.HTTPMethodNotAllowed(request.method, error.allowed_methods, text=text)
         if not isinstance(error, web.HTTPNotFound):
             return await handler(request)
-        if "text/html" in request.headers.get("Accept", ""):
-            return web.Response(status=404, text=missing, content_type="text/html", headers=headers)
+        if _wants_page(request):
+            return _error_page(404, "there is no page at this address", "/", "Go to the queue.")
         raise web.HTTPNotFound(
             text="there is nothing at this address: the dashboard is at /, and /openapi.json lists the API"
         )
 
     limit_other_sites(app, origins, CROWDED)
     app.middlewares.append(unrouted)
+
+
+@web.middleware
+async def errors_as_pages(request: web.Request, handler: Handler) -> web.StreamResponse:
+    """For the server in front of several gates, when a browser asks for one that does not run."""
+    try:
+        return await handler(request)
+    except TollgateError as error:
+        if not _wants_page(request):
+            raise
+        return _error_page(error.status, str(error), "/#/gates", "See all gates.")
+
+
+def _wants_page(request: web.Request) -> bool:
+    return "text/html" in request.headers.get("Accept", "")
+
+
+def _error_page(status: int, message: str, link: str, label: str) -> web.Response:
+    sentence = re.sub("`([^`]*)`", r"<code>\1</code>", html.escape(message[:1].upper() + message[1:]))
+    return web.Response(
+        status=status,
+        text=ERROR_PAGE.format(title=HTTPStatus(status).phrase, sentence=sentence, link=link, label=label),
+        content_type="text/html",
+        headers=HEADERS | {"Content-Security-Policy": POLICY.format(sources="'none'")},
+    )
 
 
 def _serving(body: bytes, content_type: str, common: dict[str, str]) -> Handler:

@@ -16,6 +16,7 @@ from tollgate.base.gates import FOR_WORKERS, GATE_ROUTE, repository_of
 from tollgate.coordinator.http.forwarding import ANSWER_SECONDS, require_caller
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYTES
+from tollgate.dashboard.routes import errors_as_pages
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
 from tollgate.runtime.lateness import watch_freezes
@@ -24,6 +25,7 @@ from tollgate.runtime.tokens import Tokens
 
 # A gate that is frozen must not hold up the answer about the others. Gitea waits 5 s for a webhook's.
 STATUS_SECONDS, WEBHOOK_SECONDS = 2.0, 4.0
+SIGN_IN_PATHS = (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions")
 
 
 class _Repository(msgspec.Struct):
@@ -37,7 +39,9 @@ class _Delivery(msgspec.Struct):
 class Front:
     def __init__(self, doors: Doors, tokens: Tokens, gates: Mapping[str, Config]) -> None:
         self._doors, self._tokens, self.gates = doors, tokens, gates
-        self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_WEBHOOK_BYTES)
+        self.app = web.Application(
+            middlewares=[json_errors, errors_as_pages], client_max_size=MOST_WEBHOOK_BYTES
+        )
         watch_freezes(self.app)
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
         self.app.router.add_post("/v1/checks", self._report_check)
@@ -53,12 +57,16 @@ class Front:
         gate, path = gate_in(request), request.rel_url.raw_path_qs
         if FOR_WORKERS in request.query and gate in self.gates and self.gates[gate].ci:
             raise NotFound(f"gate {gate} uses no workers")
-        if request.path in (SIGN_IN_PATH, "/v1/sign-in", "/v1/sessions", "/healthz"):
-            # Any gate signs people in for all, and tells a load balancer that this coordinator serves.
-            gate = next((name for name, each in self.gates.items() if not each.repo.stopped), gate)
-        if request.path == "/" and self.gates[gate].repo.stopped:
-            other = next(name for name, each in self.gates.items() if not each.repo.stopped)
-            raise web.HTTPFound(f"gates/{other}/")
+        running = [name for name, each in self.gates.items() if not each.repo.stopped]
+        tail = "/" + request.match_info.get("tail", "")
+        # Any gate signs people in and out for all, and tells a load balancer that this coordinator serves.
+        is_for_any = (
+            tail in SIGN_IN_PATHS or request.path == "/healthz" or request.path.startswith("/static/")
+        )
+        if is_for_any and running and gate not in running:
+            gate = running[0]
+        if request.path == "/" and gate not in running:
+            raise web.HTTPFound(f"gates/{running[0]}/")
         self._require_running(gate)
         require_caller(request)
         if "gate" in request.match_info:

@@ -38,7 +38,7 @@ INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
 
 CREATE TABLE endings (
     id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, day INTEGER, waited_ms INTEGER,
-    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT
+    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT, address TEXT
 );
 CREATE INDEX endings_by_time ON endings (ended_at);
 CREATE INDEX endings_by_day ON endings (day, project, state, waited_ms);
@@ -184,6 +184,7 @@ class Catalog:
             *(change.id, final, change.state, ended_at, int(ended_at // DAY_SECONDS), waited_ms),
             *(change.commit[:DIGITS], change.build),
             *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
+            searched_address(change),
         )
 
 
@@ -198,6 +199,10 @@ def searched_text(change: Change) -> tuple[str, str]:
     """Its title with its ref, and its author."""
     ref = short_ref(change.ref or "")
     return f"{change.title} {ref}".casefold().replace("\0", " "), change.author.casefold().replace("\0", " ")
+
+
+def searched_address(change: Change) -> str:
+    return (change.author_address or "").casefold().replace("\0", " ")
 
 
 def short_ref(ref: str) -> str:
@@ -223,15 +228,22 @@ def _remove_changes(db: sqlite3.Connection, where: str) -> None:
     db.execute("UPDATE progress SET total = total - ? WHERE name = 'endings'", [removed])
 
 
+def _compared_as(row: BuildRow) -> str | None:
+    """Builds that have this and their selection in common ran the same tests on the same code."""
+    build, tree = row.build, (row.tree or "")[:DIGITS]
+    if build.subject:
+        # A control's job gets another base, and so may run other tests than the rest of its tree's builds.
+        return f"{tree} {build.purpose} {build.subject} {build.only}"
+    # A pass of some shards says nothing about a test in another.
+    return None if build.only and build.state == "passed" else tree
+
+
 def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool) -> None:
     builds, failures = [], []
     for row in rows:
         if (build := row.build).started_at is None:
             continue
-        # A pass of some shards says nothing about a test in another.
-        # A control's job gets another base, and so may run other tests than the rest of its tree's builds.
-        is_comparable = not (build.subject or (build.only and build.state == "passed"))
-        tree = (row.tree or "")[:DIGITS] if is_comparable else None
+        tree = _compared_as(row)
         selection = zlib.crc32(msgspec.json.encode((build.job, build.base)))
         builds.append(
             (

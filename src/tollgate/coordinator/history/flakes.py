@@ -2,7 +2,8 @@
 
 A flake is proven if the same tree also passed with the same diff and jobs. With another diff, a job may have
 skipped the test. It is only a guess if every change in the build went on to merge as it was, since what
-landed in between may have repaired it. A failure that repeats for one change supports no guess.
+landed in between may have repaired it. A failure that repeats for one change supports no guess,
+and nor does a control's.
 A test is listed only if one of its failures can't be put down to an outage.
 """
 
@@ -25,7 +26,8 @@ OTHER_PASSES, NEAR_BUILDS = 5, 200
 
 FLAKED = f"""
 CREATE TEMP TABLE flaked AS WITH red AS (
-    SELECT base FROM builds AS b WHERE change IS NULL AND tree IS NOT NULL AND state = 'failed'
+    SELECT base FROM builds AS b
+    WHERE change IS NULL AND subject IS NULL AND tree IS NOT NULL AND state = 'failed'
     GROUP BY base
     HAVING count(*) >= :red OR NOT EXISTS (SELECT 1 FROM builds WHERE state = 'passed' AND tree = b.tree)
 ), judged AS (
@@ -41,10 +43,11 @@ CREATE TEMP TABLE flaked AS WITH red AS (
                 AND abs(started_at - b.started_at) <= {TOGETHER} * (ended_at - started_at)
                 AND started_at < b.ended_at
         ) AS passed_beside,
-        count(*) OVER (PARTITION BY f.test, b.change) > 1 AS repeated,
+        count(*) OVER (PARTITION BY f.test, b.change, b.subject) > 1 AS repeated,
         own.state = 'merged' AS merged, own.build AS decider
-    FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build LEFT JOIN endings AS own ON own.id = b.change
-    WHERE b.subject IS NULL AND (passed_beside OR b.base NOT IN red AND NOT b.excused)
+    FROM failures AS f CROSS JOIN builds AS b ON b.id = f.build
+        LEFT JOIN endings AS own ON own.id = b.change AND b.subject IS NULL
+    WHERE passed_beside OR b.base NOT IN red AND NOT b.excused
 )
 SELECT *, state != 'passed' AS wasted, state = 'failed' AND kind = 'chain' AS in_chain FROM judged
 WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
@@ -56,7 +59,7 @@ WHERE same_tree OR merged AND NOT repeated AND NOT EXISTS (
 # of its tree, of a control of its change, the one that landed that, and the next after `OTHER_PASSES`.
 FAILURES = f"""
 WITH alike AS (
-    SELECT test, id FROM flaked UNION ALL
+    SELECT test, id FROM flaked UNION
     SELECT test, id FROM failures CROSS JOIN builds ON id = build WHERE subject IS NOT NULL OR excused
 )
 SELECT test, b.id, b.started_at, b.ended_at, (

@@ -6,7 +6,7 @@ import sqlite3
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Self
 
-from tollgate.coordinator.history.catalog import DIGITS, hashes, searched_text, short_ref
+from tollgate.coordinator.history.catalog import DIGITS, hashes, searched_address, searched_text, short_ref
 from tollgate.core.model import Change
 
 # Fewer digits than these would match by chance in a long history.
@@ -25,7 +25,10 @@ class Word(NamedTuple):
 
 
 class Search(NamedTuple):
-    """A change must match all the words, and `author` must be part of its author's name, or all of it."""
+    """A change must match all the words, and `author` must be part of its author's name, or all of it.
+
+    Text with an @ may also be part of the author's address. Other text may not, or a domain would match all.
+    """
 
     words: tuple[Word, ...]
     author: str
@@ -48,10 +51,15 @@ class Search(NamedTuple):
 
     def matches(self, change: Change) -> bool:
         title, author = searched_text(change)
-        is_its_author = self.author == author if self.is_whole_name else self.author in author
+
+        def is_in_address(text: str) -> bool:
+            return "@" in text and text in searched_address(change)
+
+        is_in_name = self.author in author or is_in_address(self.author)
+        is_its_author = self.author == author if self.is_whole_name else is_in_name
         return is_its_author and all(
             word.id == change.id
-            or (word.text and (word.text in title or word.text in author))
+            or (word.text and (word.text in title or word.text in author or is_in_address(word.text)))
             or (word.commit and any(each.startswith(word.commit) for each in hashes(change)))
             for word in self.words
         )
@@ -85,12 +93,17 @@ class Search(NamedTuple):
             ids = f"SELECT :id{n} UNION ALL {by_commit}"
             if not word.text:
                 conditions.append(f"id IN ({ids})")
+            elif "@" in word.text:
+                conditions.append(f"instr(title || ' ' || author || ' ' || address, :text{n})")
             elif len(word.text) < INDEXED_LENGTH:
                 conditions.append(f"(id = :id{n} OR instr(title, :text{n}) OR instr(author, :text{n}))")
             else:
                 values[f"text{n}"] = _phrase(word.text)
                 conditions.append(f"id IN ({ids} UNION ALL SELECT rowid FROM words(:text{n}))")
-        if len(self.author) >= INDEXED_LENGTH:
+        if "@" in self.author:
+            values["author"] = self.author
+            conditions.append("(instr(author, :author) OR instr(address, :author))")
+        elif len(self.author) >= INDEXED_LENGTH:
             values["author"] = f"author: {_phrase(self.author)}"
             conditions.append("id IN (SELECT rowid FROM words(:author))")
         elif self.author:
@@ -107,6 +120,10 @@ def _phrase(text: str) -> str:
     return '"' + text.replace('"', '""') + '"'
 
 
+def _line_of(change: Change) -> str:
+    return " ".join([str(change.id), *searched_text(change), searched_address(change), *hashes(change)])
+
+
 class QueueText:
     """All that can match of the changes in memory, one to a line. Scanning it is the quick way to search."""
 
@@ -118,7 +135,7 @@ class QueueText:
         if len(self._ids) > 2 * len(changes):
             self._text, self._ids = "", set()
         self._ids |= (new := changes.keys() - self._ids)
-        lines = (" ".join([str(id), *searched_text(changes[id]), *hashes(changes[id])]) for id in new)
+        lines = (_line_of(changes[id]) for id in new)
         self._text += "".join(line.replace("\0", " ") + "\0" for line in lines)
         forms = {search.author} if search.author else {str(form) for form in search.words[0] if form}
         likely = (changes[id] for id in {id for form in forms for id in self._holders(form)} if id in changes)

@@ -41,7 +41,8 @@ class Commit(Parameters, frozen=True):
 class Page(Parameters, frozen=True):
     state: Literal["queued", "ended", "all"] = "queued"
     q: Annotated[
-        str, Meta(max_length=256, description="Words of a title or an author, a commit, or an id.")
+        str,
+        Meta(max_length=256, description="Words of a title or an author, an address, a commit, or an id."),
     ] = ""
     author: Annotated[str, Meta(max_length=256)] = ""
     exact_author: Annotated[bool, Meta(description="`author` must match the whole name.")] = False
@@ -174,7 +175,7 @@ async def get_story(service: GateService, path: Id, _: None) -> object:
 @route("GET /v1/changes/{id}/actions", READ, views.Actions)
 async def list_actions(service: GateService, path: Id, _: None, by: Caller) -> object:
     """What the caller may do with a change just now."""
-    return await service.commands.actions(path.id, by)
+    return await service.approvals.actions(path.id, by)
 
 
 @route("POST /v1/changes/{id}/promote", ADMIN, views.ChangeView)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import structlog
 
 from tollgate.base.errors import Unavailable
+from tollgate.base.wording import naming
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.lost_merges import LostMerges
 from tollgate.coordinator.landing.outbox import Outbox
@@ -118,6 +119,7 @@ class Condition:
 
     def notices(self) -> list[str]:
         push_trouble = None if self._engine.view.pauses.find("origin") else self._mirror.push_trouble
+        branch = self._mirror.repo.branch
         notices = [
             push_trouble and f"the leader can't push to the origin: {push_trouble}",
             self.own_problem and f"the leader {self.own_problem}",
@@ -125,7 +127,7 @@ class Condition:
             self._engine.write_times.notice,
             self._host_problem,
             self._outbox.notice,
-            *self._lost_merges.notices,
+            *(naming(branch, each) for each in self._lost_merges.notices),
             self._assembler.trouble,
             *self._engine.faults.notices,
             *self._forge_notices(),
@@ -135,6 +137,6 @@ class Condition:
             commit, at = push
             if self._engine.now() - at < OUTSIDE_PUSH_NOTICE_SECONDS:
                 notices.append(
-                    f"main was moved to {commit[:12]} from outside the gate, which voided every build"
+                    f"{branch} was moved to {commit[:12]} from outside the gate, which voided every build"
                 )
         return [notice for notice in notices if notice]

@@ -1,11 +1,12 @@
 """The requests that put a commit in the queue: approve, retry and revert."""
 
 import contextlib
+import secrets
 from collections.abc import Awaitable, Callable, Sequence, Set
 from dataclasses import dataclass
 from functools import partial
 
-from tollgate.api.schemas import ApprovalRequest, ChangeView, Retried, RetryRequest
+from tollgate.api.schemas import Actions, ApprovalRequest, ChangeView, Retried, RetryRequest
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import Renewal, Retry
@@ -115,6 +116,18 @@ class Approvals:
                 # As a repeat of the request, which now finds them ended.
                 retried = await carry_out(last := self._make_retry(request))
             return Retried(changes=retried.changes, skipped=[*retried.skipped, *refusals])
+
+    async def actions(self, id: int, by: Caller) -> Actions:
+        """It offers a retry only if `retry` would take it up."""
+        offered = (await self._commands.actions(id, by)).actions
+        if "retry" in offered:
+            retry = self._make_retry(RetryRequest(changes=[id], key=secrets.token_hex(), alone=True))
+            try:
+                async with self._guard.confirmed():
+                    await retry.choose(partial(self._owners.objection, by))
+            except (Conflict, Forbidden):
+                offered.remove("retry")
+        return Actions(offered)
 
     async def last_revert(self, id: int) -> ChangeView:
         async with self._guard.confirmed():

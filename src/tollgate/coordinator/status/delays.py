@@ -1,7 +1,8 @@
 """Why the queue is slow now: where the time of the changes in it has gone, ranked by cause."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
 
 from tollgate.api.schemas import Delay
 from tollgate.coordinator.status.hold_ups import HoldUps
@@ -16,7 +17,7 @@ MOST_CHANGES = 2000
 LEAST_SHARE = 0.01
 
 CAUSES = {
-    "paused": "Merging is paused: {paused}",
+    "paused": "Merging {paused}",
     "tests": "Their builds are running",
     "overdue": "Their builds are overdue: they run longer than recent passes did",
     "workers": "Their builds waited to start, as they do with too few workers. The pool has {workers:,}",
@@ -38,7 +39,7 @@ NOTED_DURING = {
 
 
 def slow_now(gate: GateView, hold_ups: HoldUps, paused: str | None, now: float) -> list[Delay]:
-    """A pause comes first, since nothing else matters until it ends."""
+    """A pause that is in force comes first, since nothing else matters until it ends."""
     state = gate.state
     sample = range(0, len(state.queue), len(state.queue) // MOST_CHANGES + 1)
     seconds, changes = defaultdict[str, float](float), Counter[str]()
@@ -51,9 +52,11 @@ def slow_now(gate: GateView, hold_ups: HoldUps, paused: str | None, now: float) 
             changes[cause] += sample.step
     if paused:
         changes["paused"] = len(state.queue)
-    facts = {"paused": paused, "workers": gate.pauses.workers, "window": gate.policy.window}
+    facts: dict[str, object] = {"workers": gate.pauses.workers, "window": gate.policy.window}
+    facts["paused"] = f"is paused: {paused}" if paused else "was paused"
     facts["head"] = state.queue[0] if state.queue else None
     facts["suspect"] = f". Change {first.suspect.id} is next" if (first := hold_ups.first) else ""
+    foremost = "paused" if paused else None
     total = sum(seconds.values()) or 1.0
     return [
         Delay(
@@ -63,45 +66,69 @@ def slow_now(gate: GateView, hold_ups: HoldUps, paused: str | None, now: float) 
             wait_seconds=seconds[cause],
             share=seconds[cause] / total,
         )
-        for cause in sorted(changes, key=lambda cause: (cause != "paused", -seconds[cause]))
-        if cause == "paused" or seconds[cause] >= LEAST_SHARE * total
+        for cause in sorted(changes, key=lambda cause: (cause != foremost, -seconds[cause]))
+        if cause == foremost or seconds[cause] >= LEAST_SHARE * total
     ]
+
+
+class _Mark(NamedTuple):
+    """The start of a stretch of a change's wait."""
+
+    at: float | None
+    cause: str
+    # A build goes on during a pause, so only the time without one is the pause's.
+    has_build: bool = False
 
 
 def _spans(
     gate: GateView, hold_ups: HoldUps, change: Change, ahead: int, now: float
 ) -> Iterator[tuple[str, float]]:
     """Cuts a change's wait so far into stretches, from now backwards, each with its cause."""
-    state, current = gate.state, current_build(gate, change, ahead)
-    marks: list[tuple[float | None, str]] = []
-    if current and current.live and current.started_at is not None:
-        marks = [(overdue_at(gate, current.started_at), "overdue"), (current.started_at, "tests")]
-    elif current and not current.live:
-        result = "order" if current.state == "passed" else _why_repeated(current)
-        marks = [(current.ended_at, result), (current.started_at, "tests")]
-    is_paused = gate.pauses.current and state.announced_pause
-    if is_paused and not (current and current.live):
-        # A build goes on during a pause, so only the time after it is the pause's.
-        marks.insert(0, (max(state.paused_at, (current and current.ended_at) or 0), "paused"))
-    earlier = [each for each in state.builds_of(change) if each.kind == "chain" and each is not current]
-    if current:
-        marks.append((current.planned_at, "workers"))
-    for each in reversed(earlier):
-        if each.state == "passed" and each.ended_at is not None:
-            # Only its run was wasted. After that, the change waited as any that has passed does.
-            if is_paused:
-                marks.append((max(state.paused_at, each.ended_at), "paused"))
-            marks.append((each.ended_at, "order"))
-        if not each.live:
-            marks.append((each.started_at, _why_repeated(each)))
-    marks.append((change.approved_at, _why_unbuilt(gate, change)))
-    for start, cause in marks:
+    state = gate.state
+    pauses = [each for each in state.past_pauses if each[1] > change.approved_at]
+    if gate.pauses.current and state.announced_pause:
+        pauses.append((state.paused_at, now))
+    for start, cause, has_build in _marks(gate, change, ahead):
         if start is not None and (start := max(start, change.approved_at)) < now:
-            noted = hold_ups.between(start, now) if cause in NOTED_DURING else {}
-            parts = {each: noted.get(each, 0) for each in NOTED_DURING.get(cause, ())}
-            yield from parts.items()
-            yield cause, now - start - sum(parts.values())
+            unpaused = [(start, now)] if has_build else _without(pauses, start, now)
+            yield "paused", now - start - sum(end - began for began, end in unpaused)
+            for began, end in unpaused:
+                noted = hold_ups.between(began, end) if cause in NOTED_DURING else {}
+                parts = {each: noted.get(each, 0) for each in NOTED_DURING.get(cause, ())}
+                yield from parts.items()
+                yield cause, end - began - sum(parts.values())
             now = start
+
+
+def _marks(gate: GateView, change: Change, ahead: int) -> Iterator[_Mark]:
+    """The latest first."""
+    if current := current_build(gate, change, ahead):
+        if not current.live:
+            yield _Mark(current.ended_at, "order" if current.state == "passed" else _why_repeated(current))
+        elif current.started_at is not None:
+            yield _Mark(overdue_at(gate, current.started_at), "overdue", has_build=True)
+        yield _Mark(current.started_at, "tests", has_build=True)
+        yield _Mark(current.planned_at, "workers", has_build=True)
+    for each in reversed(gate.state.builds_of(change)):
+        if each.kind != "chain" or each is current or each.live:
+            continue
+        if each.state == "passed":
+            # Only its run was wasted. After that, the change waited as any that has passed does.
+            yield _Mark(each.ended_at, "order")
+        elif each.started_at is not None:
+            yield _Mark(each.ended_at, _why_repeated(each))
+        yield _Mark(each.started_at, _why_repeated(each), has_build=True)
+    yield _Mark(change.approved_at, _why_unbuilt(gate, change))
+
+
+def _without(pauses: Sequence[tuple[float, float]], start: float, end: float) -> list[tuple[float, float]]:
+    """The parts of that stretch that lie in none of the pauses, which are in order."""
+    parts = []
+    for began, ended in pauses:
+        if began < end and ended > start:
+            parts.append((start, max(start, began)))
+            start = min(ended, end)
+    return [*parts, (start, end)]
 
 
 def _why_repeated(build: Build) -> str:

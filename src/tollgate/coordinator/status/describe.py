@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
 from tollgate.base.config import Config
-from tollgate.base.wording import failure_cause
+from tollgate.base.wording import failure_cause, naming
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.hold_ups import suspicion
@@ -17,6 +17,7 @@ from tollgate.core.state import State
 from tollgate.core.verdicts import controls
 
 OFF_MAIN = "main has since lost that commit"
+MOST_LAST_WORDS = 200
 
 
 def describe_approval(change: Change) -> ChangeView:
@@ -52,6 +53,8 @@ def describe_change(
     view = describe_approval(change)
     if change.id in gate.state.off_main:
         change = replace(change, note=OFF_MAIN)
+    if change.state == "merged":
+        change = replace(change, note=naming(config.repo.branch, change.note))
     if change.state != "queued":
         view.state, view.ended_at, view.note = change.state, change.ended_at, change.note
         view.build, view.reason, view.merged_as = change.build, change.reason, change.merged_as
@@ -136,16 +139,22 @@ def main_failure(config: Config, state: State) -> MainFailure | None:
         if result := build.failure:
             job = _job_names(config, build)[result.shard]
             what = "ran out of time" if result.outcome == "timeout" else "failed"
-            test = f", at {result.test}" if result.test else ""
+            test = f", at {result.test}" if result.test else _last_words(result.excerpt)
             where = (
                 wording.names(build.ci.having("failed")) if build.ci else f"job {job}, shard {result.shard}"
             )
-            summary = f"Build {build.id} of main alone {what} in {where}{test}"
+            summary = f"Build {build.id} of {config.repo.branch} alone {what} in {where}{test}"
             return MainFailure(build=build.id, job=job, shard=result.shard, test=result.test, summary=summary)
         if build.aborted_on:
-            summary = f"Build {build.id} of main alone could not be run: {build.note}"
+            summary = f"Build {build.id} of {config.repo.branch} alone could not be run: {build.note}"
             return MainFailure(build=build.id, job="", shard=0, test=None, summary=summary)
     return None
+
+
+def _last_words(excerpt: str) -> str:
+    """A mistyped job names no test, but its shell says what it could not find."""
+    lines = excerpt.strip().splitlines()
+    return f', and last printed "{lines[-1].strip()[:MOST_LAST_WORDS]}"' if lines else ""
 
 
 def _job_names(config: Config, build: Build) -> list[str]:
@@ -184,8 +193,8 @@ def describe_build(config: Config, row: BuildRow) -> BuildView:
         state=build.state,
         job=build.job,
         attempt=build.attempt,
-        why=build.why,
-        note=build.note,
+        why=naming(config.repo.branch, build.why),
+        note=naming(config.repo.branch, build.note) if build.state == "cancelled" else build.note,
         reason=build.reason,
         test=build.failure.test if build.failure else None,
         conflicts=row.conflicts,

@@ -46,8 +46,9 @@ def _carrier(gate: GateView, change: Change, ahead: int) -> Build | None:
 
 def standing(gate: GateView, view: ChangeView, change: Change, build: Build | None) -> tuple[Phase, str]:
     state, paused, ahead = gate.state, view.paused, (view.position or 1) - 1
+    branch = gate.pauses.branch
     if state.landing and any(change.id in step.changes for step in state.landing.all_steps):
-        return "landing", "the push to main"
+        return "landing", f"the push to {branch}"
     if build and build.live:
         lost = [each for each in state.builds_of(state.candidates[build.candidate]) if each.state == "lost"]
         again = f" (build {lost[-1].id} was lost: {lost[-1].note})" if lost else ""
@@ -58,17 +59,17 @@ def standing(gate: GateView, view: ChangeView, change: Change, build: Build | No
     if not ahead:
         turn = f"the pause to end: {paused}" if paused else ""
     if build and build.state == "passed":
-        return "passed", turn or "the push to main"
+        return "passed", turn or f"the push to {branch}"
     if build and build.reason == "refused":
         return "failing", turn
     if build and build.reason in ("conflict", "parent"):
-        return "failing", turn or "a last look at main"
+        return "failing", turn or f"a last look at {branch}"
     if build and view.suspect:
-        return "failing", turn or f"a passing build to show that main is not why build {build.id} failed"
+        return "failing", turn or f"a passing build to show that {branch} is not why build {build.id} failed"
     if build and state.health == "red":
         return (
             "waiting",
-            f"main to be repaired. Build {build.id} failed, but so does main without this change",
+            f"{branch} to be repaired. Build {build.id} failed, but so does {branch} without this change",
         )
     if build:
         return (

@@ -1,6 +1,6 @@
 // What people can ask of the gate from a page. A button names its action, and a dialog confirms it.
 
-import { ApiError, send } from "./api.js";
+import { ApiError, send, token } from "./api.js";
 import { h, patch } from "./dom.js";
 import { sentence } from "./format.js";
 import { changeUrl } from "./parts.js";
@@ -37,7 +37,7 @@ const ACTIONS = {
     question: "Pause merging?",
     about: "Approvals and builds go on, but only urgent changes land. The times are in your own time zone.",
     fields: [
-      field("Reason", { name: "reason", required: "", maxlength: 1000 }),
+      field("Reason", { name: "reason", required: "", pattern: ".*\\S.*", title: "Say why, in more than spaces", maxlength: 1000 }),
       field("From (now, if left empty)", { name: "from", type: "datetime-local" }),
       field("Until (it is resumed, if left empty)", { name: "until", type: "datetime-local" }),
     ],
@@ -66,7 +66,7 @@ function ask(button, onDone) {
     patch(trouble, sentences.map((each) => h(`p.banner.${colour}`, {}, `${sentence(each).replace(/\.$/, "")}.`)));
     trouble.hidden = !sentences.length;
     // It may have been closed while the gate was slow, and a refusal must still be seen.
-    if (sentences.length) show(form);
+    if (sentences.length && token.get()) show(form);
     else if (form.isConnected) dialog.close();
   };
   back.addEventListener("click", () => dialog.close());
@@ -89,6 +89,12 @@ function ask(button, onDone) {
 function show(form) {
   if (!form.isConnected) dialog.replaceChildren(form);
   dialog.showModal();
+}
+
+// It quotes what only someone who is signed in may see.
+export function dropDialog() {
+  dialog.close();
+  dialog.replaceChildren();
 }
 
 // Pages are patched in place, so their buttons can't keep listeners of their own.

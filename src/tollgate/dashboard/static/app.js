@@ -1,6 +1,6 @@
 // Signs in, picks the page that the address names, and keeps it fresh.
 
-import { actionButton, listenForActions } from "./actions.js";
+import { actionButton, dropDialog, listenForActions } from "./actions.js";
 import { ApiError, endSession, get, getStatus, query, standIn, token } from "./api.js";
 import { buildPage } from "./build.js";
 import { changePage } from "./change.js";
@@ -149,6 +149,7 @@ function showSilence() {
 }
 
 function showSignIn(why) {
+  dropDialog();
   patch(banners, why && banner("red", why));
   pagePath = null;
   document.title = "Tollgate";

@@ -56,19 +56,24 @@ function reasons(change, causes) {
   );
 }
 
-function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }, later) {
+function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }, later, causes, branch) {
   if (later) return linked(`Its commit was approved again, as change ${later}.`);
   // Such a note says what to do.
   if (state !== "failed" || (reason === "conflict" && note)) return null;
   const retry = h("code", {}, `tollgate retry ${id}${GATE_FLAG}`);
+  const withdrawn = causes.filter((each) => each.state === "withdrawn").map((each) => each.id);
+  if (reason === "parent" && withdrawn.length) {
+    return ["It depends on withdrawn work. To land that too, run ", h("code", {}, `tollgate retry ${withdrawn.join(" ")} ${id}${GATE_FLAG}`), ". Otherwise, approve a commit without it."];
+  }
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
-  if (reason === "conflict" || others.length) return "Merge main into it or rebase it, mend what clashes, and approve the new commit.";
-  if (passesAlone) return ["Merge main into it or rebase it, and run the tests. If they fail, mend what clashes and approve the new commit. If they pass, run ", retry, "."];
+  if (reason === "conflict" || others.length) return `Merge ${branch} into it or rebase it, mend what clashes, and approve the new commit.`;
+  if (passesAlone) return [`Merge ${branch} into it or rebase it, and run the tests. If they fail, mend what clashes and approve the new commit. If they pass, run `, retry, "."];
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
 }
 
 function summary(change, causes, holdUp, status, actions, later) {
   const when = (at) => at && h("span", { title: moment(at) }, ago(at));
+  const advice = nextStep(change, later, causes, status.branch);
   const where = change.state === "queued" ? `Waiting for ${change.waiting_for}` : verdictOf(change);
   return h(
     "section.card.summary",
@@ -78,7 +83,7 @@ function summary(change, causes, holdUp, status, actions, later) {
     h("p.where", {}, linked(where, adminsWords(status)), "."),
     holdUp && h("p.banner.amber.hold-up", {}, linked(holdUp.summary)),
     reasons(change, causes),
-    nextStep(change, later) && h("p.dim", {}, nextStep(change, later)),
+    advice && h("p.dim", {}, advice),
     facts({
       Author: change.author && authorLink(change.author),
       Position: change.position && count(change.position),
