@@ -39,3 +39,18 @@ With no cookie, another site has nothing to send. But an outside study ran the g
 The first page never showed its sign-in button: with no token at all, "the token shown is the one on offer" compared null with null. The first screenshots showed the header's chips in three rows beside the new name and buttons, so the policy and the leader moved to the foot of the page.
 
 Release 0.5.0 also knew people by `preferred_username`, and by an `email` that was not marked as unverified. Many providers let people choose both, so [one could pass for another](bugs/198-chosen-username.md). Only `sub` and a verified address count now.
+
+## Someone whom the provider has removed
+
+Until 0.7.0, such a person kept every right for `session_hours`. Now the leader uses the sign-in's refresh token before each write, and any coordinator does so for a read if the last answer is five minutes old. A refusal ends the session, and new groups replace the old.
+
+| Option | Why not |
+| --- | --- |
+| Ask for the userinfo with the access token | That token may last five minutes, and its expiry looks like a removal. |
+| Keep the refresh token in the session | Many providers take each only once, and a session can't be rewritten. |
+| Short sessions | `tollgate login` needs a browser each time. |
+
+So the store has the latest refresh token, in a row that no backup holds. It is sealed with a key that only the session has, so neither a store's disk nor a stolen session alone gives it away. A coordinator marks the row while it uses the token, since a provider may end a sign-in whose token it sees twice.
+
+**Cost.** A person's write takes a request or two to the provider, and two writes to the store. That was not timed. If the provider is silent, the request goes on after 5 s with the last answer, so that an admin can still pause the gate. A coordinator that dies in the middle of a refresh may cost that person a sign-in, and so does a restore into a new store. With no refresh token, a session ends with its ID token.
+If a refresh brings no ID token, and its userinfo names no groups at all, the old groups stand: the provider may keep them only in ID tokens.

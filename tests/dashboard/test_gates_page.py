@@ -76,7 +76,7 @@ def test_a_mistyped_job_on_another_branch_names_that_branch_and_the_typo_and_no_
     banners = page.get_by_role("status")
     expect(banners).to_contain_text("release/1.x itself fails its tests")
     expect(banners).to_contain_text(re.compile("pytset: (command )?not found"))
-    assert not re.search(r"\bmain\b", banners.inner_text())
+    assert not re.search(rf"\bmain\b|\bdiff\b|change {change}\b", banners.inner_text())
     assert not re.search(r"\bmain\b", page.locator(".summary").inner_text())
     gate.project.git("push", "origin", f"{gate.project.branch('outside')}:refs/heads/release/1.x")
     expect(banners).to_contain_text("release/1.x was moved")

@@ -71,6 +71,7 @@ class Pauses:
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self._shards, self.branch = config.shards, config.repo.branch
         # Those that whole builds can use at once.
+        self._selects_tests = config.selects_tests
         self._red_words = RED_ON_A_CI if config.ci else ""
         self.workers = 0
         self.machines = 0
@@ -188,7 +189,8 @@ class Pauses:
             words = refusal_in_words([front.change or 0], front.note)
             holding["push_refused"] = Pause("push_refused", f"{words}. {SET_ASIDE}", change=front.change)
         if self._state.health == "red":
-            change = first_failing(self._state)
+            # Unless a job selects them, the tests that failed are no more one change's than another's.
+            change = first_failing(self._state) if self._selects_tests else None
             holding["red_main"] = Pause("red_main", self._red_words, change=change.id if change else None)
         if self.held and (id := next(filter(self.held.__contains__, self._state.queue), None)):
             holding["pull_request"] = Pause("pull_request", self.held[id], change=id)
