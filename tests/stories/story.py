@@ -2,7 +2,7 @@
 
 A change is one capital letter. A build is named by all that it adds to main as it was when the story
 began, or last moved from outside: "AC" is main plus A plus C, even once A has landed. "" is main alone.
-"-B" is a control: it runs B's tests without B.
+"-B" is a control: it runs B's tests without B. "~B" builds B's failed tree again, for its appeal.
 """
 
 from collections.abc import Callable
@@ -61,6 +61,8 @@ class Story:
         self.ids: dict[str, int] = {}
         # While set, a landing stops at its intent.
         self.holding_pushes = False
+        # While set, the forge is slow to say whether a change may return.
+        self.holding_returns = False
         self.world.serve_pool()
         self.settle()
         self.planner.start(self.world.state.root, "main", 0, "stories begin on a main that has passed")
@@ -82,7 +84,7 @@ class Story:
                 world.learn_outcome()
             elif leader.wants_main and not self.origin.down and not world.state.landing:
                 world.read_main()
-            elif world.serve_pool():
+            elif world.serve_pool() or (not self.holding_returns and world.return_changes()):
                 continue
             elif leader.wake_at is None or leader.wake_at > world.time:
                 return
@@ -93,12 +95,14 @@ class Story:
     def write(self, name: str, **truth: Any) -> None:
         self.origin.add(Patch(name, **truth))
 
-    def approve(self, *names: str, after: str | None = None, **truth: Any) -> None:
+    def approve(self, *names: str, after: str | None = None, pull: bool = False, **truth: Any) -> None:
+        """With `pull`, each has a pull request of its own."""
         for name in names:
             if truth or name not in self.origin.patches:
                 self.write(name, **truth)
             key = f"{name}-{self.world.state.index}"
-            self.ids[name] = self.world.approve(name, key, after and self.ids[after], (f"{name}/file",)).id
+            parent, number = after and self.ids[after], ord(name) if pull else None
+            self.ids[name] = self.world.approve(name, key, parent, (f"{name}/file",), pull=number).id
             self.settle()
 
     def withdraw(self, name: str) -> None:
@@ -200,7 +204,8 @@ class Story:
     def play(self, flaky: Callable[[], bool] = lambda: False, *, rounds: int | None = None) -> None:
         """Each round lets every running build end as its tree deserves. By default, until none runs."""
         for _ in range(rounds or 300):
-            if not (self.workers.runs or rounds or self.world.leader.wake_at):
+            only_appeals_are_left = self.world.state.appeals and not self.world.state.queue
+            if not (self.running or rounds or (self.world.leader.wake_at and not only_appeals_are_left)):
                 return
             self.wait(600)
             for run in list(self.workers.runs):
@@ -238,6 +243,8 @@ class Story:
     def name(self, build: int) -> str:
         names = {id: self.world.change(id).commit for id in self.world.referee.builds[build].path}
         attempt = self.world.referee.builds[build]
+        if attempt.purpose == "rebuild":
+            return f"~{self.world.change(attempt.path.last).commit}"
         if attempt.subject:
             return f"-{self.world.change(attempt.subject).commit}"
         return "" if attempt.kind == "main" else "".join(names.values())
@@ -253,12 +260,18 @@ class Story:
 
     @property
     def running(self) -> list[str]:
-        return sorted(self.name(run.build) for run in self.workers.runs)
+        """But for rebuilds, which no decision on the queue waits for."""
+        return sorted(self.name(run.build) for run in self.workers.runs if run not in self.rebuilds)
+
+    @property
+    def rebuilds(self) -> list[Run]:
+        return [run for run in self.workers.runs if self.world.referee.builds[run.build].purpose == "rebuild"]
 
     @property
     def runs(self) -> int:
-        """How many builds of changes got workers."""
-        return sum(self.world.referee.builds[build].kind != "main" for build in self.workers.history)
+        """How many builds of changes got workers, apart from rebuilds."""
+        builds = map(self.world.referee.builds.__getitem__, self.workers.history)
+        return sum(build.kind != "main" and build.purpose != "rebuild" for build in builds)
 
     @property
     def commits(self) -> list[str]:
@@ -290,4 +303,6 @@ class Story:
     def the_end(self) -> None:
         """The referee checked the promises at every step. Now all must have ended, and no worker be held."""
         self.settle()
+        while rebuilds := self.rebuilds:
+            self.shard_ends(rebuilds[0], rebuilds[0].unfinished[0], "failed")
         self.world.check_drained()

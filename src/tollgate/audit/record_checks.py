@@ -11,7 +11,7 @@ from tollgate.audit.ladders import check_ladder
 from tollgate.audit.proofs import check_proof
 from tollgate.base.errors import TollgateError
 
-PROBE, SENTRY = ("scout", "partner"), ("main", "sentry")
+PROBES, SENTRY = (("scout", "partner"), ("scout", "rebuild")), ("main", "sentry")
 LEAST_ABORTS = 3
 LEAST_RUNS_WITHOUT_CONTROL = 3
 # Only these may come between the endings of one push.
@@ -88,8 +88,8 @@ class _Checker:
                 if event["change"] in self._history.changes:
                     self._still_queued(event["change"])
                 self._recovered_build(event["ending"])
-            # A probe for a partner is on an earlier main. It is a scout, so it can decide nothing.
-            case "planned" if self._history.main and (event["kind"], event.get("purpose")) != PROBE:
+            # These are on an earlier main. They are scouts, so they can land or fail nothing.
+            case "planned" if self._history.main and (event["kind"], event.get("purpose")) not in PROBES:
                 self._base(event)
             case "shard_moved":
                 self._move(event)

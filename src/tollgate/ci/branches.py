@@ -53,7 +53,7 @@ class Branches:
         A control's second run is named as a change's build is.
         """
         build = ready.build
-        branch = _name("chain" if build.ci else build.kind, self._mirror.repo.branch, build.id)
+        branch = _name("chain" if build.ci else build.job_kind, self._mirror.repo.branch, build.id)
         message = f"Tollgate build {build.id}\n\nNonce: {branch.rpartition('-')[2]}\n"
         commit = self._mirror.objects.write_commit(ready.tree, [ready.parent], message)
         return CiRun(commit, branch, tuple(map(Check, self._ci.checks)))

@@ -31,7 +31,8 @@ class Preparer:
     async def prepare(self, build: Build, tree: str) -> Prepared:
         try:
             # A CI fetches no LFS content or submodules unless it is told to.
-            defect = await self._find_defect(build.base, tree) if build.kind == "chain" else None
+            is_of_a_change = build.kind == "chain" or build.purpose == "rebuild"
+            defect = await self._find_defect(build.base, tree) if is_of_a_change else None
             async with self._turn:
                 return Prepared(build, tree, await self._parents.make(build, tree), defect)
         except (TollgateError, OSError) as error:

@@ -8,6 +8,7 @@ import msgspec
 
 from tollgate.core import apply_orders, urgency
 from tollgate.core import records as r
+from tollgate.core.appeals import apply_appeals
 from tollgate.core.limits import MOST_OFF_MAIN
 from tollgate.core.model import (
     HUNG,
@@ -85,6 +86,7 @@ def apply(state: State, record: r.Record) -> None:
             _void(state, [record.candidate], record.why)
         case r.Approved():
             _approve(state, record)
+            apply_appeals.approved(state, state.changes[record.approval.id])
         case r.KeyAdded():
             change = state.changes[record.change]
             change.other_keys += (record.key,)
@@ -112,6 +114,16 @@ def apply(state: State, record: r.Record) -> None:
             change.control, change.note, change.failed_on = record.control, record.note, record.main
             if change.reason == "timeout":
                 _lengthen_timeout(state, change.commit)
+            verdict = state.builds[record.build]
+            apply_appeals.open_for(
+                state, change, verdict, state.candidates[verdict.candidate].tree, record.at
+            )
+        case r.Overturned():
+            apply_appeals.overturned(state, record)
+        case r.CalledOff():
+            apply_appeals.called_off(state, record)
+        case r.AppealDropped():
+            apply_appeals.close(state, record.change)
         case r.LadderOpened():
             _open_ladder(state, record)
         case r.Witnessed():
@@ -392,6 +404,8 @@ def _recover(state: State, record: r.Recovered) -> None:
         _meet_needs(state, {change.id})
     if build := state.builds.get(change.build or 0):
         _recover_build(state, build, record)
+    apply_appeals.approved(state, change)
+    apply_appeals.open_for(state, change, record.ending.build, record.ending.tree, record.at)
 
 
 def _recover_build(state: State, build: Build, record: r.Recovered) -> None:
@@ -460,6 +474,9 @@ def _extend(state: State, record: r.Extended) -> None:
     candidate.patience = max(inherited, state.patience.get(change.commit, 1))
     if record.probe:
         candidate.probe, candidate.void = record.probe, "its change has failed"
+        if appeal := state.appeals.get(change.id):
+            # A verdict of a timeout gives later approvals longer, and these must have the verdict's limit.
+            candidate.patience = appeal.patience
     else:
         parent.children[record.change] = id
     parent.branches += 1
@@ -486,6 +503,7 @@ def _plan(state: State, record: r.Planned) -> None:
         priority=record.priority,
         why=record.why,
         purpose=record.purpose,
+        is_uncached=record.is_uncached,
         subject=record.subject,
         planned_at=record.at,
     )
@@ -566,6 +584,12 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     state.live_builds.discard(build.id)
     state.indexes.upset_builds.discard(build.id)
+    if build.purpose == "rebuild":
+        # It says nothing of main, of a machine or of the rate of flakes, since its tree is held to be broken.
+        build.aborted_on, build.by_error = record.aborted_on, record.by_error
+        state.trend.add_build(build, record.at, state.thresholds)
+        apply_appeals.rebuild_ended(state, build)
+        return
     if record.aborted_on:
         earlier = losses.aborts(state, state.candidates[build.candidate], build.kind)
         build.aborted_on = record.aborted_on
@@ -587,10 +611,14 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
 
 
 def _evict(state: State, record: r.Archived) -> None:
-    indexes, tips = state.indexes, []
+    indexes, tips, appealed = state.indexes, [], set[int]()
     for build in map(state.builds.pop, record.builds):
         indexes.remove(build, state.candidates[build.candidate].tree)
         tips.append(build.candidate)
+        if build.change in state.appeals:
+            appealed.add(build.change or 0)
+    for id in appealed:
+        tips += state.changes[id].candidates
     for id in record.changes:
         change = state.changes.pop(id)
         tips += change.candidates
@@ -600,6 +628,8 @@ def _evict(state: State, record: r.Archived) -> None:
     _trim_trunk(state)
     for id in tips:
         _prune(state, state.candidates.get(id))
+    for change in map(state.changes.__getitem__, appealed):
+        change.candidates = [id for id in change.candidates if id in state.candidates]
     for tree in indexes.unbuilt:
         if tree and tree != state.root.tree and tree not in indexes.trees:
             state.attempts.pop(tree, None)

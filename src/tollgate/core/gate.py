@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Config
 from tollgate.core import diffs, giving_way, rules, stalls, timed_pauses, urgency
 from tollgate.core import records as r
+from tollgate.core.appeals.rebuilds import Rebuilds
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.effects import Effect, Release
 from tollgate.core.fallback import Fallback, StandIn
@@ -51,6 +52,7 @@ RECORDS_BETWEEN_MEMORIES = 500
 REACHED_AT_ONCE = 5000
 # The last builds of main stay at hand, to say why it is red.
 RED_EVIDENCE = 4
+APPEALED_PER_CHANGE = 10
 # After these the policy is made anew.
 _UPHEAVALS = {r.MainMoved, r.Configured, r.Promoted, r.Voided, r.Refused, r.Restored, r.Recovered, r.Arrived}
 
@@ -103,6 +105,7 @@ class Gate:
         finish_records(self._ledger)
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
+        self._rebuilds = Rebuilds(self._ledger, config.shards)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False
@@ -542,7 +545,7 @@ class Gate:
                 error, self._policy_is_stale = raised.error, True
                 self._fallback.policy_raised()
                 wakes.append(now + 1)
-            self._search_for_partners()
+            wakes.append(self._use_spare_workers())
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
         pauses.end("content_host", "cant_build")
@@ -656,12 +659,15 @@ class Gate:
             if is_open and (stranded := diffs.stranded(state, candidate, planner.max_carry)):
                 planner.start(stranded, "chain", build.priority, "the builds behind it ran fewer tests")
 
-    def _search_for_partners(self) -> None:
+    def _use_spare_workers(self) -> float | None:
         state, pauses = self.state, self.pauses
         for record in self._ledger.records[self._noted :]:
             if isinstance(record, r.Rejected) and record.change in state.changes:
                 self._partners.begin(state.changes[record.change])
-        self._partners.step(pauses.workers, may_start=pauses.may_build and not state.doubt.failing)
+        may_start = pauses.may_build and not state.doubt.failing
+        self._partners.step(pauses.workers, may_start=may_start)
+        free_workers = self.planner.free_workers - self._partners.held
+        return self._rebuilds.step(pauses.workers, free_workers, may_start=may_start)
 
     def _make_policy_anew(self, *, is_searching: bool) -> None:
         state, self._policy_is_stale = self.state, True
@@ -707,15 +713,20 @@ class Gate:
         state = self.state
         self._explained.clear()
         # A failed parent stays until its children end, so that they can say where their stack broke.
-        changes = [
+        with_builds = {build.change for build in state.builds.values()}
+        ended = [
             change
             for change in state.changes.values()
             if change.state != "queued"
+            and (change.id in with_builds or change.id not in state.appeals)
             and change.id not in state.needed_by
             and not self.seeks_partner(change.id)
             and not any(build.live for build in state.builds_of(change))
-        ][:limit]
-        builds = [build.id for change in changes for build in state.builds_of(change)]
+        ]
+        changes = [change for change in ended if change.id not in state.appeals][:limit]
+        # Of these only the builds go, and most have a single one.
+        appealed = [change for change in ended if change.id in state.appeals][: APPEALED_PER_CHANGE * limit]
+        builds = [build.id for change in (*changes, *appealed) for build in state.builds_of(change)]
         of_main = [build for build in state.builds.values() if build.kind == "main" and not build.live]
         kept = [build.id for build in of_main if build.candidate == state.root_id][-RED_EVIDENCE:]
         builds += (

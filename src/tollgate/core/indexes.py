@@ -4,7 +4,8 @@ from collections import Counter
 from collections.abc import Hashable
 from typing import TypeVar
 
-from tollgate.core.model import Build, Candidate
+from tollgate.core.appeals.model import Appeal, names_of
+from tollgate.core.model import Build, Candidate, Change
 
 Key = TypeVar("Key", bound=Hashable)
 
@@ -30,6 +31,29 @@ class Indexes:
         self.rows: dict[int, tuple[int, Candidate]] = {}
         # By candidate: the chain builds on top of it that had passed. Each new pass empties this.
         self.passed_on_top: dict[int, list[int]] = {}
+        # The changes of `State.appeals`: by each of their names, and those that are won.
+        self.appeals_by_name: dict[str, set[int]] = {}
+        self.won_appeals: set[int] = set()
+        # Those whose appeal has opened, moved on or closed since the gate last looked.
+        self.stirred_appeals: set[int] = set()
+
+    def add_appeal(self, change: Change, appeal: Appeal) -> None:
+        for name in names_of(change):
+            self.appeals_by_name.setdefault(name, set()).add(change.id)
+        self.note_appeal(change.id, appeal)
+
+    def note_appeal(self, change: int, appeal: Appeal) -> None:
+        self.stirred_appeals.add(change)
+        if appeal.is_won:
+            self.won_appeals.add(change)
+
+    def remove_appeal(self, change: Change) -> None:
+        for name in names_of(change):
+            self.appeals_by_name[name].discard(change.id)
+            if not self.appeals_by_name[name]:
+                del self.appeals_by_name[name]
+        self.won_appeals.discard(change.id)
+        self.stirred_appeals.add(change.id)
 
     def forget(self, candidate: int) -> None:
         for found in (self.rows, self.passed_on_top):

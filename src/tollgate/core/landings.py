@@ -175,7 +175,8 @@ def _reject(ledger: Ledger, rejection: Rejection) -> None:
 
 
 def explain(ledger: Ledger, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:
-    is_settled = change.searched and change.finding
+    has_lost_its_builds = change.state == "failed" and change.build not in ledger.state.builds
+    is_settled = has_lost_its_builds or (change.searched and change.finding)
     if change.id in ledger.state.changes and change.state in ("queued", "failed") and not is_settled:
         told = explanation(ledger.state, change, because_of, evidence)
         if told != (change.because_of, change.evidence):

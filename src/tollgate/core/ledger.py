@@ -48,6 +48,8 @@ class Ledger:
         self.workers_wanted = sum(map(_workers_wanted, state.live()))
         # How many records have told of the end of a probe for a partner, or of one of its shards.
         self.probe_news = 0
+        # By build, oldest first: since when it has waited for workers. Spare builds are left out.
+        self.unplaced: dict[int, float] = {}
         self.looks = Looks(state)
         self._delayed: list[tuple[float, int]] = []
         # The subject of each live control, and the subjects whose controls may no longer be needed.
@@ -85,11 +87,14 @@ class Ledger:
                 self.workers_wanted += _workers_wanted(self.state.builds[record.build])
                 if record.subject and not self.state.builds[record.build].is_of_ladder:
                     self._subjects[record.build] = record.subject
+            case r.Started():
+                self.unplaced.pop(record.build, None)
             case r.ShardEnded():
-                self.workers_wanted -= self.state.builds[record.build].purpose != "partner"
+                self.workers_wanted -= not self.state.builds[record.build].is_spare
             case r.BuildEnded():
                 self.workers_wanted -= _workers_wanted(build := self.state.builds[record.build])
                 self._subjects.pop(build.id, None)
+                self.unplaced.pop(build.id, None)
                 self._unsettled.update((build.change, build.subject))
                 if build.candidate == self.state.root_id:
                     self._unsettled.update(self._subjects.values())
@@ -98,6 +103,7 @@ class Ledger:
             case r.Recovered():
                 self._unsettled.update(self._subjects.values())
                 self.workers_wanted = sum(map(_workers_wanted, self.state.live()))
+                self.unplaced = {id: at for id, at in self.unplaced.items() if id in self.state.live_builds}
 
     def planned(
         self, candidate: Candidate, kind: BuildKind, shards: int, priority: int, why: str, base: Base
@@ -207,6 +213,8 @@ class Ledger:
     def _dispatch_now(self, build: Build) -> None:
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
+        if build.state == "waiting" and not build.is_spare:
+            self.unplaced.setdefault(build.id, self.now)
         anywhere = _failed_anywhere(self.state.builds_of(candidate))
         machines = (
             other.lost_machine
@@ -265,8 +273,8 @@ class Ledger:
 
 
 def _workers_wanted(build: Build) -> int:
-    """A probe for a partner gives its workers up to any other build, so they count as free."""
-    return 0 if build.purpose == "partner" else build.unfinished
+    """The workers of a spare build count as free."""
+    return 0 if build.is_spare else build.unfinished
 
 
 class _Writer(Protocol):

@@ -20,7 +20,7 @@ from tollgate.core.ci_runs import CiRun
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
 # Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
-Purpose = Literal["queue", "control", "fix_search", "partner", "ladder", "sentry"]
+Purpose = Literal["queue", "control", "fix_search", "partner", "ladder", "sentry", "rebuild"]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused"]
 PauseKind = Literal[
@@ -42,6 +42,7 @@ PauseKind = Literal[
     "dry_run",
     "backup",
 ]
+Confirmation = Literal["pending", "confirmed", "overturned"]
 Health = Literal["green", "unknown", "red"]
 Outcome = Literal["passed", "failed", "timeout"]
 
@@ -100,6 +101,9 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     pull: int | None = None
     # By the forge's clock, when it was asked for. A later /cancel withdraws it.
     asked_at: float | None = None
+    # If the gate itself has queued it in place of a failed change: that change, and its key.
+    retry_of: int | None = None
+    first_key: str = ""
 
 
 class Change(Approval, kw_only=True):
@@ -136,6 +140,14 @@ class Change(Approval, kw_only=True):
     passed_alone: int | None = None
     finding: str = ""
     searched: bool = False
+    # Of a verdict that rests on runs of a job. Once it is overturned: the passes of its tree that did that.
+    confirmation: Confirmation = "confirmed"
+    overturned_by: tuple[int, ...] = ()
+    # The change that the gate has queued in its place, or why it will not.
+    retried_as: int | None = None
+    no_return: str = ""
+    # It was withdrawn after it had failed, while it might have returned.
+    is_called_off: bool = False
     promoted_by: str = ""
     withdrawn_by: str = ""
     # The builds that have it as their last change.
@@ -310,6 +322,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     priority: int = 0
     why: str = ""
     purpose: Purpose = "queue"
+    # A rebuild that runs as a build of main does, with caches of results off.
+    is_uncached: bool = False
     # A control runs the tests of this change.
     subject: int | None = None
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.
@@ -381,6 +395,18 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     def is_explained(self) -> bool:
         """Whether it is excused because main was seen to fail."""
         return self.excused and not self.excused_by_guess
+
+    @property
+    def is_spare(self) -> bool:
+        """It builds a change that has failed, and gives its workers up to any other build."""
+        return self.purpose in ("partner", "rebuild")
+
+    @property
+    def job_kind(self) -> BuildKind:
+        """The kind that its job is told."""
+        if self.purpose == "rebuild":
+            return "main" if self.is_uncached else "chain"
+        return self.kind
 
     @property
     def is_of_ladder(self) -> bool:

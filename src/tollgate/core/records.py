@@ -227,6 +227,33 @@ class Searched(Fact, frozen=True):
     is_final: bool
 
 
+class Overturned(Fact, frozen=True):
+    """The failed change's tree has passed again and again, and the change does not return.
+
+    If it does, the `Approved` whose `retry_of` names it is the record of the overturn.
+    """
+
+    change: int
+    passes: tuple[int, ...]
+    no_return: str
+    # Only in a restore, which learns of a return from the change's ending.
+    retried_as: int | None = None
+
+
+class CalledOff(Fact, frozen=True):
+    """The failed change must not return."""
+
+    change: int
+    note: str
+    by: str = ""
+
+
+class AppealDropped(Fact, frozen=True):
+    """Its last round found no workers in time, or it failed for its parents and can't follow them."""
+
+    change: int
+
+
 class Extended(Fact, frozen=True):
     """A new candidate: its parent plus one change."""
 
@@ -291,6 +318,7 @@ class Planned(Fact, frozen=True):
     landed_since: int = 0
     subject: int | None = None
     focus: Focus | UnsetType = UNSET
+    is_uncached: bool = False
 
 
 class Prioritized(Fact, frozen=True):
@@ -516,6 +544,9 @@ Record = (
     | LadderClosed
     | Explained
     | Searched
+    | Overturned
+    | CalledOff
+    | AppealDropped
     | Extended
     | Assembled
     | Conflicted

@@ -9,6 +9,7 @@ from tollgate.base.errors import Conflict
 from tollgate.base.wording import moment
 from tollgate.core import records as r
 from tollgate.core import urgency
+from tollgate.core.appeals.returns import without_return
 from tollgate.core.id_lists import listed, not_named
 from tollgate.core.ledger import Ledger, fatal_errors
 from tollgate.core.limits import MOST_PAUSES
@@ -58,7 +59,10 @@ class Requests:
 
     @fatal_errors
     def withdraw(self, now: float, change: Change, note: str = "withdrawn on request", by: str = "") -> None:
-        if change.state == "withdrawn":
+        if change.state == "withdrawn" or change.is_called_off:
+            return
+        if self._state.may_return(change):
+            self._write(r.CalledOff(now, change.id, note, by))
             return
         _require_queued(change)
         landing = self._state.landing
@@ -68,6 +72,12 @@ class Requests:
             )
         self._write(r.Withdrawn(now, change.id, note, by))
         self._ledger.cancel_void()
+
+    @fatal_errors
+    def decline_return(self, now: float, id: int, why: str) -> None:
+        """Ends a won appeal, if that is still open."""
+        if id in self._state.indexes.won_appeals:
+            self._write(without_return(self._state, id, now, why))
 
     @fatal_errors
     def promote(self, now: float, change: Change, *, urgent: bool = False, by: str = "") -> None:

@@ -14,17 +14,13 @@ STALLED_AFTER_RUNS = 3
 LEAST_STALL_SECONDS = 30.0
 # Results that keep coming are progress only for so long. A proof beside flaky controls has taken 39 builds.
 LONGEST_PROOF_RUNS = 50
-# Until a build has passed, nothing is known of how long a run takes.
-ASSUMED_RUN_SECONDS = 1200.0
-# With quicker jobs, most of a wait is for merges, checkouts and pushes.
-LEAST_RUN_SECONDS = 30
 # So many lost builds in a row are a stall, however little time they took.
 STALLED_AFTER_LOSSES = 5
 STEP_SECONDS = 15
 
 
 def usual_run_seconds(state: State) -> float:
-    return max(state.trend.run_seconds or ASSUMED_RUN_SECONDS, LEAST_RUN_SECONDS)
+    return state.trend.usual_run_seconds(state.thresholds)
 
 
 def seconds_without_progress(state: State, now: float) -> float:
@@ -40,7 +36,8 @@ def stall(state: State, pauses: Pauses, now: float, trouble: str | None = None) 
         return None
     head = state.front
     builds = _awaited_builds(state)
-    run, seconds = state.trend.run_seconds or ASSUMED_RUN_SECONDS, seconds_without_progress(state, now)
+    run = state.trend.run_seconds or state.thresholds.assumed_run_seconds
+    seconds = seconds_without_progress(state, now)
     lost = _lost_in_a_row(builds)
     limit = max(STALLED_AFTER_RUNS * run, LEAST_STALL_SECONDS)
     may_be_proving = not pauses.reason and seconds < LONGEST_PROOF_RUNS * usual_run_seconds(state)

@@ -9,6 +9,7 @@ from typing import Any
 
 from msgspec import Struct, field
 
+from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.indexes import Indexes
 from tollgate.core.model import (
     Build,
@@ -101,6 +102,9 @@ class State(Struct, kw_only=True, dict=True):
     # By candidate, for as long as it is not void.
     ladders: dict[int, Ladder] = field(default_factory=dict)
 
+    # By failed change, oldest first. Each keeps its change out of the archive, though not that one's builds.
+    appeals: dict[int, Appeal] = field(default_factory=dict)
+
     # Whether main's tree has passed.
     main_passed: bool = False
     doubt: Doubt = field(default_factory=Doubt)
@@ -162,6 +166,9 @@ class State(Struct, kw_only=True, dict=True):
             indexes.add(build, self.candidates[build.candidate].tree)
             yield
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
+        for id, appeal in self.appeals.items():
+            indexes.add_appeal(self.changes[id], appeal)
+            yield
         self.indexes = indexes
 
     @property
@@ -215,6 +222,10 @@ class State(Struct, kw_only=True, dict=True):
     def position(self, change: Change) -> int:
         """Of a queued change, from 0."""
         return bisect_left(self.queue, change.place, key=lambda other: self.changes[other].place)
+
+    def may_return(self, change: Change) -> bool:
+        """Whether it has failed, and the gate might yet queue it again."""
+        return change.id in self.appeals and is_returnable(change)
 
     def may_bring(self, change: Change, commit: str) -> bool:
         return change.id in self.holders.get(commit, ())

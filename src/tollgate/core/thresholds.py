@@ -27,6 +27,10 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     recent_runs: int = 100
     # Of the latest pass, in the usual run time.
     run_time_weight: float = 0.1
+    # Until a build has passed, nothing is known of how long a run takes.
+    assumed_run_seconds: float = 1200.0
+    # With quicker jobs, most of a wait is for merges, checkouts and pushes.
+    least_run_seconds: float = 30.0
     remembered_flaky_tests: int = 500
     # Of commits that have left the queue, and may be approved again.
     remembered_timeouts: int = 100
@@ -40,10 +44,22 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # The longest pass beyond this is never forgotten. It is the fixed limit of a job. With 0, none is kept.
     long_pass_seconds: float = 0.0
 
+    # So many passes in a row overturn a verdict. With 0, no failed tree is built again. See `appeals.model`.
+    passes_to_overturn: int = 0
+    rebuild_after_runs: tuple[int, ...] = (2, 8, 32)
+    last_rebuild_seconds: float = 86_400.0
+    tries_a_round: int = 3
+    losses_a_round: int = 10
+    # The last round waits so long for spare workers.
+    appeal_grace_seconds: float = 3 * 86_400.0
+    # Beyond so many, the oldest ends early.
+    most_appeals: int = 10_000
+
 
 # Those of each new term.
 THRESHOLDS = Thresholds(
     whole_results=True,
     outvoted_from=2,
     long_pass_seconds=7200.0,
+    passes_to_overturn=11,
 )

@@ -100,6 +100,9 @@ class Trend(Struct, dict=True):
     def sorted_runs(self) -> list[float]:
         return self._sorted_runs or [self.run_seconds or 0.0]
 
+    def usual_run_seconds(self, thresholds: Thresholds) -> float:
+        return max(self.run_seconds or thresholds.assumed_run_seconds, thresholds.least_run_seconds)
+
     @property
     def short_run_seconds(self) -> float:
         return (runs := self.sorted_runs)[int(SHORT_RUN_SHARE * len(runs))]
@@ -168,7 +171,7 @@ class Trend(Struct, dict=True):
         wasted = held if build.state in ("cancelled", "lost") or has_hung(build) else 0.0
         scouted = held - wasted if build.kind == "scout" else 0.0
         self._add(Period(int(at), worker_seconds=held, wasted_seconds=wasted, scout_seconds=scouted))
-        if build.state == "passed" and not build.only:
+        if build.state == "passed" and not (build.only or build.is_uncached):
             usual = self.run_seconds or seconds
             self.run_seconds = usual + thresholds.run_time_weight * (seconds - usual)
             if build.kind != "main":

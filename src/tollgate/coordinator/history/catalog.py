@@ -252,7 +252,7 @@ def _add_builds(db: sqlite3.Connection, rows: Sequence[BuildRow], *, final: bool
                 *(build.started_at, build.ended_at, worker_seconds(build), build.subject, build.excused),
             )
         )
-        if build.purpose == "partner":
+        if build.is_spare:
             continue
         tests = {each.test for each in build.symptoms if each.test}
         tests |= {each.test for each in build.results if each.test and each.outcome == "failed"}

@@ -84,7 +84,10 @@ class Probes:
     async def _make(self, build: Build, probe: Probe) -> Merged | None:
         mirror, merger = self._mirror, self._merger
         commits = () if probe.is_bare else (*probe.carried, self._state.changes[build.change or 0].commit)
-        await mirror.require([probe.onto, *filter(None, [probe.also_selects])])
+        await mirror.require([probe.onto, *commits, *filter(None, [probe.also_selects])])
+        if build.purpose == "rebuild" and not await mirror.ancestry.holds(self._main().commit, probe.onto):
+            # What was forced off main may be a secret, which must reach no worker or branch again.
+            return None
         history = await mirror.squashes.history_of(probe.onto, self._main().history)
         merged = merger.start_from(history)
         for commit in commits:

@@ -37,4 +37,4 @@ class WorkerExecutor(Pool):
             main, at = self._require_main(), build.planned_at
             ticket = await self._publisher.ticket(main, dispatch.tree, *bases, planned_at=at)
             if build.live:
-                self.dispatch(dispatch, replace(ticket, kind=build.kind, every_file=every_file))
+                self.dispatch(dispatch, replace(ticket, kind=build.job_kind, every_file=every_file))

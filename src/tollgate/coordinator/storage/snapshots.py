@@ -34,7 +34,7 @@ RECORDS_BETWEEN_SNAPSHOTS = 5000
 CHANGES_PER_BATCH = 100
 FAULT_REST_SECONDS = 10.0
 # A snapshot is lines of JSON, each a `State`. The later ones hold only so many entries of one of these.
-TABLES = ("changes", "candidates", "builds", "keys", "holders", "attempts")
+TABLES = ("changes", "candidates", "builds", "keys", "holders", "attempts", "appeals")
 ENTRIES_PER_LINE = 1000
 
 

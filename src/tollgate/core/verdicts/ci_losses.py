@@ -63,7 +63,8 @@ def _is_no_outage(state: State, candidate: Candidate, tries: list[Build]) -> boo
 def _has_rounds(state: State, candidate: Candidate, tries: list[Build], rounds: int) -> bool:
     """Whether so many of those losses were each followed by a pass before the next began."""
     losses = [each for each in _losses(state, candidate) if each in tries]
-    passes, index = [each for each in state.builds.values() if each.state == "passed"], 0
+    passes = [each for each in state.builds.values() if each.state == "passed" and not each.is_uncached]
+    index = 0
     for builds in (losses, passes) * rounds:
         if not (ends := [each.ended_index for each in builds if each.started_index > index]):
             return False

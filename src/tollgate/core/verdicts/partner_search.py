@@ -43,7 +43,7 @@ class PartnerSearch:
         self._searches: dict[int, _Search] = {}
         # As of the last step: its news, the workers that probes held, and the fewest that one wanted.
         self._knew: tuple[int, str] | None = None
-        self._held, self._least_wanted = 0, math.inf
+        self.held, self._least_wanted = 0, math.inf
         for change in self._state.changes.values():
             self.begin(change)
 
@@ -64,14 +64,14 @@ class PartnerSearch:
 
     def step(self, workers: int, *, may_start: bool) -> None:
         """Call it after everything else has been planned."""
-        reserve, spare = int(RESERVE * workers), self._planner.free_workers - self._held
-        is_due = (spare < 0 < self._held) or (may_start and spare - self._least_wanted >= reserve)
+        reserve, spare = int(RESERVE * workers), self._planner.free_workers - self.held
+        is_due = (spare < 0 < self.held) or (may_start and spare - self._least_wanted >= reserve)
         oldest = next(iter(self._searches.values()), None)
         if oldest and (is_due or self._knew != self._news or self._is_outdated(oldest)):
             self._knew = self._news
             self._step_all(reserve, may_start=may_start)
             searches = self._searches.values()
-            self._held = sum(build.unfinished for each in searches for build in each.live if build.live)
+            self.held = sum(build.unfinished for each in searches for build in each.live if build.live)
             self._least_wanted = min(
                 (len(self._shards(each)) for each in searches if each.wanted), default=math.inf
             )
@@ -186,6 +186,7 @@ class PartnerSearch:
 
 
 def is_about_a_probe(state: State, record: r.Record) -> bool:
+    """Or about an appeal, whose rebuilds are probes too."""
     match record:
         case r.Extended() | r.Assembled() | r.Conflicted():
             return record.candidate in state.candidates and bool(state.candidates[record.candidate].probe)
@@ -199,8 +200,8 @@ def is_about_a_probe(state: State, record: r.Record) -> bool:
             | r.ShardEnded()
             | r.BuildEnded()
         ):
-            return record.build in state.builds and state.builds[record.build].purpose == "partner"
-    return isinstance(record, r.Searched)
+            return record.build in state.builds and state.builds[record.build].is_spare
+    return isinstance(record, r.Searched | r.Overturned | r.CalledOff | r.AppealDropped)
 
 
 def _probes(state: State, change: Change) -> list[Build]:

@@ -10,6 +10,7 @@ from typing import Any
 
 from msgspec import json
 
+from tollgate.lab.sim.appeal_referee import AppealReferee
 from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.ladder_referee import LadderReferee
@@ -65,6 +66,7 @@ class Referee:
         self._changes_of: dict[str, set[int]] = defaultdict(set)
         self._covered_by: dict[str, set[int]] = defaultdict(set)
         self._parents: dict[int, set[int]] = {}
+        self.appeals = AppealReferee(self._approvals, self._parents)
         self._paths: dict[int, Path] = {}
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
@@ -114,7 +116,8 @@ class Referee:
         promise(2, self._approvals.get(change, {}).get("commit") == commit, f"change {change} is not stored")
 
     def withdrawal_acknowledged(self, change: int) -> None:
-        promise(2, self.endings.get(change) == "withdrawn", f"change {change} can still land")
+        is_out = self.endings.get(change) == "withdrawn" or change in self.appeals.called_off
+        promise(2, is_out, f"change {change} can still land")
 
     def host_told_apart(self, refused: list[str], taken: str | None) -> None:
         self._told_apart.update((self._origin.main, tree, taken) for tree in refused)
@@ -159,6 +162,14 @@ class Referee:
         self._cover(id, covers)
         self.queue.append(id)
         self._prospects.queued(id)
+        self.appeals.approved(approval)
+        self.seen["returned"] += "retry_of" in approval
+
+    def _on_overturned(self, record: Json) -> None:
+        self.appeals.overturn(record["change"])
+
+    def _on_called_off(self, record: Json) -> None:
+        self.appeals.call_off(record["change"])
 
     def _is_doomed(self, change: int) -> bool:
         return any(
@@ -295,6 +306,11 @@ class Referee:
         self._builds_of[path].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         self._ladders.planned(build)
+        if build.purpose == "rebuild":
+            self.appeals.planned(build, record)
+
+    def _tree_run_by(self, build: Attempt) -> str | None:
+        return next((run.tree for run in self._runs(build)), None)
 
     def _is_void(self, build: Attempt) -> bool:
         return build.displaced or not self._prospects.can_land(build.path)
@@ -392,6 +408,8 @@ class Referee:
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
+        if build.purpose == "rebuild":
+            self.appeals.ended(build, self._tree_run_by(build))
 
     # Verdicts.
 
@@ -516,6 +534,8 @@ class Referee:
         self.seen[f"rejected for {self.builds[record['build']].reason}"] += 1
         self.seen["proved by a ladder"] += bool(record["second_failure"])
         self._end(record["change"], "failed")
+        build = self.builds[record["build"]]
+        self.appeals.failed(record["change"], build, self._tree_run_by(build))
 
     def _check_verdict(self, record: Json, ahead: _Prefix) -> None:
         id, build = record["change"], self.builds[record["build"]]

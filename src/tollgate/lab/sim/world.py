@@ -8,6 +8,7 @@ import msgspec
 
 from tollgate.base.config import Config
 from tollgate.base.errors import Conflict, Unavailable
+from tollgate.core.appeals.returns import ONLY_ONCE, in_place_of, require_returnable, return_key
 from tollgate.core.apply import apply
 from tollgate.core.effects import Assemble, Dispatch, Effect, ListLanded, Push, ReadMain, Release
 from tollgate.core.gate import Gate
@@ -24,7 +25,7 @@ from tollgate.core.model import (
 )
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
-from tollgate.core.requests import same_approval
+from tollgate.core.requests import queued_as, same_approval
 from tollgate.core.state import State
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.lab.sim.attempts import promise
@@ -167,6 +168,7 @@ class World:
         self._steps = count()
         self.archive: dict[int, Change] = {}
         self._archived_keys: dict[str, Change] = {}
+        self.closed_pulls: set[int] = set()
         self._snapshot = msgspec.json.encode(State())
         self._epoch = 0
         self.elect()
@@ -264,7 +266,14 @@ class World:
         return self.state.changes.get(id) or self.archive[id]
 
     def approve(
-        self, commit: str, key: str, after: int | None = None, paths: tuple[str, ...] = (), author: str = ""
+        self,
+        commit: str,
+        key: str,
+        after: int | None = None,
+        paths: tuple[str, ...] = (),
+        author: str = "",
+        pull: int | None = None,
+        ref: str | None = None,
     ) -> Change:
         state = self.state
         if self.origin.down or self.origin.main != state.main:
@@ -283,6 +292,8 @@ class World:
                 key=key,
                 author=author,
                 after=after,
+                pull=pull,
+                ref=ref,
                 covers=self.origin.covers(commit),
                 paths=paths,
                 needs=(after,) if after and unmet else (),
@@ -291,7 +302,49 @@ class World:
         self.leader.replies.append(lambda: self.referee.acknowledged(change.id, commit))
         return change
 
+    def return_changes(self) -> bool:
+        """Plays the leader's part in each won appeal. Returns whether there were any."""
+        state, requests = self.state, self.gate.requests
+        if self.origin.down or self.origin.main != state.main or not state.indexes.won_appeals:
+            return False
+        for failed in map(state.changes.__getitem__, sorted(state.indexes.won_appeals)):
+            try:
+                if failed.id in state.appeals:
+                    requests.approve(self.now, self._renewal(failed))
+            except Conflict as obstacle:
+                requests.decline_return(self.now, failed.id, str(obstacle))
+        return True
+
+    def _renewal(self, failed: Change) -> Approval:
+        state, key = self.state, return_key(failed)
+        require_returnable(state, failed)
+        if key in state.keys or key in self._archived_keys:
+            raise Conflict(ONLY_ONCE)
+        if failed.pull in self.closed_pulls:
+            raise Conflict("the pull request was closed")
+        if failed.commit in self.origin.content() or queued_as(state, failed.commit):
+            raise Conflict("its commit is in main, or queued")
+        if not {*(covers := self.origin.covers(failed.commit))} <= {*failed.covers} - {
+            *failed.landed_meanwhile
+        }:
+            raise Conflict("it would bring back a commit that was taken off main")
+        parents = state.appeals[failed.id].parents
+        approval = Approval(
+            id=state.next_change,
+            commit=failed.commit,
+            key=key,
+            author=failed.author,
+            after=parents.get(failed.after or 0),
+            pull=failed.pull,
+            ref=failed.ref,
+            covers=covers,
+            paths=failed.paths,
+            needs=tuple(id for id in parents.values() if id and self.change(id).state != "merged"),
+        )
+        return in_place_of(failed, approval)
+
     def withdraw(self, id: int) -> None:
+        id = self.change(id).retried_as or id
         self.gate.requests.withdraw(self.now, self.change(id))
         self.leader.replies.append(lambda: self.referee.withdrawal_acknowledged(id))
 

@@ -43,7 +43,7 @@ GAP = 0.08
 
 def _is_read(build: Build) -> bool:
     """A ladder's many quick failures would outweigh the passes that have yet to end."""
-    return build.purpose != "partner" and (build.kind == "chain" or not build.is_of_ladder)
+    return not build.is_spare and (build.kind == "chain" or not build.is_of_ladder)
 
 
 class Scouted:

@@ -1,0 +1,148 @@
+"""The transitions of `State.appeals`. Only `apply` calls these."""
+
+from tollgate.core import records as r
+from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
+from tollgate.core.model import Build, Change
+from tollgate.core.state import State
+
+
+def open_for(state: State, change: Change, verdict: Build | None, tree: str | None, at: float) -> None:
+    """Does nothing unless the change has failed in a way that may yet be undone."""
+    limits = state.thresholds
+    is_settled = change.confirmation == "overturned" or change.retried_as
+    if not limits.passes_to_overturn or change.state != "failed" or is_settled:
+        return
+    if change.reason == "parent":
+        _wait_for_parents(state, change)
+    elif change.reason in RUN_REASONS and verdict and tree:
+        run = state.trend.usual_run_seconds(limits)
+        waits = sorted([*(runs * run for runs in limits.rebuild_after_runs), limits.last_rebuild_seconds])
+        rounds = [round((change.ended_at or at) + wait, 3) for wait in waits]
+        # A restore brings back old verdicts too.
+        if at < rounds[-1] + limits.appeal_grace_seconds:
+            appeal = Appeal(
+                tree=tree, base=verdict.base, job=verdict.job, shards=verdict.shards, rounds=rounds
+            )
+            if verdict.id in state.builds:
+                appeal.patience = state.candidates[verdict.candidate].patience
+            _open(state, change, appeal)
+
+
+def _wait_for_parents(state: State, change: Change) -> None:
+    parents = [*filter(None, map(state.changes.get, change.needs))]
+    all_may_return = all(parent.retried_as or state.may_return(parent) for parent in parents)
+    if is_returnable(change) and 0 < len(parents) == len(change.needs) and all_may_return:
+        appeal = Appeal(parents={parent.id: parent.retried_as for parent in parents})
+        for parent in parents:
+            if not parent.retried_as:
+                state.appeals[parent.id].children.append(change.id)
+        appeal.is_won = all(appeal.parents.values())
+        _open(state, change, appeal)
+
+
+def _open(state: State, change: Change, appeal: Appeal) -> None:
+    state.appeals[change.id] = appeal
+    state.indexes.add_appeal(change, appeal)
+    if len(state.appeals) > state.thresholds.most_appeals:
+        close(state, next(iter(state.appeals)))
+
+
+def close(state: State, id: int) -> None:
+    """Those that waited for it are told of the change in its place, or else can't return either."""
+    closing = [id]
+    while closing:
+        if not (appeal := state.appeals.pop(id := closing.pop(), None)):
+            continue
+        change = state.changes[id]
+        state.indexes.remove_appeal(change)
+        for child in appeal.children:
+            if not change.retried_as:
+                closing.append(child)
+            elif waiting := state.appeals.get(child):
+                waiting.parents[id] = change.retried_as
+                waiting.is_won = all(waiting.parents.values())
+                state.indexes.note_appeal(child, waiting)
+
+
+def rebuild_ended(state: State, build: Build) -> None:
+    id, limits = build.change or 0, state.thresholds
+    if not (appeal := state.appeals.get(id)) or appeal.is_won:
+        return
+    if build.id < appeal.first_build:
+        # Its try is over.
+        pass
+    elif build.state == "passed" and state.candidates[build.candidate].tree == appeal.tree:
+        if build.is_uncached:
+            appeal.passes.append(build.id)
+            appeal.is_won = len(appeal.passes) >= limits.passes_to_overturn
+        else:
+            appeal.opening = build.id
+    elif not _counts_against(state, appeal, build):
+        appeal.losses += build.state == "lost"
+        if appeal.losses >= limits.losses_a_round:
+            _end_round(state, appeal, build)
+    elif appeal.opening:
+        appeal.failed_tries, appeal.passes, appeal.first_build = appeal.failed_tries + 1, [], state.next_build
+        if appeal.failed_tries >= limits.tries_a_round:
+            _end_round(state, appeal, build)
+    elif not (build.excused or state.doubt.failing):
+        # While main fails too, the round only waits.
+        _end_round(state, appeal, build)
+    state.indexes.note_appeal(id, appeal)
+    if not appeal.rounds:
+        close(state, id)
+
+
+def _counts_against(state: State, appeal: Appeal, build: Build) -> bool:
+    """One that was stopped counts if it was going badly, or only a tree's lucky runs would ever end."""
+    if build.state in ("passed", "failed") or build.failure or build.symptoms:
+        return True
+    if build.aborted_on or build.by_error:
+        return not build.ci or build.ci.was_tried
+    seconds = (build.ended_at or 0) - (build.started_at or build.ended_at or 0)
+    is_overdue = seconds > state.thresholds.slow_factor * state.trend.usual_run_seconds(state.thresholds)
+    return bool(appeal.passes) and is_overdue
+
+
+def _end_round(state: State, appeal: Appeal, last: Build) -> None:
+    """It stands for every round that was due when its last build was planned."""
+    appeal.rounds = [due for due in appeal.rounds[1:] if due > last.planned_at]
+    appeal.opening, appeal.failed_tries, appeal.losses = None, 0, 0
+    appeal.passes, appeal.first_build = [], state.next_build
+
+
+def overturned(state: State, record: r.Overturned) -> None:
+    change = state.changes[record.change]
+    change.no_return, change.retried_as = record.no_return, record.retried_as
+    _overturn(state, change, record.passes)
+    close(state, change.id)
+
+
+def _overturn(state: State, change: Change, passes: tuple[int, ...]) -> None:
+    change.confirmation, change.overturned_by = "overturned", passes
+
+
+def called_off(state: State, record: r.CalledOff) -> None:
+    change = state.changes[record.change]
+    change.is_called_off, change.no_return, change.withdrawn_by = True, record.note, record.by
+
+
+def approved(state: State, change: Change) -> None:
+    """It takes the place of the change that it retries, and keeps earlier ones of its work from returning."""
+    if appeal := state.appeals.get(change.retry_of or 0):
+        failed = state.changes[change.retry_of or 0]
+        failed.retried_as = change.id
+        if appeal.tree:
+            _overturn(state, failed, tuple(appeal.passes))
+        close(state, failed.id)
+    if not (by_name := state.indexes.appeals_by_name):
+        return
+    alike = {id for name in names_of(change) for id in by_name.get(name, ())}
+    # One that only waits for the failed change does not ask for its commit.
+    held = {id for commit in change.covers for id in by_name.get(f"commit {commit}", ())} - {*change.needs}
+    for earlier in map(state.changes.__getitem__, alike | held):
+        # Branches of two forks may have one name.
+        is_other_pull = earlier.pull and change.pull and earlier.pull != change.pull
+        is_same_work = earlier.id in held or earlier.commit == change.commit or not is_other_pull
+        if is_same_work and change.id >= earlier.next_change and not earlier.no_return:
+            earlier.no_return = f"its work has been approved again since, as change {change.id}"
