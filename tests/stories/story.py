@@ -219,6 +219,24 @@ class Story:
                     self.passes(run)
         assert rounds, "builds never stop"
 
+    def next_round(self) -> None:
+        """Waits until the next rebuild is due."""
+        due = min(appeal.rounds[0] for appeal in self.world.state.appeals.values() if appeal.rounds)
+        self.wait(max(0, due - self.world.now) + 0.001)
+
+    def hears_appeals(self, flaky: Callable[[], bool] = lambda: False) -> None:
+        """Plays on until every appeal has ended, and so has whatever returned."""
+        for _ in range(100):
+            self.play(flaky)
+            while self.rebuilds:
+                self.play(flaky, rounds=1)
+            if self.world.state.queue:
+                continue
+            if not self.world.state.appeals:
+                return
+            self.next_round()
+        raise AssertionError("appeals never end")
+
     # The machinery.
 
     def wait(self, seconds: float) -> None:

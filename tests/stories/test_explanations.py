@@ -69,4 +69,8 @@ def test_a_partner_found_while_the_row_is_written_keeps_the_change_for_the_next_
     gate.world.archive_ended(10)
     gate.settle()
     gate.planner.explain(b, [], ["Too late."])
-    assert not gate.world.state.changes and b.because_of == (a.id,)
+    assert b.build not in gate.world.state.builds and b.because_of == (a.id,)
+    gate.hears_appeals()
+    gate.world.archive_ended(10)
+    gate.settle()
+    assert not gate.world.state.changes

@@ -198,6 +198,7 @@ def test_a_new_leader_carries_on_and_the_change_is_archived_only_afterwards(poli
         gate.play(rounds=1)
     assert gate.change("X").because_of == (gate.ids["C"],)
     assert len([each for each in gate.records(r.Planned) if each.purpose == "partner"]) < 20
+    gate.hears_appeals()
     gate.world.archive_ended(100)
     gate.settle()
     assert not gate.world.state.changes and len(gate.world.state.candidates) == 1

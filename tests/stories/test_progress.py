@@ -311,7 +311,7 @@ def test_a_commit_that_timed_out_gets_longer_when_it_is_approved_again_and_so_do
     assert gate.change("B").reason == "timeout"
     gate.approve(*"CBD")
     patience = {gate.name(job.run.build): job.order.patience for job in gate.workers.jobs}
-    assert patience == {"AC": 1, "ACB": 4, "ACBD": 4}
+    assert patience == {"AC": 1, "ACB": 4, "ACBD": 4, "~B": 1}
     gate.play()
 
 

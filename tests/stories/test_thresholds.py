@@ -80,6 +80,15 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "outvoted_from": 0,
         "forgiven_failures": 4,
         "long_pass_seconds": 0,
+        "assumed_run_seconds": 1200,
+        "least_run_seconds": 30,
+        "passes_to_overturn": 0,
+        "rebuild_after_runs": (2, 8, 32),
+        "last_rebuild_seconds": 86_400,
+        "tries_a_round": 3,
+        "losses_a_round": 10,
+        "appeal_grace_seconds": 3 * 86_400,
+        "most_appeals": 10_000,
     }
 
 

@@ -136,7 +136,8 @@ class TimedStory(Story):
 
     def about(self, name: str, kind: type[r.Record]) -> list[Any]:
         """The records of that kind about the change, or about any of its candidates."""
-        id, trees = self.ids[name], self.change(name).candidates
+        id = self.ids[name]
+        trees = {each.candidate for each in self.records(r.Extended) if each.change == id}
         return [
             each
             for each in self.records(kind)

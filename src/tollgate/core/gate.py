@@ -743,7 +743,7 @@ class Gate:
         changes = tuple(id for id in batch.changes if id not in self._explained)
         kept = {
             build
-            for id in self._explained.intersection(batch.changes)
+            for id in self._explained & self.state.changes.keys()
             for build in self.state.changes[id].builds
         }
         return r.Archived(batch.at, changes, tuple(id for id in batch.builds if id not in kept))

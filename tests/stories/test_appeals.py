@@ -1,0 +1,406 @@
+"""A failed tree is built again on spare workers, and a wrong verdict undoes itself."""
+
+import itertools
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tests.stories.story import Story
+from tollgate.base.errors import Conflict
+from tollgate.core import gate as gate_module
+from tollgate.core import records as r
+from tollgate.core.appeals.rebuilds import UNPLACED_SECONDS
+from tollgate.core.model import Symptom
+from tollgate.core.thresholds import THRESHOLDS
+
+DAY = 86_400
+PASSES = THRESHOLDS.passes_to_overturn
+
+
+def fails_in_trouble(gate, name="B", effect="breaks", **approval):
+    """Only this change meets the trouble, so its controls pass."""
+    gate.approve(name, effect=effect, **{"pull": True} | approval)
+    while gate.change(name).state == "queued":
+        gate.play(rounds=1)
+    assert gate.change(name).state == "failed"
+    return gate.change(name)
+
+
+def trouble_ends(gate, name="B"):
+    gate.origin.patches[name].effect = "none"
+
+
+def rebuilds(gate):
+    return [each for each in gate.records(r.Planned) if each.purpose == "rebuild"]
+
+
+def returned(gate, name):
+    id = gate.change(name).retried_as
+    return gate.world.change(id) if id else None
+
+
+def wins_its_appeal(gate, name="B"):
+    """It stops before the leader has asked the forge."""
+    gate.holding_returns = True
+    trouble_ends(gate, name)
+    gate.next_round()
+    while gate.rebuilds:
+        gate.passes(*gate.rebuilds)
+
+
+def test_a_broken_change_costs_four_builds_over_a_day(begin, policy):
+    gate = begin(policy)
+    gate.approve("A")
+    gate.play()
+    failed = fails_in_trouble(gate)
+    run = gate.world.state.trend.run_seconds
+    gate.hears_appeals()
+    waits = [each.at - failed.ended_at for each in rebuilds(gate)]
+    assert waits == pytest.approx([2 * run, 8 * run, 32 * run, DAY], rel=0.1)
+    assert (failed.confirmation, failed.retried_as) == ("confirmed", None)
+    assert gate.commits == ["A"]
+    gate.world.check_audit()
+
+
+@pytest.mark.parametrize("effect", ["breaks", "hangs", "aborts"])
+@pytest.mark.parametrize("rounds_in_trouble", [0, 3])
+def test_a_change_returns_and_lands_once_the_trouble_ends(begin, policy, effect, rounds_in_trouble):
+    gate = begin(policy)
+    failed = fails_in_trouble(gate, effect=effect)
+    gate.approve("C")
+    gate.play()
+    while len(gate.world.state.appeals[failed.id].rounds) > 4 - rounds_in_trouble:
+        gate.next_round()
+        gate.play(rounds=1)
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert (failed.state, failed.confirmation, len(failed.overturned_by)) == ("failed", "overturned", PASSES)
+    assert (returned(gate, "B").state, returned(gate, "B").retry_of) == ("merged", failed.id)
+    assert gate.commits == ["C", "B"]
+    trees = {gate.workers.history[each][0].tree for each in (failed.build, *failed.overturned_by)}
+    assert len(trees) == 1
+    gate.world.check_audit()
+
+
+def test_the_overturn_and_the_return_are_one_record(gate):
+    failed = fails_in_trouble(gate)
+    wins_its_appeal(gate)
+    assert (failed.confirmation, failed.retried_as) == ("confirmed", None)
+    gate.world.return_changes()
+    gate.world.step(keep=lambda _: 1)
+    gate.fail_over()
+    assert gate.change("B").confirmation == "overturned" and returned(gate, "B").state == "queued"
+    gate.play()
+
+
+def test_without_a_pull_request_the_author_is_only_told(gate):
+    failed = fails_in_trouble(gate, pull=False)
+    with pytest.raises(Conflict, match="already ended"):
+        gate.withdraw("B")
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert (failed.confirmation, failed.retried_as) == ("overturned", None)
+    assert "no pull request" in failed.no_return and not gate.commits
+
+
+def test_nor_does_one_return_whose_pull_request_has_gone(gate):
+    failed = fails_in_trouble(gate)
+    gate.world.closed_pulls.add(failed.pull)
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert (failed.confirmation, failed.no_return) == ("overturned", "the pull request was closed")
+
+
+def test_the_opening_build_runs_as_the_verdicts_did_and_the_others_with_caches_off(gate):
+    fails_in_trouble(gate)
+    wins_its_appeal(gate)
+    assert [each.job_kind for each in gate.builds("~B")] == ["chain", *["main"] * PASSES]
+    gate.holding_returns = False
+    gate.settle()
+    gate.play()
+
+
+def test_a_tree_that_passes_only_as_a_build_of_main_is_not_cleared(gate):
+    failed = fails_in_trouble(gate)
+    while gate.world.state.appeals:
+        gate.next_round()
+        (run,) = gate.rebuilds
+        assert gate.world.state.builds[run.build].job_kind == "chain"
+        gate.fails("~B")
+    assert failed.confirmation == "confirmed"
+
+
+def test_a_failure_begins_the_count_anew_and_a_round_has_three_tries(gate):
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    gate.passes("~B")
+    for _ in range(3):
+        gate.passes(*["~B"] * (PASSES - 1))
+        gate.fails("~B")
+    assert not gate.rebuilds and len(gate.world.state.appeals[failed.id].rounds) == 3
+    assert failed.confirmation == "confirmed"
+
+
+def test_a_pass_from_before_a_failure_does_not_count_though_the_leader_changes(gate):
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    gate.passes("~B")
+    first, *others = gate.rebuilds
+    gate.world.report_result(first, first.end(0, "failed", 1))
+    for run, shard in itertools.product(others, (0, 1)):
+        gate.world.report_result(run, run.end(shard, "passed", 1))
+    gate.settle()
+    gate.fail_over()
+    assert gate.world.state.appeals[failed.id].passes == []
+
+
+def test_a_rebuild_that_is_stopped_while_it_hangs_counts_as_a_failure(gate):
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    gate.passes("~B", "~B")
+    gate.workers.show(gate.workers.jobs[0], (Symptom(0, 900, None),))
+    gate.settle()
+    gate.pushes_to_main("X")
+    assert gate.world.state.appeals[failed.id].passes == []
+    gate.play()
+
+
+def test_so_does_one_that_is_stopped_long_after_others_have_passed(gate):
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    gate.passes("~B", "~B")
+    gate.wait(5 * gate.world.state.trend.run_seconds)
+    gate.loses("~B")
+    assert gate.world.state.appeals[failed.id].passes == []
+
+
+def test_a_lost_rebuild_is_repeated_but_not_for_ever(gate):
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    for _ in range(THRESHOLDS.losses_a_round):
+        assert len(gate.world.state.appeals[failed.id].rounds) == 4
+        gate.loses("~B")
+    assert len(gate.world.state.appeals[failed.id].rounds) == 3 and not gate.paused
+
+
+def test_a_change_that_fails_half_its_runs_gets_through_under_once_in_a_hundred():
+    tries = (len(THRESHOLDS.rebuild_after_runs) + 1) * THRESHOLDS.tries_a_round
+    # The rest is kept for a proof that follows the verdict.
+    assert tries / 2**PASSES < 0.006
+    chance, endings = random.Random(1), Counter()
+    for _ in range(100):
+        gate = Story(workers=12, shards=1)
+        failed = fails_in_trouble(gate, pull=False)
+        trouble_ends(gate)
+        gate.hears_appeals(lambda: chance.random() < 0.5)
+        endings[failed.confirmation] += 1
+    assert endings["overturned"] <= 1
+
+
+def test_rebuilds_wait_while_main_fails_too(gate):
+    failed = fails_in_trouble(gate)
+    gate.pushes_to_main("X", effect="breaks")
+    gate.approve("C")
+    while gate.world.state.health != "red":
+        gate.play(rounds=1)
+    rounds, planned = list(gate.world.state.appeals[failed.id].rounds), len(rebuilds(gate))
+    gate.play(rounds=40)
+    assert gate.world.state.appeals[failed.id].rounds == rounds and len(rebuilds(gate)) == planned
+    gate.pushes_to_main("Y", repairs="X")
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert returned(gate, "B").state == "merged"
+
+
+def test_the_queue_takes_a_rebuilds_workers_at_once_and_the_round_is_not_lost(begin, policy):
+    gate = begin(policy, workers=2, machines=2)
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    assert gate.rebuilds
+    gate.approve("C")
+    assert gate.running == ["C"] and not gate.rebuilds
+    gate.passes("C")
+    assert gate.rebuilds and len(gate.world.state.appeals[failed.id].rounds) == 4
+
+
+def test_it_gives_way_too_if_free_workers_are_of_no_use_to_the_queue(gate, monkeypatch):
+    fails_in_trouble(gate)
+    gate.next_round()
+    with monkeypatch.context() as patch:
+        patch.setattr(gate.world.leader, "place", lambda: None)
+        gate.approve("C")
+        assert gate.rebuilds
+        gate.wait(UNPLACED_SECONDS)
+        assert not gate.rebuilds and not gate.builds("~B")[-1].live
+    gate.play()
+
+
+def test_one_failure_stands_for_every_round_that_a_busy_pool_put_off(begin):
+    gate = begin(workers=2, machines=2)
+    failed = fails_in_trouble(gate)
+    gate.approve("C")
+    gate.wait(DAY / 2)
+    gate.passes("C")
+    gate.fails("~B")
+    assert gate.world.state.appeals[failed.id].rounds == [pytest.approx(failed.ended_at + DAY)]
+
+
+def test_under_other_jobs_nothing_is_rebuilt_and_the_appeal_ends(gate):
+    failed = fails_in_trouble(gate)
+    gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
+    gate.wait(2 * DAY)
+    assert failed.id in gate.world.state.appeals and not rebuilds(gate)
+    gate.wait(2 * DAY + 1)
+    assert not gate.world.state.appeals
+
+
+def test_failovers_and_archiving_at_every_step_change_nothing(begin, policy):
+    gate = begin(policy)
+    gate.approve("A")
+    fails_in_trouble(gate)
+    gate.approve("C")
+    gate.play()
+    trouble_ends(gate)
+    for _ in range(30):
+        gate.world.archive_ended(100)
+        gate.settle()
+        gate.world.take_snapshot()
+        gate.fail_over()
+        gate.play(rounds=1)
+    assert gate.commits == ["A", "C", "B"] and len(rebuilds(gate)) == 1 + PASSES
+    assert not gate.world.state.changes and len(gate.world.state.candidates) == 1
+
+
+def test_an_open_appeal_keeps_no_build_and_no_old_main_in_the_state(gate):
+    failed = fails_in_trouble(gate)
+    for name in "CDE":
+        gate.approve(name)
+        gate.play()
+    gate.world.archive_ended(100)
+    gate.settle()
+    state = gate.world.state
+    assert [*state.changes] == [*state.appeals] == [failed.id]
+    assert len(state.candidates) == 1 and not state.builds_of(failed) and not failed.candidates
+
+
+def test_the_oldest_appeal_ends_once_there_are_too_many(begin, monkeypatch):
+    monkeypatch.setattr(gate_module, "THRESHOLDS", replace(THRESHOLDS, most_appeals=2))
+    gate = begin()
+    failed = [fails_in_trouble(gate, name).id for name in "BCD"]
+    assert [*gate.world.state.appeals] == failed[1:]
+
+
+@pytest.mark.parametrize("has_won", [False, True])
+def test_a_failed_change_that_is_withdrawn_is_cleared_and_does_not_return(gate, has_won):
+    failed = fails_in_trouble(gate)
+    if has_won:
+        wins_its_appeal(gate)
+    gate.withdraw("B")
+    gate.withdraw("B")
+    gate.fail_over()
+    trouble_ends(gate)
+    gate.holding_returns = False
+    gate.hears_appeals()
+    failed = gate.change("B")
+    assert (failed.state, failed.confirmation, failed.retried_as) == ("failed", "overturned", None)
+    assert not gate.commits
+
+
+@pytest.mark.parametrize("newer", ["commit", "pull", "ref", "fix-up"])
+def test_nothing_returns_after_a_newer_approval_of_its_work_even_one_that_is_withdrawn(gate, newer):
+    gate.write("B", effect="breaks")
+    gate.ids["B"] = gate.world.approve("B", "first", pull=7, ref="topic").id
+    gate.settle()
+    gate.play()
+    gate.write("C", on="B" if newer == "fix-up" else None)
+    names = {"pull": {"pull": 7}, "ref": {"ref": "refs/heads/topic"}}.get(newer, {})
+    again = gate.world.approve("B" if newer == "commit" else "C", "second", **names)
+    gate.world.withdraw(again.id)
+    gate.settle()
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert gate.change("B").confirmation == "overturned" and not gate.commits
+    assert f"as change {again.id}" in gate.change("B").no_return
+
+
+def test_another_forks_branch_of_the_same_name_is_other_work(gate):
+    gate.write("B", effect="breaks")
+    gate.ids["B"] = gate.world.approve("B", "first", pull=7, ref="patch-1").id
+    gate.settle()
+    gate.play()
+    gate.write("C")
+    gate.world.approve("C", "second", pull=8, ref="patch-1")
+    gate.settle()
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert gate.commits == ["C", "B"]
+
+
+def test_a_commit_is_queued_again_only_once(gate):
+    fails_in_trouble(gate)
+    wins_its_appeal(gate)
+    gate.origin.patches["B"].effect, gate.holding_returns = "breaks", False
+    gate.settle()
+    gate.play()
+    second = returned(gate, "B")
+    assert second.state == "failed" and not gate.world.state.may_return(second)
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert (second.confirmation, second.retried_as) == (
+        "overturned",
+        None,
+    ) and "only once" in second.no_return
+
+
+def test_a_stack_returns_in_order_behind_its_bottom(begin, policy):
+    gate = begin(policy)
+    gate.approve("B", effect="breaks", pull=True)
+    gate.approve("C", on="B", pull=True)
+    gate.approve("D", after="C", pull=True)
+    gate.play()
+    gate.expect(failed="BCD")
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert "".join(gate.commits) == "BCD"
+    assert returned(gate, "D").after == returned(gate, "C").id
+    assert [gate.change(name).confirmation == "overturned" for name in "BCD"] == [True, False, False]
+    gate.world.check_audit()
+
+
+def test_a_child_that_fails_only_after_its_parents_return_follows_it(gate):
+    gate.approve("B", effect="breaks", pull=True)
+    gate.approve("X")
+    gate.approve("C", on="B", pull=True)
+    gate.fails("B")
+    gate.fails_again("B")
+    gate.expect(failed="B", queued="XC")
+    wins_its_appeal(gate)
+    gate.holding_returns = False
+    gate.settle()
+    gate.hears_appeals()
+    assert gate.commits == ["X", "B", "C"]
+
+
+@pytest.mark.parametrize("middle", ["withdrawn", "closed", "no pull request"])
+def test_nothing_returns_on_top_of_a_child_that_does_not(gate, middle):
+    gate.approve("B", effect="breaks", pull=True)
+    gate.approve("C", on="B", pull=middle != "no pull request")
+    gate.approve("D", on="C", pull=True)
+    gate.play()
+    if middle == "withdrawn":
+        gate.withdraw("C")
+    gate.world.closed_pulls.add(ord("C"))
+    trouble_ends(gate)
+    gate.hears_appeals()
+    assert gate.commits == ["B"] and not returned(gate, "D")
+
+
+def test_the_children_of_a_broken_change_leave_the_state_with_it(gate):
+    gate.approve("B", effect="breaks", pull=True)
+    gate.approve("C", on="B", pull=True)
+    gate.hears_appeals()
+    gate.world.archive_ended(100)
+    gate.settle()
+    assert not gate.world.state.changes and not gate.world.state.indexes.appeals_by_name
