@@ -240,7 +240,7 @@ class Ledger:
                 build.only,
                 self._timeout_factor(build),
                 prefer,
-                is_hint=build.kind == "scout" and not build.is_of_ladder,
+                is_hint=build.job_kind == "scout" and not build.is_of_ladder,
                 failed_shard=failures[-1].shard if failures else None,
                 focus=build.focus,
                 may_be_deadly=losses.may_be_deadly(self.state, candidate),
