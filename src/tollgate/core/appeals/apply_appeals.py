@@ -74,6 +74,7 @@ def rebuild_ended(state: State, build: Build) -> None:
     elif build.state == "passed" and state.candidates[build.candidate].tree == appeal.tree:
         if build.is_uncached:
             appeal.passes.append(build.id)
+            appeal.longest_pass_seconds = max(appeal.longest_pass_seconds, round(_seconds(build), 3))
             appeal.is_won = len(appeal.passes) >= limits.passes_to_overturn
         else:
             appeal.opening = build.id
@@ -99,9 +100,13 @@ def _counts_against(state: State, appeal: Appeal, build: Build) -> bool:
         return True
     if build.aborted_on or build.by_error:
         return not build.ci or build.ci.was_tried
-    seconds = (build.ended_at or 0) - (build.started_at or build.ended_at or 0)
-    is_overdue = seconds > state.thresholds.slow_factor * state.trend.usual_run_seconds(state.thresholds)
-    return bool(appeal.passes) and is_overdue
+    limits = state.thresholds
+    usual_seconds = max(appeal.longest_pass_seconds, limits.least_run_seconds)
+    return bool(appeal.passes) and _seconds(build) > limits.overdue_rebuild_factor * usual_seconds
+
+
+def _seconds(build: Build) -> float:
+    return (build.ended_at or 0) - (build.started_at or build.ended_at or 0)
 
 
 def _end_round(state: State, appeal: Appeal, last: Build) -> None:

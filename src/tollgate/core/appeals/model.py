@@ -37,6 +37,7 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     # The try under way has the builds from this id on, of which these have passed.
     first_build: int = 0
     passes: list[int] = field(default_factory=list)
+    longest_pass_seconds: float = 0.0
     # The changes that it failed for, each with the change that the gate has queued in its place.
     parents: dict[int, int | None] = field(default_factory=dict)
     # The changes that wait for it in that way.
