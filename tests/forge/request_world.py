@@ -89,8 +89,8 @@ class Proposal:
             self.pull, events=tuple(each for each in events if changes or each.id != event.id)
         )
 
-    def dismiss(self, review, *, by_a_push=False):
-        self.amend(review, dismissed=True, is_revoked=not by_a_push)
+    def dismiss(self, review):
+        self.amend(review, dismissed=True)
         self._world.tick()
 
     def reword(self, comment, text):

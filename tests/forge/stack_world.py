@@ -248,8 +248,8 @@ class World:
         is_asked_for = self.proposals[number].asked_at
         return Ruling(pending="a check runs" * (number in self.pending)) if is_asked_for else None
 
-    async def is_taken_back(self, merged):
-        return await Eligibility(self, self.terms, self.requests, self, self.claims).is_taken_back(merged)
+    async def last_stop(self, merged):
+        return await Eligibility(self, self.terms, self.requests, self, self.claims).last_stop(merged)
 
     # As git.
 

@@ -482,19 +482,6 @@ async def test_a_push_during_a_reading_does_not_leave_it_with_the_older_head(
         assert [(await forge_of(team, tmp_path, session).pull(pull.number)).head] == heads
 
 
-async def test_a_review_that_a_person_dismisses_is_told_from_one_that_a_push_does(gitea_team, tmp_path):
-    gitea_team.protect(dismiss_stale_approvals=True)
-    pull = gitea_team.open("dismissed-twice")
-    pull.dismiss(pull.review(gitea_team.owner))
-    pull.review()
-    pull.push({"more": "more"}, on=pull.commit)
-    reviews = f"/pulls/{pull.number}/reviews"
-    until(lambda: all(each["dismissed"] for each in gitea_team.call(gitea_team.owner, "GET", reviews)))
-    async with client_session() as session:
-        events = (await forge_of(gitea_team, tmp_path, session).pull(pull.number)).events
-    assert [each.is_revoked for each in events if each.kind == "approval"] == [True, False]
-
-
 async def test_a_command_in_a_review_outlasts_its_writers_next_approval(gitea_team, tmp_path):
     pull = gitea_team.open("approved-twice")
     pull.dismiss(pull.review(body="/merge"))

@@ -102,18 +102,22 @@ def test_a_cancel_in_another_repository_withdraws_nothing(gitea_team, request, t
         assert (own.number, team.api.endings(change["id"])) == (other.number, ["merged"])
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a conflict's verdict does not wait out an outage"
-)
-def test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed(github_team):
-    team = github_team
+@pytest.mark.parametrize(("is_squashed", "ending"), [(True, "withdrawn"), (False, "failed")])
+def test_a_verdict_of_conflict_waits_until_the_forge_says_whether_it_was_merged_by_hand(
+    new_team, is_squashed, ending
+):
+    team = new_team
     team.start(connected=True)
     team.gate.hold()
     (pull := team.open("edited")).review()
     change = pull.queued()
     with team.api_refusing():
         until(lambda: "refused" in team.notices())
-        pull.merge_by_hand(squash=True)
+        if is_squashed:
+            pull.merge_by_hand(squash=True)
         team.main()
         team.force_main(team.project.branch("edit", {"edited": "more"}, on="FETCH_HEAD", push=False))
-        assert team.api.endings(change["id"]) != ["failed"]
+        until(lambda: team.api.status()["paused"] and team.api.change(change["id"])["phase"] == "failing")
+        assert team.api.change(change["id"])["state"] == "queued"
+    assert team.api.endings(change["id"]) == [ending]
+    until(lambda: not team.api.status()["paused"])

@@ -578,34 +578,6 @@ def test_a_cancel_from_before_a_top_was_reset_to_its_bottom_does_not_count_for_t
     assert bottom.states == ["queued"]
 
 
-@pytest.mark.parametrize(
-    "how",
-    [
-        *("review", "/merge", "dismissed by the push", "stale review", "stale /merge", "dismissed"),
-        *("no right", "revoked unseen"),
-    ],
-)
-def test_only_a_request_that_stood_lifts_a_cancel_beyond_the_next_push(world, how):
-    pull = world.open()
-    old, _, _ = pull.head, pull.push(), pull.say("/cancel")
-    if "/merge" in how or how == "no right":
-        pull.say(f"/merge {old * ('stale' in how)}", "eve" if how == "no right" else "rob")
-    else:
-        review = pull.review(commit=old * ("stale" in how))
-    if how == "dismissed":
-        pull.dismiss(review)
-    world.mergers.add("eve")
-    with world.busy():
-        if how == "revoked unseen":
-            pull.dismiss(review)
-        pull.push()
-        if how == "dismissed by the push":
-            pull.dismiss(review, by_a_push=True)
-    pull.act("close", changes={"state": "merged"})
-    is_taken_back = world.runner.run(world._bridge._entry._eligibility.is_taken_back(pull.pull))
-    assert is_taken_back == (how not in ("review", "/merge", "dismissed by the push"))
-
-
 @pytest.mark.parametrize("then", ["comes back", "leaves"])
 def test_a_twins_cancel_counts_whatever_follows_its_next_push(world, then):
     twin = world.open((pull := queued(world)).head)

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.forge.stack_world import Proposal
-from tollgate.forge.interface import Judged, Ruling
+from tollgate.forge.interface import Event
 
 FATES = {
     "pushed": Proposal.push,
@@ -66,6 +66,13 @@ def test_a_squash_by_hand_clears_its_commits_and_is_named(world):
     assert top.at_landing().merges == ("merge-1",)
 
 
+def lands_only_once_asked_again(top):
+    """Neither the request from before the gate's question counts, nor a token's."""
+    for why in (top.ask(), top.look(), top.ask_by_token()):
+        assert "was cancelled once and then merged by hand" in why
+    assert top.ask() == "" and not top.at_landing().obstacle
+
+
 @pytest.mark.parametrize("objection", [Proposal.refuse, lambda pull: pull.say("/cancel")])
 @pytest.mark.parametrize("is_answered", [False, True])
 def test_but_not_while_someone_objects_to_them(world, objection, is_answered):
@@ -76,7 +83,10 @@ def test_but_not_while_someone_objects_to_them(world, objection, is_answered):
         bottom.approve()
     bottom.say("/cancel", by="eve")
     bottom.merge(squash=True)
-    assert ("never cleared" in top.ask()) != is_answered
+    if is_answered and objection is not Proposal.refuse:
+        lands_only_once_asked_again(top)
+    else:
+        assert ("never cleared" in top.ask()) != is_answered
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
@@ -105,26 +115,31 @@ def test_a_cancel_that_an_outage_may_hide_after_the_squash_takes_a_new_request(w
     assert top.ask() == ""
 
 
-@pytest.mark.parametrize(("by", "is_lifted"), [("rob", True), ("sue", False)])
-def test_only_one_who_may_merge_lifts_a_cancel_just_before_the_squash(world, by, is_lifted):
-    bottom = world.open(world.commit())
-    top = world.open(bottom.head)
-    bottom.say("/cancel")
-    with world.down():
-        bottom.approve(by=by)
-        bottom.merge(squash=True)
-    assert ("never cleared" in top.ask()) != is_lifted
-
-
-@pytest.mark.parametrize(("by", "is_lifted"), [("rob", True), ("sue", False)])
-def test_a_review_in_an_outage_lifts_a_cancel_though_a_push_follows(world, by, is_lifted):
+@pytest.mark.parametrize("by", ["rob", "sue"])
+@pytest.mark.parametrize("is_pushed_to", [False, True])
+def test_a_review_in_an_outage_after_a_cancel_only_makes_the_gate_ask(world, by, is_pushed_to):
     (bottom := world.open(world.commit())).say("/cancel")
     with world.down():
-        bottom.approve(by=by, dismissed=True)
-        bottom.push()
+        bottom.approve(by=by, dismissed=is_pushed_to)
+        if is_pushed_to:
+            bottom.push()
     top = world.open(bottom.head)
     bottom.merge(squash=True)
-    assert ("never cleared" in top.ask()) != is_lifted
+    lands_only_once_asked_again(top)
+
+
+def test_a_top_that_is_queued_is_asked_about_too(world):
+    bottom = world.open(world.commit())
+    top = world.open(bottom.head)
+    bottom.merge(squash=True)
+    assert top.ask() == ""
+    # The cancel and the request come to light only now, as by late webhooks.
+    *events, merge = bottom.pull.events
+    said = [
+        Event(id=text, kind="comment", at=merge.at - 2, by="rob", text=text) for text in ("/cancel", "/merge")
+    ]
+    bottom.pull = replace(bottom.pull, events=(*events, *said, merge))
+    assert "was cancelled once" in top.at_landing().obstacle
 
 
 @pytest.mark.parametrize("then", ["forced back", "merged in", "amended"])
@@ -133,13 +148,12 @@ def test_a_request_for_a_rewrite_lifts_no_cancel_of_what_it_left_out(world, then
     bottom.say("/cancel")
     bottom.amend(clean := world.commit())
     bottom.approve()
-    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
     if then == "forced back":
         bottom.move_to(cancelled)
     else:
         bottom.push(cancelled) if then == "merged in" else bottom.amend(clean)
     bottom.merge(squash=True)
-    assert world.run(world.is_taken_back(bottom.pull)) == (then != "amended")
+    lands_only_once_asked_again(world.open(bottom.head))
 
 
 @pytest.mark.parametrize("comes_back", ["as it was", "amended"])
@@ -149,25 +163,23 @@ def test_nor_does_it_if_the_top_held_those_commits_first(world, comes_back):
     bottom.say("/cancel")
     bottom.amend(world.commit())
     bottom.approve()
-    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
     bottom.move_to(cancelled if comes_back == "as it was" else world.commit(lower))
     bottom.merge(squash=True)
-    assert world.run(world.is_taken_back(bottom.pull))
+    lands_only_once_asked_again(world.open(bottom.head))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a claim does not say when each holder got it")
-def test_a_lifted_cancel_stays_lifted_when_the_middle_is_folded_into_the_bottom(world):
+def test_a_top_can_be_confirmed_when_the_middle_is_folded_into_the_bottom(world):
     bottom = world.open(world.commit())
     middle = world.open(bottom.head)
     bottom.say("/cancel")
     bottom.approve()
-    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
     bottom.move_to(middle.head)
     bottom.merge(squash=True)
-    assert not world.run(world.is_taken_back(bottom.pull))
+    middle.push()
+    lands_only_once_asked_again(middle)
 
 
-@pytest.mark.parametrize("how", ["a refused /merge", "the label"])
+@pytest.mark.parametrize("how", ["a reader's /merge", "the label"])
 def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
     bottom = world.open(world.commit())
     top = world.open(bottom.head)
@@ -176,14 +188,16 @@ def test_nor_if_no_request_that_counts_came_after_it_was_taken_back(world, how):
         bottom.note("unlabel", by="rob", text="go")
     else:
         bottom.say("/cancel")
-        bottom.say("/merge 1234567890")
+        bottom.say("/merge", by="eve")
     bottom.merge(squash=True)
     assert "never cleared" in top.ask()
 
 
 @pytest.mark.parametrize("how", ["an approval", "/merge", "/merge 1234567890", "eve's approval", "nothing"])
 @pytest.mark.parametrize("is_cancelled_again", [False, True])
-def test_a_cancel_that_was_lifted_stays_so_after_a_push(world, how, is_cancelled_again):
+def test_only_a_writers_request_after_the_last_cancel_turns_the_refusal_into_a_question(
+    world, how, is_cancelled_again
+):
     bottom = world.open(world.commit())
     bottom.say("/cancel")
     if "approval" in how:
@@ -192,14 +206,15 @@ def test_a_cancel_that_was_lifted_stays_so_after_a_push(world, how, is_cancelled
         bottom.say(how)
     if is_cancelled_again:
         bottom.say("/cancel")
-    world.run(world.requests.recall(Judged(bottom.pull, Ruling(mergers=frozenset({"rob"})))))
     top = world.open(bottom.push())
     events = tuple(replace(each, dismissed=each.kind == "approval") for each in bottom.pull.events)
     bottom.pull = replace(bottom.pull, events=events)
     bottom.merge(squash=True)
     world.start()
-    is_lifted = how in ("an approval", "/merge") and not is_cancelled_again
-    assert top.ask() == "" if is_lifted else "never cleared" in top.ask()
+    if how in ("eve's approval", "nothing") or is_cancelled_again:
+        assert all("never cleared" in top.ask() for _ in range(2))
+    else:
+        lands_only_once_asked_again(top)
 
 
 def test_a_label_that_is_tidied_away_after_the_squash_takes_nothing_back(world):
@@ -403,10 +418,7 @@ def test_a_bottom_that_is_moved_approved_and_merged_releases_no_top_on_an_older_
     assert top.ask() == ""
 
 
-SEEN_LATE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks newer than the review")
-
-
-@pytest.mark.parametrize("was_seen", [True, pytest.param(False, marks=SEEN_LATE)])
+@pytest.mark.parametrize("was_seen", [True, False])
 def test_a_rewrite_that_is_reviewed_and_undone_in_one_outage_lifts_no_cancel(world, was_seen):
     first = (bottom := world.open(world.commit())).head
     seen = bottom.push() if was_seen else None
@@ -417,4 +429,4 @@ def test_a_rewrite_that_is_reviewed_and_undone_in_one_outage_lifts_no_cancel(wor
         bottom.approve(dismissed=True)
         bottom.push(cancelled)
     bottom.merge(squash=True)
-    assert world.run(world.is_taken_back(bottom.pull))
+    lands_only_once_asked_again(world.open(bottom.head))

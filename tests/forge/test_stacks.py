@@ -513,6 +513,8 @@ def test_a_squash_by_hand_whose_lines_main_then_edits_is_not_told_that_it_failed
     change = pull.queued()
     # In the outage, the gate could not withdraw one that the last story has left ahead of it.
     until(lambda: team.api.change(change["id"])["position"] == 1)
+    # Only an urgent change gets its verdict while the forge is down.
+    team.gate.cli("promote", change["id"], "--urgent")
     with team.api_refusing():
         until(lambda: "refused" in team.notices())
         pull.merge_by_hand(squash=True)

@@ -44,7 +44,7 @@ class _Questions(Struct, frozen=True, omit_defaults=True):
     # By the forge's clock: its last unseen change, and its last webhook that came while the gate could see.
     changed_at: float = 0
     heard_at: float = 0
-    # By commit that the gate has asked about, from when a request confirms it.
+    # By commit or stop that the gate has asked about, from when a request confirms it. 0 once one has.
     named: dict[str, float] = {}
     # `Pull.comments` as last read, and when they were stored.
     comments: Mapping[int, float] = {}
@@ -136,14 +136,23 @@ class BlindSpells:
     async def changed_at(self, numbers: Iterable[int]) -> float:
         return max(each.changed_at for each in (await self._read(numbers)).values())
 
+    async def unanswered(self, number: int, subjects: Sequence[str], asked_at: float) -> list[str]:
+        """Those that no person's request has followed the first call for. The caller asks about them."""
+        # A token has no time of its own, and nobody reads its answer on the pull request.
+        if asked_at == math.inf:
+            return [*subjects]
+        told_at = max(asked_at + 1, int(self._clock.earliest(time.time())))
+
+        def noted(row: _Questions) -> _Questions:
+            times = {each: row.named.get(each, told_at) for each in subjects}
+            return replace(row, named=row.named | {each: at * (asked_at < at) for each, at in times.items()})
+
+        row = await self._update(number, noted)
+        return [each for each in subjects if row.named[each]]
+
     async def question(self, number: int, commits: Sequence[str], asked_at: float) -> str:
         """Empty once a person has asked for the pull request after being told of these commits."""
-        # A token has no time of its own, and nobody reads its answer on the pull request.
-        if asked_at < math.inf:
-            new = dict.fromkeys(commits, max(asked_at + 1, int(self._clock.earliest(time.time()))))
-            row = await self._update(number, lambda row: replace(row, named=new | row.named))
-            commits = [each for each in commits if asked_at < row.named[each]]
-        if not commits:
+        if not (commits := await self.unanswered(number, commits, asked_at)):
             return ""
         more = f" and {len(commits) - 1} more" if commits[1:] else ""
         return (

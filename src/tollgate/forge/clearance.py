@@ -62,6 +62,7 @@ class Clearance:
 
     def __post_init__(self) -> None:
         self._answer_seconds = ANSWER_SECONDS
+        self._recheck_seconds = min(self._settings.sync_seconds, LONGEST_RECHECK_SECONDS)
         # By change id: why it may not land now, and since when it has been pending.
         self._holds: dict[int, str] = {}
         self._held_since: dict[int, float] = {}
@@ -101,22 +102,33 @@ class Clearance:
         answer = await self._ask([change], reads_main=False)
         return (answer.refused | answer.waiting | answer.unread).get(change.id, answer.outage)
 
-    async def withdraw_if_merged(self, change: Approved) -> None:
-        """Before a verdict of conflict. That is true in git, so it does not wait for a forge that is down."""
+    async def withdraw_if_merged(self, change: Approved) -> bool:
+        """Before a verdict of conflict. False, after a while, if that must wait for the forge."""
         try:
-            async with asyncio.timeout(ANSWER_SECONDS):
+            async with asyncio.timeout(self._answer_seconds):
                 (judged,) = await self._eligibility.judge([change.pull or 0])
             if self._terms.is_merged_here(judged.pull):
-                await self._service.withdraw(change.id, self._terms.departure(judged.pull, change))
-        except (TimeoutError, TollgateError) as error:
-            log.warning("can't look for a merge by hand", change=change.id, error=repr(error))
+                with contextlib.suppress(Conflict):
+                    await self._service.withdraw(change.id, self._terms.departure(judged.pull, change))
+            return True
+        except TimeoutError:
+            why = f"the forge gave no answer within {self._answer_seconds:.0f} s"
+            self._answer_seconds *= 2
+        except TollgateError as error:
+            why = str(error)
         except Exception:
             log.exception("the forge's answer could not be judged")
+            why = "the forge's answer could not be judged: see the leader's log"
+        if not change.urgent:
+            self._holds[change.id] = f"it conflicts, unless it was merged by hand, and can't be read: {why}"
+            self._service.hold(self._holds, self._outage)
+            await asyncio.sleep(self._recheck_seconds)
+        return change.urgent
 
     async def recheck(self) -> None:
         """Waits a while. Then it lets go of each change that is held, keeps it, or withdraws it."""
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(min(self._settings.sync_seconds, LONGEST_RECHECK_SECONDS)):
+            async with asyncio.timeout(self._recheck_seconds):
                 await self._has_refusal.wait()
         self._has_refusal.clear()
         if not (self._holds or self._outage):

@@ -8,12 +8,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.forge.blind_spells import ASK_AGAIN, MERGED_UNSEEN
-from tollgate.forge.claims import Claims, covers_if_known
+from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
 from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.terms import Approved, Terms
-from tollgate.forge.timeline import is_cancel, without_its_merge
+from tollgate.forge.timeline import Stop, is_cancel, without_its_merge
 
 # The forge may date a push so much later than it moved the head.
 LATE_DATE_SECONDS = 2
@@ -101,27 +101,14 @@ class Eligibility:
         (judged,) = await self.judge([number])
         return judged.ruling if self._is_asked_for(judged) else None
 
-    async def is_taken_back(self, merged: Pull) -> bool:
+    async def last_stop(self, merged: Pull) -> Stop | None:
         """A squash by hand may have been made to keep its commits out of main's history."""
         judged = await self._requests.recall(Judged(await self._requests.with_objections(merged), Ruling()))
         # People tidy the label off what is merged.
         timeline = self._terms.timeline(without_its_merge(judged.pull, "unlabel"))
-        if not timeline.was_stopped:
-            return False
-        writers = {each for each in timeline.speakers if each and await self._forge.may_write(each)}
         # A rule may let only some writers merge. Any writer's `/cancel` counts here.
-        mergers = (await self._forge.ruling(await self._forge.pull(merged.number), writers)).mergers
-        former = timeline.former_requests(mergers)
-        lifts = {each for each, head in former.items() if not await self._brings_back(merged, head, each.at)}
-        return any(timeline.is_taken_back(people, lifts) for people in (writers, mergers))
-
-    async def _brings_back(self, pull: Pull, former_head: str, asked_at: float) -> bool:
-        """Whether it holds a known commit that the former head had left out when it was asked for."""
-        held, former = [await covers_if_known(self._commits, each) or () for each in (pull.head, former_head)]
-        return any(
-            claim.first_seen_at + LATE_DATE_SECONDS < asked_at
-            for claim in (await self._claims.of([*{*held} - {*former}])).values()
-        )
+        writers = {each for each in timeline.speakers if each and await self._forge.may_write(each)}
+        return timeline.last_stop(writers)
 
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""

@@ -74,8 +74,6 @@ class Event(Struct, frozen=True, kw_only=True):
     left: str = ""
     edited: bool = False
     dismissed: bool = False
-    # A person dismissed it, and not a push or its writer's next review.
-    is_revoked: bool = False
     # The other pull request with the same head, if it happened there.
     twin: int = 0
     # From earlier readings: why a request is void for good, and the change whose ending came after it.
@@ -128,8 +126,6 @@ class Pull(Struct, frozen=True, kw_only=True):
     # From earlier readings too.
     last_reset: Reset | None = None
     cancelled_at: float = 0
-    # By former head, the id of the request that stood for it when it was last read, and lifted a stop.
-    lifting: Mapping[str, str] = {}
 
     @property
     def recorded_head(self) -> str | None:

@@ -33,8 +33,6 @@ class _Row(Struct, frozen=True, omit_defaults=True):
     objections: dict[str, Event] = {}
     # The last change that it ceased to propose, and the note that the change gets if it ends for that.
     departure: tuple[int, str] = (0, "")
-    # By head, `Timeline.lifting_request` at its last reading.
-    lifting: dict[str, str] = {}
 
     def marking(self, pull: Pull) -> Pull:
         events = [
@@ -45,7 +43,6 @@ class _Row(Struct, frozen=True, omit_defaults=True):
         if head == pull.head != pull.recorded_head:
             push = Event(id=head, kind="push", at=at, commit=head)
             events.insert(sum(each.at <= at for each in events), push)
-        pull = replace(pull, lifting={head: id for head, id in self.lifting.items() if head != pull.head})
         return replace(pull, events=tuple(events), last_reset=self.last_reset, cancelled_at=self.cancelled_at)
 
     def after_reading(self, judged: Judged, terms: Terms, account: str) -> "_Row":
@@ -59,10 +56,8 @@ class _Row(Struct, frozen=True, omit_defaults=True):
         # A restore loses the rows, and leaves the gate's own answers.
         told = voided_by(account, pull) - row.ended.keys()
         told_void = dict.fromkeys(told, "it was refused or cancelled earlier: ask again")
-        lifting = row.lifting | {pull.head: timeline.lifting_request(mergers)}
         return replace(
             row,
-            lifting={head: id for head, id in lifting.items() if id},
             void=timeline.lasting_voids(mergers) | told_void | row.void,
             last_reset=max(filter(None, (timeline.last_reset(mergers), row.last_reset)), default=None),
             cancelled_at=timeline.cancelled_at(mergers) or row.cancelled_at,

@@ -40,6 +40,13 @@ class StackReader:
             if (now := await self._commits.covers(pull.head)) == covers:
                 break
             covers = now
+        stops = {f"#{number} at {at}": number for number, at in found.once_stopped.items()}
+        if stops and (unanswered := await self._claims.spells.unanswered(pull.number, [*stops], asked_at)):
+            why = (
+                f"it is built on #{stops[unanswered[0]]}, which was cancelled once and then merged by hand:"
+                " if its commits are to enter main's history, comment /merge, and otherwise rebase this"
+            )
+            return Beneath(obstacle=why, merges=found.merges)
         return found
 
     async def _snapshot(
@@ -79,7 +86,7 @@ class StackReader:
             covers={each: await covers_if_known(self._commits, each) or () for each in walked},
             is_landed_by_gate=is_landed,
             is_work_on_main=is_by_hand and await self._is_work_on_main(history, seen),
-            is_taken_back=is_by_hand and await self._eligibility.is_taken_back(theirs),
+            stop=await self._eligibility.last_stop(theirs) if is_by_hand else None,
             unseen_at=await self._claims.spells.changed_at([theirs.number]) if is_by_hand else 0,
             ruling=await self._eligibility.ruling_if_asked_for(theirs.number) if is_partner else None,
             was_a_duplicate=was_a_twin and await self._was_a_duplicate(theirs, seen.pull),

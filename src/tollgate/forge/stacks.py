@@ -11,6 +11,7 @@ from msgspec import Struct
 
 from tollgate.forge.claims import Claim
 from tollgate.forge.interface import Event, Pull, Ruling, Setup
+from tollgate.forge.timeline import Stop
 
 _REBASE = "rebase it to drop that commit, or with --force-rebase to take it over"
 
@@ -29,6 +30,8 @@ class Beneath(Struct, frozen=True):
     merges: tuple[str, ...] = ()
     # If only a request is lacking: when one that was squashed by hand last changed unseen.
     unseen_at: float = 0
+    # By number, those squashed by hand that were once stopped, and when. A person must confirm each.
+    once_stopped: Mapping[int, float] = {}
 
 
 class Other(Struct, frozen=True):
@@ -44,8 +47,8 @@ class Other(Struct, frozen=True):
     is_landed_by_gate: bool | None
     # Only if it was merged here by hand, which any writer can claim: whether git bears that out.
     is_work_on_main: bool
-    # Only then too: whether a `/cancel` or a removed label stands against it.
-    is_taken_back: bool
+    # Only then too: its last `/cancel`, or removal of the label.
+    stop: Stop | None
     # And when it last changed while the gate could not see. Else 0.
     unseen_at: float
     # Only if it was asked for and can't be queued first: it waits for this one, or this one is queued.
@@ -113,7 +116,13 @@ def decide(seen: Snapshot) -> Beneath:
     if unseen_at > seen.asked_at:
         why = _ask_again(number, "may have been cancelled while the gate could not see")
         return Beneath(obstacle=why, merges=merges, unseen_at=unseen_at)
-    return Beneath(tuple(sorted(set(seen.bringers.values()))), covers=tuple(seen.covers), merges=merges)
+    stops = {each.theirs.number: seen.others[each.theirs.number].stop for each in merged_here}
+    return Beneath(
+        tuple(sorted(set(seen.bringers.values()))),
+        covers=tuple(seen.covers),
+        merges=merges,
+        once_stopped={number: stop.at for number, stop in stops.items() if stop},
+    )
 
 
 class _Relation:
@@ -189,7 +198,7 @@ class _Relation:
         if theirs.state != "merged" or not all(map(self._is_answered, self._refusals)):
             return False
         if theirs.target == self._seen.branch:
-            return self._other.is_work_on_main and not self._other.is_taken_back
+            return self._other.is_work_on_main and (not self._other.stop or self._other.stop.may_be_lifted)
         # Another branch may have no rules, so being moved there and merged is no way round this one's.
         is_approved = any(
             (each.kind, each.commit, each.dismissed) == ("approval", theirs.head, False)

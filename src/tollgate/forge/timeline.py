@@ -29,6 +29,12 @@ class Signal(Struct, frozen=True):
     is_only_ended: bool = False
 
 
+class Stop(NamedTuple):
+    at: float
+    # A writer has asked since. Nothing tells whether that request was meant for all that was stopped.
+    may_be_lifted: bool
+
+
 class LastEdit(NamedTuple):
     at: float
     # Empty where the forge does not say.
@@ -125,48 +131,16 @@ class Timeline:
         )
         return any(not each.void or each.is_only_ended for each in vouching)
 
-    def is_taken_back(self, mergers: Set[str], lifts: Set[Event]) -> bool:
-        """Whether it was cancelled or lost its label, and no later request that counts has lifted that.
-
-        `lifts` are those of `former_requests` that still count.
-        """
-        if any(not each.void or each.is_only_ended for each in self.signals(mergers)):
-            return False
+    def last_stop(self, writers: Set[str]) -> Stop | None:
+        """The last `/cancel` or removal of the label, of whichever head."""
+        deleted_at, asked_at = self._pull.cancelled_at, 0.0
         for each in reversed(self._pull.events):
-            if (is_cancel(each) or each.kind == "unlabel") and self._reset(each, mergers):
-                return True
-            if each in lifts and each.at > self._pull.cancelled_at:
-                return False
-        return bool(self._pull.cancelled_at)
-
-    @property
-    def was_stopped(self) -> bool:
-        stops = (is_cancel(each) or each.kind == "unlabel" for each in self._pull.events)
-        return bool(self._pull.cancelled_at) or any(stops)
-
-    def former_requests(self, mergers: Set[str]) -> dict[Event, str]:
-        """Those that stood for a former head, with that head. A review shows it even if it was not read."""
-        pull, heads = self._pull, {id: head for head, id in self._pull.lifting.items()}
-        found = {each: heads[each.id] for each in pull.events if each.id in heads and not each.is_revoked}
-        # By writer, the last review since the last push or reset. A push may have dismissed it.
-        head, reviews = "", dict[str, Event]()
-        for event in pull.events:
-            if event.kind == "push":
-                sound = (each for each in reviews.values() if not (each.is_revoked or each.void))
-                found |= {each: head for each in sound if head and head == each.commit != pull.head}
-                head, reviews = event.commit, {}
-            elif self._reset(event, mergers):
-                reviews = {}
-            elif event.kind == "approval" and self._asks(event) and event.by in mergers:
-                reviews[event.by] = event
-        return found
-
-    def lifting_request(self, mergers: Set[str]) -> str:
-        """The id of the last request that stands, if there is anything for it to lift."""
-        if not self.was_stopped:
-            return ""
-        standing = (each for each in reversed(self.signals(mergers)) if not each.void or each.is_only_ended)
-        return next((each.event.id for each in standing), "")
+            if (is_cancel(each) or each.kind == "unlabel") and self._reset(each, writers):
+                if each.at >= deleted_at:
+                    return Stop(each.at, bool(asked_at))
+            elif self._asks(each) and each.by in writers:
+                asked_at = asked_at or each.at
+        return Stop(deleted_at, asked_at > deleted_at) if deleted_at else None
 
     def lasting_voids(self, mergers: Set[str]) -> dict[str, str]:
         """By event id. A command is answered as it stands, while a review's commit may be the head again."""

@@ -332,9 +332,13 @@ class Leader:
     async def _ask_forge(self) -> None:
         while True:
             asked = await self._for_the_forge.get()
-            if self.bridge and (change := self.engine.state.changes.get(asked.change)):
-                await self.bridge.clearance.withdraw_if_merged(change)
-            self.engine.submit(Gate.forge_asked, asked.build)
+            change = self.engine.state.changes.get(asked.change)
+            if not (self.bridge and change and change.state == "queued"):
+                continue
+            if await self.bridge.clearance.withdraw_if_merged(change):
+                self.engine.submit(Gate.forge_asked, asked.build)
+            else:
+                self._for_the_forge.put_nowait(asked)
 
     async def _report_content_outages(self) -> None:
         reported = None

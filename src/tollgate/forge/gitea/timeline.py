@@ -15,7 +15,6 @@ from tollgate.forge.timeline import LastEdit, commands_in_review, hidden_after, 
 
 OPENING_SECONDS = 2
 OPINIONS = ("APPROVED", "REQUEST_CHANGES")
-DISMISSED_BY_A_PUSH = "approval review dismissed automatically"
 Entries = list[wire.Event | None]
 
 
@@ -72,10 +71,8 @@ def events(pull: wire.PullRequest, entries: Entries, reviews: Sequence[wire.Revi
     ids = itertools.accumulate(entries, lambda last, each: each.id if each else last, initial=0)
     by_id, found = {review.id: review for review in reviews}, list[Event]()
     replaced = _only_replaced(entries, reviews)
-    dismissals = (each for each in entries if each and each.type == "dismiss_review")
-    revoked = {each.review_id for each in dismissals if DISMISSED_BY_A_PUSH not in each.body}
     for _, entry in sorted(zip([*ids][1:], entries, strict=True), key=lambda pair: pair[0]):
-        found += _events(entry, by_id, replaced, revoked) if entry else [hidden_after(found)]
+        found += _events(entry, by_id, replaced) if entry else [hidden_after(found)]
     # The labels that it was opened with are recorded just before the commits that it was opened with.
     first = next((each for each in found if each.kind != "label"), None)
     if (
@@ -98,27 +95,21 @@ def _only_replaced(entries: Entries, reviews: Sequence[wire.Review]) -> set[int]
     return {each.id for each in opinions if not standing[each.user].dismissed} - dismissed
 
 
-def _events(
-    entry: wire.Event, reviews: Mapping[int, wire.Review], replaced: Set[int], revoked: Set[int]
-) -> Iterator[Event]:
+def _events(entry: wire.Event, reviews: Mapping[int, wire.Review], replaced: Set[int]) -> Iterator[Event]:
     event = functools.partial(Event, id=str(entry.id), at=entry.created_at.timestamp(), by=entry.by)
     comment = functools.partial(
         event, kind="comment", text=entry.body, edited=entry.updated_at != entry.created_at
     )
     match entry.type:
         case "review" if review := reviews.get(entry.review_id):
-            is_revoked = review.dismissed and review.id in revoked
             if review.state in OPINIONS:
                 yield event(
                     kind="approval" if review.state == "APPROVED" else "rejection",
                     commit=review.commit_id,
                     dismissed=review.dismissed,
-                    is_revoked=is_revoked,
                 )
             dismissed = review.dismissed and review.id not in replaced
-            yield from commands_in_review(
-                comment(commit=review.commit_id, dismissed=dismissed, is_revoked=is_revoked)
-            )
+            yield from commands_in_review(comment(commit=review.commit_id, dismissed=dismissed))
         case "comment":
             yield comment()
         case "label" if entry.label:

@@ -89,7 +89,6 @@ def _events_of(entry: wire.Entry, dismissals: Mapping[str, wire.Entry]) -> Itera
         by=entry.actor.name if entry.actor else "",
         commit=entry.commit.oid if entry.commit else "",
         dismissed=dismissed,
-        is_revoked=bool(dismissal and dismissal.dismissal_message),
     )
     comment = event(kind="comment", text=entry.body, edited=bool(entry.last_edited_at))
     match entry.kind:

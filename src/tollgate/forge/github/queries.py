@@ -38,7 +38,7 @@ fragment Event on PullRequestTimelineItems {{
   ... on HeadRefForcePushedEvent {{ createdAt commit: afterCommit {{ oid }} beforeCommit {{ oid }} }}
   ... on BaseRefChangedEvent {{ createdAt previousRefName currentRefName }}
   ... on AutomaticBaseChangeSucceededEvent {{ createdAt previousRefName: oldBase currentRefName: newBase }}
-  ... on ReviewDismissedEvent {{ previousReviewState dismissalMessage review {{ id }} }}
+  ... on ReviewDismissedEvent {{ previousReviewState review {{ id }} }}
 }}
 fragment Check on StatusCheckRollupContext {{
   __typename

@@ -270,7 +270,6 @@ class Entry(Node):
     current_ref_name: str = ""
     previous_review_state: str = ""
     # A person must give one.
-    dismissal_message: str | None = None
     review: Identified | None = None
 
     @property
