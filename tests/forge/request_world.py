@@ -149,8 +149,8 @@ class Queue:
     def amend(self, id, **details):
         self.all[id - 1] = replace(self.all[id - 1], **details)
 
-    async def approve_pull_request(self, request, by, pull, needs, within):
-        return self.add(request, pull, approved_by=by)
+    async def approve_pull_request(self, request, by, pull, needs, within, asked_at):
+        return self.add(request, pull, approved_by=by, asked_at=asked_at)
 
     async def withdraw(self, id, note):
         self.amend(id, state="withdrawn", note=note, ended_at=self._world.now)

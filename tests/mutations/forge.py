@@ -338,7 +338,7 @@ LISTED = (
     (
         "forge/clearance.py",
         "a stack is checked again before its push",
-        "return Finding(pending=why) if beneath.is_pending else Finding(why)",
+        "return Finding(pending=why, pull=finding.pull) if beneath.is_pending else Finding(why)",
         "pass",
         f"{STACKS}a_bottom_that_is_opened_and_refused_after_its_top_was_queued_stops_it[github]",
     ),
@@ -787,16 +787,38 @@ LISTED = (
     (
         "forge/blind_spells.py",
         "only a later request confirms a commit",
-        "if asked_at < row.named[each]]",
-        "if False]",
+        "at * (asked_at < at)",
+        "0",
         CLAIMS,
     ),
     (
         "forge/blind_spells.py",
         "a token confirms no commit",
-        "if asked_at < math.inf:",
-        "if True:",
+        "if asked_at == math.inf:",
+        "if False:",
         CLAIMS,
+    ),
+    (
+        "forge/stack_reader.py",
+        "a person confirms a bottom that was once cancelled",
+        "if stops and (",
+        "if False and (",
+        ["tests/forge/test_stack_rules.py"],
+    ),
+    (
+        "forge/clearance.py",
+        "a conflict waits for the forge",
+        "return change.urgent\n",
+        "return True\n",
+        ["tests/forge/test_objections.py"],
+    ),
+    *(
+        (file, name, old, new, ["tests/forge/test_returns_after_checks.py"])
+        for file, name, old, new in [
+            ("forge/clearance.py", "a question is no check", "finding.pending != ASK_AGAIN", "True"),
+            ("forge/eligibility.py", "a return can be called off", "if is_called_off:", "if False:"),
+            ("forge/reconciler.py", "a restore ends a return", "if request.renewed_after:", "if False:"),
+        ]
     ),
     (
         "forge/blind_spells.py",

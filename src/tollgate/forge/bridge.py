@@ -163,6 +163,12 @@ class Bridge:
             self._watched.add(change.id, number)
             self._add(self._news, [number])
 
+    async def call_off_return(self, change: ChangeView) -> ChangeView | None:
+        """As `Reconciler.call_off_return`."""
+        if last := await self._reconciler.call_off_return(change):
+            self._add(self._news, filter(None, [change.pull]))
+        return last
+
     async def vet(self, request: ApprovalRequest) -> Vetted:
         """For an approval by a token. Raises unless the commit's pull request may merge."""
         if not self._is_started:

@@ -7,6 +7,7 @@
 | It is pending.                          | Holds the landing. After `hold_seconds` it is withdrawn. |
 | It can't be read or judged.             | Waits for as long as that lasts, unless it is urgent.    |
 
+One that was withdrawn only for the forge's own checks returns by itself: its requests still stand.
 A new leader asks again before it pushes. It takes over only how long each hold has lasted.
 """
 
@@ -29,7 +30,7 @@ from tollgate.forge.eligibility import Eligibility, Finding
 from tollgate.forge.interface import ForgeError, GateService, Judged
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
-from tollgate.forge.terms import Approved, Terms
+from tollgate.forge.terms import MAY_RETURN, Approved, Terms
 from tollgate.forge.webhook_notes import WebhookNotes
 from tollgate.runtime.tasks import both
 
@@ -45,6 +46,8 @@ class _Answer(Struct):
     refused: dict[int, str] = {}
     waiting: dict[int, str] = {}
     unread: dict[int, str] = {}
+    # Those of the waiting that need nothing but the forge's own word.
+    may_return: set[int] = set()
     # Why the forge can't clear any pull request.
     outage: str = ""
 
@@ -145,8 +148,9 @@ class Clearance:
         if not (answer.outage or answer.unread):
             self._answer_seconds = max(self._answer_seconds, 2 * (time.monotonic() - began))
         self._hold(held, answer, may_pause=bool(self._outage))
+        waited = duration(self._settings.hold_seconds)
         overdue = {
-            id: f"after {duration(self._settings.hold_seconds)} of waiting, {why}"
+            id: MAY_RETURN * (id in answer.may_return) + f"after {waited} of waiting, {why}"
             for id, why in answer.waiting.items()
             if time.monotonic() - self._held_since[id] >= self._settings.hold_seconds
         }
@@ -198,6 +202,8 @@ class Clearance:
                     answer.refused[change.id] = finding.refusal
                 elif finding.pending:
                     answer.waiting[change.id] = finding.pending
+                    if finding.pull and finding.pending != ASK_AGAIN:
+                        answer.may_return.add(change.id)
         except TollgateError as error:
             answer.outage = str(error)
         except Exception:
@@ -218,5 +224,5 @@ class Clearance:
             if beneath.unseen_at:
                 return await self._eligibility.unless_unanswered(change, finding, beneath.unseen_at)
             if why := beneath.obstacle:
-                return Finding(pending=why) if beneath.is_pending else Finding(why)
+                return Finding(pending=why, pull=finding.pull) if beneath.is_pending else Finding(why)
         return finding

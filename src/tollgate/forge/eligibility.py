@@ -12,7 +12,7 @@ from tollgate.forge.claims import Claims
 from tollgate.forge.interface import Commits, Event, Forge, Judged, Pull, Push, Ruling
 from tollgate.forge.messages import PLEASE_ASK, comments_by
 from tollgate.forge.request_log import RequestLog
-from tollgate.forge.terms import Approved, Terms
+from tollgate.forge.terms import Approved, Terms, came_back_from
 from tollgate.forge.timeline import Stop, is_cancel, without_its_merge
 
 # The forge may date a push so much later than it moved the head.
@@ -112,7 +112,10 @@ class Eligibility:
 
     async def weigh(self, change: Approved, own: Judged, *, reads_main: bool) -> Finding:
         """`own` is the pull request that queued it. Main can't be read while a landing waits."""
-        terms, pull = self._terms, own.pull
+        terms, pull, earlier = self._terms, own.pull, came_back_from(change)
+        is_called_off = earlier and await self._requests.called_off([earlier])
+        if is_called_off:
+            return Finding(f"change {earlier}, in whose place it returned, was withdrawn on request")
         if not (departure := terms.departure(pull, change)):
             return await self._finding(change, own, terms.objection(own, change))
         await self._requests.note_departure(pull.number, change.id, departure)

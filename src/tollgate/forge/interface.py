@@ -79,6 +79,8 @@ class Event(Struct, frozen=True, kw_only=True):
     # From earlier readings: why a request is void for good, and the change whose ending came after it.
     void: str = ""
     ended: int = 0
+    # The change that left the queue after it only for a pending check. It may then queue one more.
+    renewed_after: int = 0
 
 
 class Reset(NamedTuple):
@@ -352,7 +354,14 @@ class GateService(Protocol):
         """By the gate's clock, when it was last restored, or took over from another. Else 0."""
 
     async def approve_pull_request(
-        self, request: ApprovalRequest, by: str, pull: int, needs: Sequence[int], within: Set[str], /
+        self,
+        request: ApprovalRequest,
+        by: str,
+        pull: int,
+        needs: Sequence[int],
+        within: Set[str],
+        asked_at: float | None = None,
+        /,
     ) -> ChangeView: ...
 
     def hold(self, changes: Mapping[int, str], outage: str, /) -> None: ...

@@ -12,6 +12,7 @@ from tollgate.base.gates import gate_flag
 from tollgate.base.wording import failure_cause, named_changes
 from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event, Pull
+from tollgate.forge.terms import MAY_RETURN, left_for_a_check
 
 MOST_STATUS_CHARACTERS = 240
 MOST_TESTS = 19
@@ -167,6 +168,12 @@ class Messages:
             parts = [
                 f"**Likely to fail.** {subject} keeps its place, and its own build will decide.",
                 evidence,
+            ]
+        elif left_for_a_check(change):
+            parts = [
+                f"**Withdrawn for now.** {subject} has left the queue, so that others can land.",
+                _block(change.note.removeprefix(MAY_RETURN)),
+                "It returns by itself, at the back, once that is settled. `/cancel` prevents that.",
             ]
         elif change.state == "withdrawn":
             parts = [f"**Withdrawn.** {subject} will not land.", _block(_withdrawal(change)), again]

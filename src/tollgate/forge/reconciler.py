@@ -1,6 +1,7 @@
 """Makes the queue and one pull request agree. It reads, lets `Look` and `Report` decide, and acts.
 
-A request's id is part of its approval's key, so no request queues twice.
+A request's id is part of its approval's key, so no request queues twice. If its change left the queue only
+for a pending check, the request is renewed, and that change's id becomes part of the key too.
 """
 
 import asyncio
@@ -13,15 +14,17 @@ from tollgate.api.schemas import ApprovalRequest, ChangeView
 from tollgate.base.errors import Conflict, NotFound, TollgateError, Unavailable
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
-from tollgate.forge.interface import Commits, Deferred, Forge, GateService, Judged, Pull, Ruling
+from tollgate.forge.interface import Commits, Deferred, Event, Forge, GateService, Judged, Pull, Ruling
 from tollgate.forge.look import Look
 from tollgate.forge.messages import Messages
 from tollgate.forge.report import CloseIssues, Comment, MarkMerged, Report, SetStatus, Write
 from tollgate.forge.request_log import RequestLog
 from tollgate.forge.stacks import Beneath
-from tollgate.forge.terms import Terms
+from tollgate.forge.terms import Terms, came_back_from, key_after, left_for_a_check
 from tollgate.forge.timeline import is_command
 from tollgate.forge.watched import Watched
+
+BEFORE_A_RESTORE = "it was approved before the gate was restored or replaced: comment /merge"
 
 
 @dataclass
@@ -62,7 +65,7 @@ class Reconciler:
             self._held.pop(number, None)
             if beneath.number:
                 self._held[number] = beneath.number
-            if look.new_request and not beneath.obstacle:
+            if (look.new_request or beneath.covers) and not beneath.obstacle:
                 look = await self._read(Judged(look.pull, look.ruling), watched, notes_ending=True)
             look = await self._with_main(replace(look, obstacle=beneath.obstacle))
             told = await self._report(look)
@@ -71,6 +74,22 @@ class Reconciler:
             if told and pull.state != "open":
                 self._watched.latest.pop(number, None)
             return all(settled) and told and bool(look.carrier or not look.obstacle)
+
+    async def call_off_return(self, change: ChangeView) -> ChangeView | None:
+        """None unless that ended change might return. Else the last change in its place, or itself.
+
+        One that is being queued just now is refused before its landing.
+        """
+        fell_with_it = not self._terms.is_by_token(change) and left_for_a_check(
+            await self._first_cause(change)
+        )
+        if not (left_for_a_check(change) or fell_with_it):
+            return None
+        await self._requests.call_off_returns([change.id])
+        line = [await self._service.latest(change.commit) or change]
+        while change.id <= (earlier := came_back_from(line[-1])) < line[-1].id:
+            line.append(await self._service.change(earlier))
+        return line[0] if line[-1].id == change.id else change
 
     async def _read(self, judged: Judged, watched: list[int], *, notes_ending: bool = False) -> Look:
         pull, ruling, service = judged.pull, judged.ruling, self._service
@@ -129,7 +148,7 @@ class Reconciler:
     async def _enqueue(self, look: Look) -> Beneath:
         pull, latest = look.pull, look.latest
         if not (signal := look.new_request):
-            return Beneath()
+            return await self._renew_token_approval(look)
         if latest and latest.state == "queued":
             if not await self._service.bringers([pull.head], None):
                 why = f"change {latest.id} must fail first, since one that it depends on did not land"
@@ -138,28 +157,59 @@ class Reconciler:
         asked_at = max(each.event.at for each in look.signals if not each.void)
         if (beneath := await self._entry.check(Judged(pull, look.ruling), asked_at)).obstacle:
             return beneath
-        if self._may_have_been_void(look):
-            return Beneath(
-                obstacle="it was approved before the gate was restored or replaced: comment /merge"
-            )
+        if all(self._may_have_been_void(each.event, latest) for each in look.signals if not each.void):
+            return Beneath(obstacle=BEFORE_A_RESTORE)
         key, title = self._terms.key(pull, signal.event), f"{pull.title} (#{pull.number})"
         request = ApprovalRequest(commit=pull.head, key=key, author=pull.author, title=title, ref=pull.branch)
+        return await self._approve(request, signal.event.by, pull.number, beneath)
+
+    async def _renew_token_approval(self, look: Look) -> Beneath:
+        """For one that left the queue only for a pending check, and has no request on the forge to renew."""
+        terms, pull, left, judged = self._terms, look.pull, look.latest, Judged(look.pull, look.ruling)
+        if not (left and left.pull == pull.number and left_for_a_check(left) and terms.is_by_token(left)):
+            return Beneath()
+        if terms.departure(pull, left) or terms.objection(judged, left):
+            return Beneath()
+        if await self._requests.called_off([left.id]):
+            return Beneath()
+        if self._is_before_a_restore(left):
+            return Beneath(obstacle=BEFORE_A_RESTORE)
+        if (beneath := await self._entry.check(judged, terms.asked_at(left))).obstacle:
+            return beneath
+        request = ApprovalRequest(
+            commit=left.commit,
+            key=key_after("returned", left.id),
+            author=left.author,
+            title=left.title,
+            ref=left.ref,
+            after=left.after,
+        )
+        return await self._approve(request, left.approved_by, pull.number, beneath, terms.asked_at(left))
+
+    async def _approve(
+        self, request: ApprovalRequest, by: str, number: int, beneath: Beneath, asked_at: float | None = None
+    ) -> Beneath:
         try:
             change = await self._service.approve_pull_request(
-                request, signal.event.by, pull.number, beneath.needs, set(beneath.covers)
+                request, by, number, beneath.needs, set(beneath.covers), asked_at
             )
         except Unavailable:
             raise
         except TollgateError as refusal:
             return Beneath(obstacle=str(refusal))
-        self._watched.add(change.id, pull.number)
+        self._watched.add(change.id, number)
         return beneath
 
-    def _may_have_been_void(self, look: Look) -> bool:
+    def _may_have_been_void(self, request: Event, latest: ChangeView | None) -> bool:
         """Only the store knows that a review or a label did not count. A refused command has its answer."""
+        if request.renewed_after:
+            return not latest or self._is_before_a_restore(latest)
         since = int(self._terms.clock.earliest(self._service.restored_at))
-        standing = (each.event for each in look.signals if not each.void)
-        return not any(is_command(each) or each.at >= since for each in standing)
+        return not is_command(request) and request.at < since
+
+    def _is_before_a_restore(self, ended: ChangeView) -> bool:
+        """Only the store knows that its return was called off."""
+        return (ended.ended_at or 0) <= self._service.restored_at
 
     async def _report(self, look: Look) -> bool:
         """False if there is more to tell, once the forge has caught up or has quota to spare."""

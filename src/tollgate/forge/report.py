@@ -21,6 +21,7 @@ from tollgate.forge.messages import (
     obstacle_marker,
     voided_by,
 )
+from tollgate.forge.terms import left_for_a_check
 from tollgate.forge.timeline import Signal, is_cancel, is_command
 
 # An answer to an older `/merge` would only puzzle.
@@ -85,7 +86,8 @@ class Report:
             return None
         if look.obstacle:
             return messages.not_queued(look.obstacle, minor=False)
-        if change:
+        is_called_off = change and left_for_a_check(change) and look.signals and look.signals[-1].void
+        if change and not is_called_off:
             return self._overtaken(change) or messages.ending(self._stories[change.id])
         if look.elsewhere:
             return None

@@ -3,10 +3,15 @@
 import re
 from typing import Protocol
 
+from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
 from tollgate.forge.clock import ForgeClock
 from tollgate.forge.interface import Event, Judged, Pull
 from tollgate.forge.timeline import Timeline
+
+# Opens the note of a change that was withdrawn only because the forge had yet to clear it.
+MAY_RETURN = "it may return once the forge clears it: "
+_AFTER = "~after-"
 
 
 class Approved(Protocol):
@@ -21,6 +26,21 @@ class Approved(Protocol):
     urgent: bool
 
 
+def left_for_a_check(change: ChangeView) -> bool:
+    return change.state == "withdrawn" and change.note.startswith(MAY_RETURN)
+
+
+def key_after(key: str, earlier: int) -> str:
+    """For the change that takes the place of an `earlier` one, if there is one."""
+    return f"{key}{_AFTER}{earlier}" if earlier else key
+
+
+def came_back_from(change: Approved) -> int:
+    """The change in whose place it has returned after a check. Else 0."""
+    match = re.search(rf"{_AFTER}([0-9]{{1,18}})$", change.key)
+    return int(match[1]) if match else 0
+
+
 class Terms:
     def __init__(self, forge: str, settings: ForgeSettings, branch: str, clock: ForgeClock) -> None:
         self._forge, self._settings, self.branch, self.clock = forge, settings, branch, clock
@@ -29,7 +49,10 @@ class Terms:
         return Timeline(pull, self._settings)
 
     def key(self, pull: Pull, request: Event) -> str:
-        return f"{self._forge}/{pull.number}/{request.id}"
+        return key_after(f"{self._forge}/{pull.number}/{request.id}", request.renewed_after)
+
+    def is_by_token(self, change: Approved) -> bool:
+        return not change.key.startswith(f"{self._forge}/")
 
     def number_of(self, change: Approved) -> int | None:
         """The pull request that the change was queued for. Format 1 has it only in the key."""
@@ -61,7 +84,7 @@ class Terms:
         signals = timeline.signals(ruling.mergers)
         if any(not signal.void for signal in signals):
             return ruling.refusal
-        if not change.key.startswith(f"{self._forge}/"):
+        if self.is_by_token(change):
             reset = timeline.reset_since(self.asked_at(change), ruling.mergers)
             return reset or ruling.refusal or self.lacks_merger(judged)
         # Its own request counts even if the settings have changed since.

@@ -173,6 +173,7 @@ class Leader:
         self.bridge = self._make_bridge(context, term) if config.forge else None
         self._for_the_forge = asyncio.Queue[effects.AskForge]()
         self.service.approvals.bridge = self.bridge
+        self.service.commands.call_off_return = self.bridge.call_off_return if self.bridge else None
         if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
             self.pool.read_from(self.bridge.checks)
         clearance = self.bridge.clearance if self.bridge else None

@@ -63,11 +63,17 @@ class Approvals:
         return change, created
 
     async def approve_pull_request(
-        self, request: ApprovalRequest, by: str, pull: int, needs: Sequence[int], within: Set[str]
+        self,
+        request: ApprovalRequest,
+        by: str,
+        pull: int,
+        needs: Sequence[int],
+        within: Set[str],
+        asked_at: float | None = None,
     ) -> ChangeView:
         """For the forge's bridge, which has just applied the forge's rules. `by` is a person there."""
         assert self.bridge
-        return (await self._admit(request, by, pull, needs, self.bridge.now(), within))[0]
+        return (await self._admit(request, by, pull, needs, asked_at or self.bridge.now(), within))[0]
 
     async def _admit(
         self,

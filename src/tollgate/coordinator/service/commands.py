@@ -19,7 +19,7 @@ from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.model import REPLACED_BY_RETRY
+from tollgate.core.model import REPLACED_BY_RETRY, Change
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller
@@ -41,6 +41,8 @@ class Commands:
     _pool: Executor
     _owners: Owners
     _until_all_know_drains: Callable[[], Awaitable[None]]
+    # Set if a forge is connected.
+    call_off_return: Callable[[ChangeView], Awaitable[ChangeView | None]] | None = None
 
     async def actions(self, id: int, by: Caller) -> Actions:
         async with self._guard.confirmed():
@@ -62,11 +64,23 @@ class Commands:
                 raise Conflict(f"a retry has replaced change {id}: withdraw any later change of its commit")
             if change.state in ("merged", "failed"):
                 await self._guard.settled_change(id)
+            if change.reason == "parent" and await self._stop_return(change, note, by):
+                return self._views.change(change)
             await self._between_landings(
                 lambda: self._engine.request(Requests.withdraw, change, note, by.name)
             )
+            await self._stop_return(change, note, by)
             await self._telling_of_a_push(self._pins.outbox.require_withdrawal(id))
             return self._views.change(change)
+
+    async def _stop_return(self, ended: Change, note: str, by: Caller) -> bool:
+        """Whether its pull request might have returned after a check. Neither it nor that return can land."""
+        if by is THE_GATE or not (self.call_off_return and ended.pull):
+            return False
+        last = await self.call_off_return(self._views.change(ended))
+        if last and last.id != ended.id and (last.state != "failed" or last.reason == "parent"):
+            await self.withdraw(last.id, note, by)
+        return last is not None
 
     async def _withdrawal_to_hold(self, id: int, note: str, by: Caller) -> HeldWithdrawal | None:
         change = self._engine.state.changes.get(id)
