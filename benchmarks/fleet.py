@@ -32,9 +32,9 @@ from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.local.ports import reserve_url
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import Pool
-from tollgate.protocol import abilities
 from tollgate.protocol.connection import Connection
-from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Order, Report, Start, Welcome
+from tollgate.protocol.greeting import greet_cell
+from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Order, Report, Start
 from tollgate.runtime.net import client_session, serve
 from tollgate.runtime.process import log_to_stderr
 from tollgate.runtime.tasks import all_of
@@ -193,10 +193,10 @@ async def obedient_machines(config: Config, numbers: range, count: int) -> None:
     messages, orders = msgspec.msgpack.Decoder(Forward | Ailing), msgspec.msgpack.Decoder(Order)
 
     async def attach(machine: str, cell: str) -> None:
-        socket = await session.ws_connect(cell + MACHINE_PATH, params={"machine": machine}, headers=header)
-        welcome = msgspec.msgpack.decode(await socket.receive_bytes(), type=Welcome)
+        url, query = cell + MACHINE_PATH, {"machine": machine}
+        socket, welcome = await greet_cell(session, url, query, header, cell=cell, own=machine)
         link, serials = Connection(socket, welcome.lease_seconds), iter(range(sys.maxsize))
-        blank = Report(worker="", machine=machine, boot="1", serial=0, abilities=abilities.OWN)
+        blank = Report(worker="", machine=machine, boot="1", serial=0)
 
         def obey(message: Forward | Ailing) -> None:
             if isinstance(message, Forward):

@@ -39,8 +39,7 @@ def test_the_example_shows_the_real_defaults():
 
 @pytest.mark.parametrize("page", [EXAMPLE, ROOT / "docs" / "configuration.md"], ids=lambda page: page.name)
 def test_every_key_is_documented(page):
-    # `shared` may no longer be set.
-    assert not KEYS - {"shared"} - set(re.findall(r"\w+", page.read_text()))
+    assert not KEYS - set(re.findall(r"\w+", page.read_text()))
 
 
 def test_a_path_starts_from_the_files_directory_and_a_url_is_left_alone(tmp_path):

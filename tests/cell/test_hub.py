@@ -10,6 +10,7 @@ from tollgate.base.config import Security
 from tollgate.cell.hub import Hub
 from tollgate.local.ports import reserve_url
 from tollgate.protocol.messages import Gone, Report
+from tollgate.protocol.version import PROTOCOL_HEADER
 from tollgate.runtime.net import client_session, json_errors, serve
 from tollgate.runtime.tokens import Tokens
 
@@ -22,14 +23,15 @@ async def cell(tmp_path):
         (tmp_path / right).write_text(f"the-{right}-token")
     tokens, url, app = Tokens(tmp_path), reserve_url(), web.Application(middlewares=[json_errors])
     hub = Hub(tokens, lease_seconds=600, coordinators=[LEADER])
-    app.router.add_get("/worker", hub.serve_worker)
     app.router.add_get("/machine", hub.serve_machine)
     app.router.add_get("/cluster", hub.serve_leader)
     async with serve(app, url, Security()), client_session() as session, contextlib.AsyncExitStack() as stack:
 
         async def dial(right, **query):
             path = "machine" if "machine" in query else right
-            socket = session.ws_connect(f"{url}/{path}", params=query, headers=tokens.header(right))
+            socket = session.ws_connect(
+                f"{url}/{path}", params=query, headers=tokens.header(right) | PROTOCOL_HEADER
+            )
             return await stack.enter_async_context(socket)
 
         yield hub, dial
@@ -44,26 +46,9 @@ async def closed(socket):
         pass
 
 
-async def test_a_worker_that_reports_under_another_name_is_dropped(cell):
-    hub, dial = cell
-    socket = await dial("worker", worker="a", boot="1")
-    await report(socket, "b")
-    await closed(socket)
-    assert not list(hub.reports())
-
-
-async def test_a_worker_that_dials_again_outlasts_its_old_link(cell):
-    hub, dial = cell
-    old = await dial("worker", worker="a", boot="1")
-    new = await dial("worker", worker="a", boot="1")
-    await closed(old)
-    await report(new, "a")
-    await until(lambda: list(hub.reports()), 10)
-
-
 async def test_an_ailing_cell_tells_its_workers(cell):
     hub, dial = cell
-    worker = await dial("worker", worker="a", boot="1")
+    worker = await dial("worker", machine="m")
     hub.tell_workers_it_ails()
     while b"Ailing" not in await worker.receive_bytes(timeout=10):
         pass
@@ -96,9 +81,9 @@ async def test_a_coordinator_that_is_not_listed_does_not_take_the_cell(cell):
     assert (bool(hub.desks.default.leader), hub.desks.default.leader_url) == (True, LEADER)
 
 
-async def test_a_cell_passes_on_fields_and_skips_messages_of_a_later_release(cell):
+async def test_a_cell_passes_reports_on_as_they_came_and_skips_what_it_cannot_read(cell):
     _, dial = cell
-    worker, leader = await dial("worker", worker="a", boot="1"), await dial("cluster", epoch=1, url=LEADER)
+    worker, leader = await dial("worker", machine="m"), await dial("cluster", epoch=1, url=LEADER)
     known = msgspec.to_builtins(Report(worker="a", machine="m", boot="1", serial=1))
     await worker.send_bytes(msgspec.msgpack.encode([known | {"novelty": 1}]))
     while b"novelty" not in await leader.receive_bytes(timeout=10):

@@ -12,7 +12,7 @@ from tollgate.base.config import Cluster, Config, Job, Repo, Security
 from tollgate.base.errors import Unavailable
 from tollgate.cell.relay import Relay
 from tollgate.coordinator.leadership import connectivity, election, push_trial, standbys
-from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, make_way
+from tollgate.coordinator.leadership.connectivity import PEERS_LEAD, REACH_PATH, is_fit, make_way
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.making_way import (
     Stranded,
@@ -20,6 +20,7 @@ from tollgate.coordinator.leadership.making_way import (
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.git.mirror.rate_limit import PushRateLimit
 from tollgate.local.ports import reserve_url
+from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER
 from tollgate.runtime.net import client_session, json_response, serve
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens, create_tokens
@@ -48,20 +49,22 @@ async def pair(tmp_path, monkeypatch):
 
     async def reach(_):
         pair.asked += 1
-        return json_response({})
+        return web.json_response({}, headers=pair.protocol)
 
     async def trial(_):
         pair.held_turn.append(pair.mirror.pace._line.locked())
         if pair.freezes:
             pair.awake.clear()
         await pair.awake.wait()
-        return json_response({}, 200 if pair.may_land else 503)
+        return web.json_response({}, status=200 if pair.may_land else 503, headers=pair.protocol)
 
     async def health(request):
         await pair.awake.wait()
         is_cell = str(request.url.origin()) == cell
         return json_response(
-            {"name": "cell", "led": True, "epoch": 1, "workers": 0, **pair.cell} if is_cell else pair.said
+            {"name": "cell", "led": True, "epoch": 1, "workers": 0, "protocol": PROTOCOL, **pair.cell}
+            if is_cell
+            else pair.said
         )
 
     def stand_in(url):
@@ -80,11 +83,12 @@ async def pair(tmp_path, monkeypatch):
             mirror=SimpleNamespace(probe=succeed, require_push_access=succeed, pace=PushRateLimit(None)),
             disk=SimpleNamespace(problem=None),
             asked=0,
+            protocol=PROTOCOL_HEADER,
             may_land=True,
             held_turn=[],
             freezes=False,
             awake=asyncio.Event(),
-            said={"role": "standby"},
+            said={"role": "standby", "protocol": PROTOCOL},
             cell={},
         )
         pair.awake.set()
@@ -275,3 +279,17 @@ async def test_even_the_first_leader_leaves_a_gap_after_the_pushes_before_it(pai
     with pytest.raises(TimeoutError):
         async with asyncio.timeout(0):
             await pair.mirror.pace.until_free()
+
+
+async def test_a_peer_of_another_protocol_is_not_fit_to_lead(pair):
+    url = pair.config.cluster.coordinators["b"]
+    assert await is_fit(pair, url)
+    pair.protocol = {}
+    assert not await is_fit(pair, url)
+
+
+async def test_the_leader_names_a_standby_of_another_protocol(pair):
+    del pair.said["protocol"]
+    watch = Standbys(pair.config, pair.session, "a")
+    await race(watch.run(), until(lambda: watch.notices))
+    assert watch.notices[0].startswith("coordinator b") and "upgrade that coordinator" in watch.notices[0]

@@ -69,7 +69,7 @@ LISTED = {
     ),
     "cell/relay.py": (("a cell's probe is large", " headers=PADDING,", "", "tests/cell/test_relay.py"),),
     "protocol/cell_status.py": (
-        ("a worker's probe is large", " headers=PADDING,", "", "tests/pool/test_faults.py"),
+        ("a worker's probe is large", "headers=PADDING | ", "headers=", "tests/pool/test_faults.py"),
     ),
     "coordinator/service/commands.py": (
         ("a new leader denies no machine", "if not self._pool.knows_all_machines:", "if False:", DRAINING),

@@ -4,7 +4,7 @@ from tests.mutations.mutation import Mutation
 
 SCHEDULER = "tests/pool/test_scheduler.py"
 RECONCILER = "tests/pool/test_reconciler.py"
-ABILITIES = "tests/pool/test_abilities.py tests/pool/test_labels.py"
+LABELS = "tests/pool/test_labels.py"
 LOST_SHARDS = "tests/stories/test_lost_shards.py"
 HANDOVER = "tests/pool/test_handover.py"
 HEALTH = "tests/pool/test_health.py"
@@ -28,7 +28,7 @@ LISTED = {
         ("and so does a tree", " and not any(each.died_on for each in others)", ""),
     ),
     "pool/scheduler.py": (
-        f"{SCHEDULER} {ABILITIES}",
+        f"{SCHEDULER} {LABELS}",
         (
             "a placed build is not queued again",
             "if dispatch.build not in self.reconciler.placements.by_build:",
@@ -49,8 +49,8 @@ LISTED = {
         ),
     ),
     "pool/stock.py": (
-        ABILITIES,
-        ("a shard gets only a worker that can run it", " if needs <= rack.abilities]", "]"),
+        LABELS,
+        ("a shard gets only a worker that can run it", " if needs <= rack.labels]", "]"),
         ("no worker gets two shards of a build", " if worker not in self.withheld)", ")"),
     ),
     "pool/placement.py": (
@@ -135,7 +135,7 @@ LISTED = {
         ),
     ),
     "pool/roster.py": (
-        f"{RECONCILER} tests/pool/test_choice.py {HEALTH} {ABILITIES}",
+        f"{RECONCILER} tests/pool/test_choice.py {HEALTH} {LABELS}",
         (
             "an old report is ignored",
             "report.serial < worker.report.serial if same_boot",
@@ -146,7 +146,6 @@ LISTED = {
         ("a detached worker is not free", "if busy or worker.cell is None:", "if busy:"),
         ("a drained machine gets nothing", "machine.name not in self._drained and ", ""),
         ("the last machine with a label stays", " and limit.shortage:", " and False:"),
-        ("an outdated machine is not live", " and self.required <= rack.abilities", ""),
         ("three quarters stay in service", "return room and ", "return "),
         ("enough workers stay in service", " and self.live - machine.counted_live >= least_workers", ""),
         (
@@ -185,6 +184,10 @@ LISTED = {
         "tests/cell tests/pool",
         ("an old leader is refused", "if epoch < self.epoch and", "if False and"),
     ),
+    "protocol/greeting.py": (
+        "tests/pool/test_protocol.py",
+        ("a cell of another protocol is refused", "require_protocol(cell, welcome.protocol, own)", "pass"),
+    ),
     "cell/hub.py": (
         "tests/cell tests/pool",
         (
@@ -197,19 +200,15 @@ LISTED = {
             'self._tokens.require(request.headers.get("Authorization"), "cluster")',
             "pass",
         ),
-        ("a name has one process", "if earlier and earlier.boot != query.boot:", "if False:"),
-        (
-            "a worker reports as itself",
-            "if (report.worker, report.boot) != (query.worker, query.boot):",
-            "if False:",
-        ),
+        ("a machine of another protocol is refused", "return await _refuse_aloud(request, why)", "pass"),
+        ("so is a leader", "return refusal", "pass"),
         (
             "a link speaks only for its own workers",
             "if gone.worker in attachment.workers:",
             "if gone.worker in self._workers:",
         ),
         ("a replaced link's end is no news", "known.attachment.workers.remove(worker)", "pass"),
-        ("a name has one machine", "if known.boot != report.boot:", "if False:"),
+        ("a name has one machine", "if known.report.boot != report.boot:", "if False:"),
         ("a given-up link takes no worker back", "report.serial < known.report.serial", "False"),
         ("a machine reports as itself", "elif news.machine != query.machine:", "elif False:"),
         ("a revoked worker is dropped", 'self._tokens.require(authorization, "worker")', "pass"),

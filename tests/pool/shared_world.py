@@ -14,7 +14,6 @@ from tollgate.cell.desks import Desks
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.pool import TICK_SECONDS, Pool
-from tollgate.protocol import abilities
 from tollgate.protocol.messages import Claim, Forward, Gone, Order, Report, Start, Synced
 
 CELLS = ("c1", "c2")
@@ -127,7 +126,6 @@ class SharedWorld:
                     machine=f"m{number}",
                     boot="1",
                     serial=0,
-                    abilities=abilities.OWN,
                     labels=labels,
                 )
                 up.send(self.reports[name])
@@ -170,7 +168,7 @@ class SharedWorld:
         self._to_cell[report.worker].send(self.reports[report.worker])
 
     def _hear(self, cell, attachment, report):
-        self.workers[cell][report.worker] = Presence(attachment, report.boot, report, report)
+        self.workers[cell][report.worker] = Presence(attachment, report, report)
         self.cells[cell].show(self.workers[cell][report.worker])
 
     def settle(self):

@@ -10,18 +10,18 @@ import pytest
 from tests.pool.rig import until
 from tollgate.base.errors import TollgateError
 from tollgate.local.ports import reserve_url
+from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER
 from tollgate.worker.main import run_workers
 from tollgate.worker.sandbox.isolation import Isolation
 
 
 async def test_a_cell_refuses_bad_requests_and_goes_on_working(rig):
     await rig.up()
-    worker, cluster = rig.tokens.header("worker"), rig.tokens.header("cluster")
+    worker, cluster = (rig.tokens.header(right) | PROTOCOL_HEADER for right in ("worker", "cluster"))
     for method, path, headers, status in [
-        ("GET", "/v1/worker?worker=a&boot=1", {}, 401),
-        ("GET", "/v1/worker", worker, 400),
-        ("GET", "/v1/worker?worker=m0-0&boot=other", worker, 409),
-        ("GET", "/v1/worker?worker=a&boot=1", worker, 400),
+        ("GET", "/v1/machine?machine=a", {}, 401),
+        ("GET", "/v1/machine", worker, 400),
+        ("GET", "/v1/machine?machine=a", worker, 400),
         ("GET", "/v1/leader?epoch=9&url=http://a", worker, 403),
         ("GET", "/v1/leader?epoch=x&url=http://a", cluster, 400),
         ("GET", f"/v1/leader?epoch=9&url={rig.url}", cluster, 400),
@@ -33,7 +33,13 @@ async def test_a_cell_refuses_bad_requests_and_goes_on_working(rig):
         async with rig.session.request(method, rig.cells["cell0"] + path, headers=headers) as response:
             assert (response.status, list(await response.json())) == (status, ["error"]), path
     async with rig.session.get(rig.cells["cell0"] + "/healthz") as response:
-        assert await response.json() == {"name": "cell0", "led": True, "epoch": 1, "workers": 2}
+        assert await response.json() == {
+            "name": "cell0",
+            "led": True,
+            "epoch": 1,
+            "workers": 2,
+            "protocol": PROTOCOL,
+        }
     await rig.run(1)
     async with rig.session.get(rig.cells["cell0"] + "/metrics") as response:
         assert "tollgate_cell_busy_workers 2.0" in await response.text()

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.pool.listener import Recorder
-from tests.pool.world import EVERY_FILE, PLAIN
+from tests.pool.world import PLAIN
 from tollgate.base.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
 from tollgate.pool.scheduler import Scheduler
@@ -22,8 +22,7 @@ class Chaos:
         self.chance = random.Random(seed)
         self.heard = Recorder()
         self.workers = {
-            f"w{n}": Report(worker=f"w{n}", machine=f"m{n // 3}", boot="", serial=0, abilities=EVERY_FILE)
-            for n in range(7)
+            f"w{n}": Report(worker=f"w{n}", machine=f"m{n // 3}", boot="", serial=0) for n in range(7)
         }
         self.attached = {}
         # For each cell that the leader reaches, what is on its way up and down.

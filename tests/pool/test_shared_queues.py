@@ -1,10 +1,7 @@
 """Shards that take their tests from one queue skip none, however often they are started."""
 
-from yarl import URL
-
 from tests.pool.listener import Recorder
 from tests.pool.rig import until
-from tollgate.local.ports import reserve_url
 
 
 async def test_a_build_whose_offer_fails_is_lost_and_never_starts_twice(rig):
@@ -23,22 +20,14 @@ async def test_a_build_whose_offer_fails_is_lost_and_never_starts_twice(rig):
 
 
 async def test_a_disturbed_shard_loses_its_build_and_the_next_has_what_it_lacked(rig):
-    """The failing test is stopped, because it wants the port that the other shard has."""
-    bind = f"import socket; s = socket.create_server(('127.0.0.1', {URL(reserve_url()).port}))"
-    hold = "import os; os.system('touch bound; until [ -e go ]; do sleep 0.1; done')"
-    await rig.up(
-        command=f"""cd {rig.marks}
-        if mkdir taken-$TOLLGATE_BUILD; then
-            until [ -e bound ]; do sleep 0.1; done; python3 -c "{bind}"; exit 1
-        fi
-        python3 -c "{bind}; {hold}" """
-    )
+    """The shard that takes the failing test replays a short run's pass, unless its cache is turned off."""
+    test = 'test $TOLLGATE_KIND != main && echo "[tollgate] This short run leaves out 1 test"'
+    await rig.up(command=f"if mkdir {rig.marks}/taken-$TOLLGATE_BUILD; then {test}; fi")
     rig.dispatch(1)
     await until(lambda: rig.heard.lost)
     why, machine = rig.heard.lost[1]
-    assert "another job on this machine has port" in why and not (machine or rig.heard.aborted)
+    assert "replayed the result of a short run" in why and not (machine or rig.heard.aborted)
     rig.pool.release(1)
-    (rig.marks / "go").touch()
     rig.dispatch(2)
     await until(lambda: len(rig.heard.outcomes(2)) == 2)
     assert "failed" in rig.heard.outcomes(2)

@@ -15,9 +15,6 @@ LEASE = 10
 TREE = "a" * 40
 PLAIN = Ticket(TREE, root=TREE, stream="0", length=0, base="b")
 
-# What a job that declares nothing needs of a worker.
-EVERY_FILE = frozenset({"ticket.every_file"})
-
 
 class World:
     def __init__(self, machines=2, each=4, shards=2, jobs=None, min_workers=None):
@@ -28,7 +25,7 @@ class World:
         )
         self.heard = Recorder()
         self.reports = {
-            f"m{m}-{w}": Report(worker=f"m{m}-{w}", machine=f"m{m}", boot="1", serial=0, abilities=EVERY_FILE)
+            f"m{m}-{w}": Report(worker=f"m{m}-{w}", machine=f"m{m}", boot="1", serial=0)
             for m in range(machines)
             for w in range(each)
         }

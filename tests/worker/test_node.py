@@ -17,7 +17,7 @@ from tollgate.protocol.messages import Held, Limit, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
-from tollgate.worker.runner import Disturbed, Runner, Verdict
+from tollgate.worker.runner import Runner, Verdict
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.shell.runner import ShellRunner
@@ -203,22 +203,17 @@ async def test_a_checkout_that_is_late_by_itself_is_its_trees(node, monkeypatch,
     assert node.report().held.fault == fault
 
 
-@pytest.mark.parametrize("trouble", ["disturbed the job 5 times", "kept the job waiting"])
-async def test_restarts_and_waits_for_a_turn_end(node, monkeypatch, trouble):
+async def test_a_wait_for_a_turn_ends(node, monkeypatch):
     class Unlucky(shard.runner_named("any")):
         @contextlib.asynccontextmanager
         async def turn(self):
-            if "waiting" in trouble:
-                await asyncio.Event().wait()
+            await asyncio.Event().wait()
             yield
-
-        async def run(self, log):
-            raise Disturbed("a neighbour")
 
     monkeypatch.setattr(shard, "runner_named", lambda name: Unlucky)
     monkeypatch.setattr(shard, "TURN_SECONDS", 0)
     node.obey(start(1, timeout_seconds=1))
-    assert trouble in await until(lambda: node.report().held.error, 30)
+    assert "kept the job waiting" in await until(lambda: node.report().held.error, 30)
 
 
 async def test_a_job_waits_for_its_turn_for_as_long_as_others_take_theirs(node, monkeypatch):

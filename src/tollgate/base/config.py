@@ -8,7 +8,7 @@ import tomllib
 from collections.abc import Mapping
 from functools import partial
 from pathlib import Path
-from typing import Annotated, Literal, get_args
+from typing import Annotated, Any, Literal, get_args
 from urllib.parse import urlsplit
 
 import msgspec
@@ -218,9 +218,6 @@ class Checkout(Section, frozen=True, kw_only=True):
     # All of main's history, and the origin's tags. It is off since each machine then keeps a copy. Turn it on
     # for jobs that run `git log` or `git describe`. Nothing was measured, and no journal entry weighs it.
     history: bool = False
-    # A configuration may not set this. It is here since a leader of 0.5.0 may send it to a worker, which
-    # ignores it. See journal/shared-checkouts.md.
-    shared: bool = False
     # Where, on a coordinator's own machine, submodules may be. The folder of a local origin always counts.
     local_folders: tuple[str, ...] = ()
 
@@ -413,7 +410,6 @@ class Config(Section, frozen=True, kw_only=True):
             self._check_ci(self.ci)
         if len({job.name for job in self.jobs}) < len(self.jobs):
             raise ValueError("two jobs have the same name")
-        # Not in `Job`, which a worker also gets from a leader of an earlier release.
         for job in self.jobs:
             if job.junit and not _is_glob_of_files(job.junit):
                 raise ValueError(
@@ -631,6 +627,16 @@ def resolve_repo(repo: str, folder: Path = Path()) -> str:
     return str(Path(_located(repo, folder)).resolve())
 
 
+def _refuse_shared_checkouts(tables: dict[str, Any], source: object) -> None:
+    gates = tables["gates"] if isinstance(tables.get("gates"), list) else []
+    for checkout in (table.get("checkout") for table in (tables, *gates) if isinstance(table, dict)):
+        if isinstance(checkout, dict) and checkout.pop("shared", False):
+            raise TollgateError(
+                f"{source}: delete `shared` under [checkout], since a shared checkout could pass a broken"
+                " change. Each worker needs the disk for a checkout of its own"
+            )
+
+
 def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
     """`overrides` holds keys by table, which replace those in `text`. Those of `jobs` go to its only job."""
     try:
@@ -650,14 +656,10 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
                 table = table[0]
             if isinstance(table, dict):
                 table.update(values)
+        _refuse_shared_checkouts(tables, source)
         config = msgspec.convert(tables, Config)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise TollgateError(f"{source}: {explain(error)}") from None
-    if config.checkout.shared or any(gate.checkout and gate.checkout.shared for gate in config.gates):
-        raise TollgateError(
-            f"{source}: delete `shared` under [checkout], since a shared checkout could pass a broken change."
-            " Each worker needs the disk for a checkout of its own"
-        )
     return config
 
 

@@ -21,16 +21,13 @@ class Attachment:
     authorization: str
     # Those that it speaks for.
     workers: set[str] = field(default_factory=set)
-    # It is one worker's own, so its orders need no address.
-    is_single: bool = False
 
 
 class Presence(NamedTuple):
     attachment: Attachment
-    boot: str
-    report: Report | None = None
-    # As it came, with any fields that this release does not know.
-    encoded: msgspec.Raw | None = None
+    report: Report
+    # As it came, which saves encoding it again.
+    encoded: msgspec.Raw
 
 
 class Desk:
@@ -86,8 +83,9 @@ class Desk:
 
     def show(self, worker: Presence, *, catching_up: bool = False) -> None:
         """Of another gate's shard, the leader learns only that the worker is taken."""
-        if not (self.leader and (report := worker.report)):
+        if not self.leader:
             return
+        report = worker.report
         name, held = report.worker, report.held
         if held.gate == self.gate if held else name not in self.taken or catching_up or self.is_attentive:
             self.taken.pop(name, None)

@@ -60,7 +60,7 @@ class Desks:
             self.claimed(desk, Claim(gate=desk.gate, drained=desk.claim.drained))
 
     def show(self, worker: Presence) -> None:
-        if worker.report and (held := worker.report.held):
+        if held := worker.report.held:
             # Its leader may never come to this cell.
             self.open(held.gate)
         for desk in self._desks.values():
@@ -106,7 +106,7 @@ class Desks:
 
     def _take_back(self, desk: Desk) -> list[Forward]:
         """One build at each beat, the newest first, since its leader may yet return for the rest."""
-        reports = (each.report for each in self._workers.values() if each.report)
+        reports = (each.report for each in self._workers.values())
         shards = [(each.held.build, each) for each in reports if each.held and each.held.gate == desk.gate]
         builds = sorted({build for build, _ in shards})
         if desk.absent_beats < FORGOTTEN_BEATS:

@@ -1,5 +1,6 @@
 """Joins a cell's machines to the leaders. It absorbs their heartbeats, and passes on only what changed."""
 
+import contextlib
 from collections.abc import Callable, Collection, Iterator
 
 import msgspec
@@ -7,9 +8,10 @@ import structlog
 from aiohttp import web
 
 from tollgate.base.config import Link
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.cell.desk import Attachment, Presence
 from tollgate.cell.desks import Desks
+from tollgate.cell.refusals import Refusals
 from tollgate.protocol.connection import (
     LINK_ERRORS,
     MAX_BATCH_BYTES,
@@ -18,24 +20,19 @@ from tollgate.protocol.connection import (
     hang_up,
 )
 from tollgate.protocol.messages import Ailing, Claim, Forward, Gone, NameTaken, Report, Welcome
-from tollgate.runtime.net import gate_in
+from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, OtherProtocol, mismatch, protocol_in
+from tollgate.runtime.net import gate_in, json_response
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
-_reports = msgspec.msgpack.Decoder(Report)
 _news = msgspec.msgpack.Decoder(Report | Gone)
 _orders = msgspec.msgpack.Decoder(Forward | Claim)
 
-MAX_REPORT_BYTES = 2**20
+NAME_CHARACTERS = 63
 
 
 class MachineQuery(msgspec.Struct):
     machine: str
-
-
-class WorkerQuery(msgspec.Struct):
-    worker: str
-    boot: str
 
 
 class LeaderQuery(msgspec.Struct):
@@ -49,15 +46,20 @@ class Hub:
         self._tokens, self._lease = tokens, lease_seconds
         self._workers: dict[str, Presence] = {}
         self._attachments: set[Attachment] = set()
+        self._refusals = Refusals()
+        self._welcome = msgspec.msgpack.encode(Welcome(lease_seconds=lease_seconds, protocol=PROTOCOL))
         self.desks = Desks(self._workers, lease_seconds, coordinators)
 
     def beat(self) -> None:
         self.drop_revoked()
         for order in self.desks.beat():
             self._forward(order)
+        if refused := self._refusals.beat():
+            for desk in self.desks:
+                desk.tell(refused)
 
     def reports(self) -> Iterator[Report]:
-        return (worker.report for worker in self._workers.values() if worker.report)
+        return (worker.report for worker in self._workers.values())
 
     @property
     def workers(self) -> int:
@@ -92,8 +94,12 @@ class Hub:
 
     async def serve_machine(self, request: web.Request) -> web.StreamResponse:
         self._admit(request)
+        name = (request.query.get("machine") or request.query.get("worker", ""))[:NAME_CHARACTERS]
+        if why := mismatch(f"machine {name}", protocol_in(request.headers), "the cells"):
+            self._refusals.note_machine(name, why)
+            return await _refuse_aloud(request, why)
         query = msgspec.convert(dict(request.query), MachineQuery, strict=False)
-        socket = await _accept(request, MAX_BATCH_BYTES)
+        socket = await _accept(request)
         machine = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
 
         def receive(encoded: msgspec.Raw) -> None:
@@ -105,27 +111,6 @@ class Hub:
                 self._heard(machine, news, encoded)
 
         return await self._converse(query.machine, socket, machine, receive)
-
-    async def serve_worker(self, request: web.Request) -> web.StreamResponse:
-        """For the machines that have yet to be upgraded from 0.4.0."""
-        self._admit(request)
-        query = msgspec.convert(dict(request.query), WorkerQuery, strict=False)
-        earlier = self._workers.get(query.worker)
-        if earlier and earlier.boot != query.boot:
-            raise Conflict(f"another process is attached as {query.worker}: worker names must be unique")
-        socket = await _accept(request, MAX_REPORT_BYTES)
-        worker = Attachment(Connection(socket, self._lease), request.headers["Authorization"], is_single=True)
-        self._place(query.worker, Presence(worker, query.boot))
-        if earlier:
-            earlier.attachment.link.drop()
-
-        def receive(encoded: msgspec.Raw) -> None:
-            report = _reports.decode(encoded)
-            if (report.worker, report.boot) != (query.worker, query.boot):
-                raise msgspec.ValidationError(f"it reported as {report.worker}")
-            self._heard(worker, report, encoded)
-
-        return await self._converse(query.worker, socket, worker, receive)
 
     def _admit(self, request: web.Request) -> None:
         self._tokens.require(request.headers.get("Authorization"), "worker")
@@ -141,7 +126,7 @@ class Hub:
     ) -> web.WebSocketResponse:
         self._attachments.add(attachment)
         try:
-            await socket.send_bytes(msgspec.msgpack.encode(Welcome(lease_seconds=self._lease)))
+            await socket.send_bytes(self._welcome)
             await attachment.link.run(msgspec.Raw.copy, receive)
         except LINK_ERRORS as error:
             log.warning("dropped a link", to=name, error=describe(error))
@@ -154,13 +139,13 @@ class Hub:
 
     def _heard(self, attachment: Attachment, report: Report, encoded: msgspec.Raw) -> None:
         if (known := self._workers.get(report.worker)) and known.attachment is not attachment:
-            if known.boot != report.boot:
+            if known.report.boot != report.boot:
                 attachment.link.send(NameTaken(worker=report.worker))
                 return
             # It has dialled again, and this came by the link that it gave up.
-            if known.report and report.serial < known.report.serial:
+            if report.serial < known.report.serial:
                 return
-        self._place(report.worker, presence := Presence(attachment, report.boot, report, encoded))
+        self._place(report.worker, presence := Presence(attachment, report, encoded))
         self.desks.show(presence)
 
     def _place(self, worker: str, presence: Presence) -> None:
@@ -179,12 +164,19 @@ class Hub:
     async def serve_leader(self, request: web.Request) -> web.StreamResponse:
         self._tokens.require(request.headers.get("Authorization"), "cluster")
         query = msgspec.convert(dict(request.query), LeaderQuery, strict=False)
+        if why := mismatch(f"the coordinator at {query.url}", protocol_in(request.headers), "the cells"):
+            self._refusals.note_leader(query.url, why)
+            refusal = json_response({"error": why}, OtherProtocol.status)
+            refusal.headers.update(PROTOCOL_HEADER)
+            return refusal
         desk = self.desks.open(gate_in(request))
         desk.admit(query.epoch, query.url)
         desk.absent_beats, desk.is_removed = 0, False
-        socket = await _accept(request, MAX_BATCH_BYTES)
+        socket = await _accept(request)
         leader = Attachment(Connection(socket, self._lease), request.headers["Authorization"])
         self.desks.seat(desk, leader, query.epoch, query.url)
+        if self._refusals.told.reasons:
+            desk.tell(self._refusals.told)
         log.info("a leader connected", epoch=query.epoch, url=query.url)
 
         def receive(message: Forward | Claim) -> None:
@@ -195,6 +187,7 @@ class Hub:
                 self._forward(message)
 
         try:
+            await socket.send_bytes(self._welcome)
             await leader.link.run(_orders.decode, receive)
         except LINK_ERRORS as error:
             log.warning("dropped the leader", error=describe(error))
@@ -207,11 +200,20 @@ class Hub:
     def _forward(self, forward: Forward) -> None:
         # If the worker has left, the leader is about to hear of it.
         if worker := self._workers.get(forward.worker):
-            worker.attachment.link.send(forward.order if worker.attachment.is_single else forward)
+            worker.attachment.link.send(forward)
 
 
-async def _accept(request: web.Request, max_bytes: int) -> web.WebSocketResponse:
-    socket = web.WebSocketResponse(max_msg_size=max_bytes, compress=False)
+async def _refuse_aloud(request: web.Request, why: str) -> web.WebSocketResponse:
+    """A worker of any release logs a text in place of its welcome, but not the body of an error."""
+    socket = await _accept(request)
+    with contextlib.suppress(*LINK_ERRORS):
+        await socket.send_str(why)
+    await hang_up(socket)
+    return socket
+
+
+async def _accept(request: web.Request) -> web.WebSocketResponse:
+    socket = web.WebSocketResponse(max_msg_size=MAX_BATCH_BYTES, compress=False)
     if not socket.can_prepare(request):
         raise TollgateError(f"{request.path} takes only WebSockets")
     try:

@@ -18,7 +18,8 @@ from tollgate.cell.logs import LogStore
 from tollgate.cell.relays import Relays
 from tollgate.protocol.cell_status import CellStatus, cell_status, padding_for
 from tollgate.protocol.connection import BEATS_PER_LEASE, LINK_ERRORS
-from tollgate.protocol.messages import LEADER_PATH, LOG_PATH, MACHINE_PATH, WORKER_PATH
+from tollgate.protocol.messages import EARLY_WORKER_PATH, LEADER_PATH, LOG_PATH, MACHINE_PATH
+from tollgate.protocol.version import PROTOCOL, mismatch, protocol_in
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, gate_in, json_errors, json_response, serve
 from tollgate.runtime.tasks import race
@@ -42,7 +43,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
 
     def status(gate: str = DEFAULT_GATE) -> CellStatus:
         if not (desk := hub.desks.get(gate)):
-            return CellStatus(name, False, 0, hub.workers, disk.problem)
+            return CellStatus(name, False, 0, hub.workers, disk.problem, protocol=PROTOCOL)
         relay, others = relays.of(desk), (each for each in hub.desks if each.leader and each is not desk)
         return CellStatus(
             name,
@@ -52,11 +53,16 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
             disk.problem or relay.problem,
             relay.out_of_reach,
             serves_others=not disk.problem and any(not relays.of(each).problem for each in others),
+            protocol=PROTOCOL,
         )
 
     async def health(request: web.Request) -> web.Response:
-        response = json_response(now := status(gate_in(request)), 503 if now.error else 200)
-        response.headers.update(padding_for(request))
+        now, padding = status(gate_in(request)), padding_for(request)
+        # Only nodes ask for padding. A leader of any release shows this error in its status.
+        if padding and (why := mismatch("the leader", protocol_in(request.headers), "the cells")):
+            now.error = f"can't be used, since {why}"
+        response = json_response(now, 503 if now.error else 200)
+        response.headers.update(padding)
         return response
 
     async def make_room() -> None:
@@ -74,7 +80,7 @@ async def run_cell(config: Config, name: str, dir: Path) -> None:
         registry = _metrics(hub, relays)
         app = web.Application(middlewares=[json_errors])
         app.router.add_get(MACHINE_PATH, hub.serve_machine)
-        app.router.add_get(WORKER_PATH, hub.serve_worker)
+        app.router.add_get(EARLY_WORKER_PATH, hub.serve_machine)
         for gate in ("", GATE_ROUTE):
             app.router.add_get(gate + LEADER_PATH, hub.serve_leader)
             app.router.add_get(gate + LOG_PATH, logs.read)

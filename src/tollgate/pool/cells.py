@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Callable
-from functools import partial
 from typing import NamedTuple
 
 import aiohttp
@@ -14,7 +13,6 @@ from tollgate.base.errors import Unavailable
 from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import (
     LINK_ERRORS,
-    MAX_BATCH_BYTES,
     Connection,
     describe,
     hang_up,
@@ -22,6 +20,7 @@ from tollgate.protocol.connection import (
     patience,
     silence_seconds,
 )
+from tollgate.protocol.greeting import greet_cell
 from tollgate.protocol.messages import (
     LEADER_PATH,
     LOG_PATH,
@@ -30,9 +29,11 @@ from tollgate.protocol.messages import (
     Forward,
     Gone,
     Order,
+    Refused,
     Report,
     Synced,
 )
+from tollgate.protocol.version import PROTOCOL, OtherProtocol
 from tollgate.runtime.tokens import Tokens
 
 log = structlog.get_logger()
@@ -48,11 +49,12 @@ class LogReply(NamedTuple):
 
 
 News = Report | Gone | Synced | Claim | LinkEnded
-_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced | Claim)
+_decoder = msgspec.msgpack.Decoder(Report | Gone | Synced | Claim | Refused)
 
 REDIAL_SECONDS = 0.25
 LOG_SECONDS = 3.0
 WATCH_SECONDS = 2.0
+MOST_REFUSALS_NAMED = 3
 
 
 class Cells:
@@ -66,6 +68,22 @@ class Cells:
         self._links: dict[str, Connection] = {}
         # What each cell says is wrong with it, if anything.
         self.problems: dict[str, str | None] = {}
+        # By cell: why it can't work with this leader, and why it has refused some machines.
+        self._mismatches: dict[str, str] = {}
+        self._refused: dict[str, tuple[str, ...]] = {}
+
+    @property
+    def down(self) -> list[str]:
+        return [cell for cell in self._cluster.cells if not (self.is_up(cell) or cell in self._mismatches)]
+
+    @property
+    def refusals(self) -> list[str]:
+        """What to upgrade. A machine that is refused tries every cell, so each is named once."""
+        machines = sorted({why for each in self._refused.values() for why in each})
+        notices = [*sorted(self._mismatches.values()), *machines[:MOST_REFUSALS_NAMED]]
+        if more := len(machines[MOST_REFUSALS_NAMED:]):
+            notices.append(f"{more} more machine(s) are refused for their protocol: see the cells' logs")
+        return notices
 
     @property
     def connected(self) -> bool:
@@ -90,33 +108,44 @@ class Cells:
             try:
                 await self._converse(cell, heard)
                 complaint = None
-            except LINK_ERRORS as error:
+            except (*LINK_ERRORS, OtherProtocol) as error:
+                if isinstance(error, OtherProtocol):
+                    self._mismatches[cell] = str(error)
+                else:
+                    self._mismatches.pop(cell, None)
                 if complaint != (complaint := describe(error)):
                     log.warning("can't reach a cell", cell=cell, error=complaint)
-            await asyncio.sleep(jittered(REDIAL_SECONDS))
+            await asyncio.sleep(jittered(WATCH_SECONDS if cell in self._mismatches else REDIAL_SECONDS))
 
     async def watch(self, cell: str) -> None:
         while True:
             await asyncio.sleep(WATCH_SECONDS)
             status = await cell_status(self._session, self._cluster.cells[cell], WATCH_SECONDS)
-            self.problems[cell] = status.error if status else None
+            self.problems[cell] = status.error if status and status.protocol == PROTOCOL else None
 
     async def _converse(self, cell: str, heard: Callable[[str, News], None]) -> None:
         lease = self._cluster.worker_lease_seconds
         async with patience(silence_seconds(lease)):
-            socket = await self._session.ws_connect(
-                self._cluster.cells[cell] + LEADER_PATH,
-                params=self._identity,
-                headers=self._tokens.header("cluster"),
-                max_msg_size=MAX_BATCH_BYTES,
+            url, token = self._cluster.cells[cell] + LEADER_PATH, self._tokens.header("cluster")
+            socket, _ = await greet_cell(
+                self._session, url, self._identity, token, cell=f"cell {cell}", own="the leader"
             )
+        self._mismatches.pop(cell, None)
+
+        def receive(news: Report | Gone | Synced | Claim | Refused) -> None:
+            if isinstance(news, Refused):
+                self._refused[cell] = news.reasons
+            else:
+                heard(cell, news)
+
         link = self._links[cell] = Connection(socket, lease)
         log.info("connected to a cell", cell=cell)
         try:
-            await link.run(_decoder.decode, partial(heard, cell))
+            await link.run(_decoder.decode, receive)
             log.warning("lost a cell", cell=cell, silent=link.silent)
         finally:
             del self._links[cell]
+            self._refused.pop(cell, None)
             heard(cell, LinkEnded(link.silent))
             await hang_up(socket)
 

@@ -47,7 +47,7 @@ def choose_workers(request: Request, roster: Roster, stock: Stock, copies: Seque
         workers = pick(able, count := wanted.pop(needs))
         leaves_too_few = wanted and workers and not share_out(wanted, stock.after(workers).free_by_kind)
         if leaves_too_few and (shares := share_out(wanted | {needs: count}, stock.free_by_kind)):
-            parts = (pick(stock.only([rack]), shares[needs][rack.abilities]) for rack in able.racks)
+            parts = (pick(stock.only([rack]), shares[needs][rack.labels]) for rack in able.racks)
             workers = list(chain.from_iterable(parts))
         if len(workers) < count:
             return Choice([], chain(chosen.values(), able.free_in(able.best_fits(1))))
@@ -72,7 +72,7 @@ def _pick(
     prefer = dispatch.prefer or _machine_to_try(dispatch, roster, stock)
     sick = {machine.name for machine, _ in roster.sick()}
     # Workers with more labels are left to the shards that need those.
-    plainest = stock.only([rack for rack in stock.racks if rack.labels == stock.racks[0].labels])
+    plainest = stock.only([rack for rack in stock.racks if len(rack.labels) == len(stock.racks[0].labels)])
     if plainest is not stock and not prefer and plainest.outside(barred | sick)[1] >= count:
         stock = plainest
     used = {seat.machine for copy in copies for seat in copy.seats.values()}

@@ -13,10 +13,10 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Config
 from tollgate.core.model import LabelLimit
-from tollgate.pool.labels import as_abilities, labels_in, wanted_by_label
+from tollgate.pool.labels import wanted_by_label
 from tollgate.pool.placement import Request
 from tollgate.pool.roster import Roster
-from tollgate.pool.sharing import share_out
+from tollgate.pool.sharing import Labels, share_out
 from tollgate.pool.stock import Stock
 from tollgate.protocol.messages import ANY_WORKER, Claim, Need
 
@@ -113,7 +113,7 @@ class Fairness:
         """Each label is shared out by itself, and the scarcest decides."""
         stock, parts = self._roster.stock(), []
         for label, of_a_build in self._by_label(self._shards).items():
-            supply = stock.able_to(as_abilities({label} - {ANY_WORKER})).outside(frozenset())[0]
+            supply = stock.able_to(Labels({label} - {ANY_WORKER})).outside(frozenset())[0]
             rivals = ((claim.share, claim.wanted.get(label, 0)) for claim in self._others.values())
             parts.append(fair_part(supply, self.claim.share, rivals) * self._shards / of_a_build)
         self._part = round(min(parts), 6)
@@ -150,7 +150,7 @@ class Fairness:
         for gate, claim in self._others.items():
             if (need := claim.need) and (not need.is_owed, need.since, gate) < own_turn:
                 for labels, count in need.groups:
-                    able = stock.able_to(as_abilities(labels))
+                    able = stock.able_to(Labels(labels))
                     bays = (bay for bay in able.best_fits(1) if bay.machine.name not in need.avoid)
                     stock = self._roster.stock(stock.withheld.union(islice(able.free_in(bays), count)))
         return stock
@@ -166,7 +166,7 @@ class Fairness:
         unfit = {machine.name for machine, sickness in self._roster.sick() if sickness.out_of_service}
         need = Need(
             since=self._need.since if self._need else self._now,
-            groups=tuple((labels_in(needs), len(shards)) for needs, shards in groups),
+            groups=tuple((tuple(sorted(needs)), len(shards)) for needs, shards in groups),
             avoid=frozenset(unfit.union(barred) if fits_outside(barred) else unfit),
             is_owed=self._is_owed(request, held),
         )
@@ -219,7 +219,7 @@ class Fairness:
         """If the other gate's part lies idle on machines that its build must avoid, the two change places."""
         roster = self._roster
         for labels, count in need.groups:
-            able = roster.stock().able_to(as_abilities(labels))
+            able = roster.stock().able_to(Labels(labels))
             if (free := able.outside(need.avoid)[1]) < count <= able.free:
                 busy = (roster.workers[name] for name in roster.busy)
                 fit = (each for each in busy if each.bay.counted_live and each.bay.rack in able.racks)

@@ -1,22 +1,13 @@
-"""What the labels of the jobs allow a pool to run. A label counts as one more ability of a worker."""
+"""What the labels of the jobs allow a pool to run."""
 
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
-from tollgate.pool.sharing import Counts, share_out
-from tollgate.protocol.abilities import Abilities
-
-
-def as_abilities(labels: Iterable[str]) -> Abilities:
-    return Abilities(f"label:{label}" for label in labels)
-
-
-def labels_in(needs: Abilities) -> tuple[str, ...]:
-    return tuple(sorted(need.removeprefix("label:") for need in needs if need.startswith("label:")))
+from tollgate.pool.sharing import Counts, Labels, share_out
 
 
 def wanted_by_label(jobs: Sequence[Job], workers: float) -> dict[str, int]:
@@ -27,10 +18,10 @@ def wanted_by_label(jobs: Sequence[Job], workers: float) -> dict[str, int]:
 
 
 def label_limit(jobs: Sequence[Job], live: Counts) -> LabelLimit | None:
-    """`live` counts the workers by their abilities. None if no job has a label."""
+    """`live` counts the workers by their labels. None if no job has a label."""
     if not any(job.labels for job in jobs):
         return None
-    shards = Counter(as_abilities(job.labels) for job in jobs for _ in range(job.shards))
+    shards = Counter(Labels(job.labels) for job in jobs for _ in range(job.shards))
     workers = sum(count for kind, count in live.items() if any(needs <= kind for needs in shards))
 
     def are_too_many(builds: int) -> bool:
@@ -41,7 +32,7 @@ def label_limit(jobs: Sequence[Job], live: Counts) -> LabelLimit | None:
 
 
 def _shortage(jobs: Sequence[Job], live: Counts) -> str:
-    able = {job: sum(n for kind, n in live.items() if as_abilities(job.labels) <= kind) for job in jobs}
+    able = {job: sum(n for kind, n in live.items() if Labels(job.labels) <= kind) for job in jobs}
 
     def wish(job: Job) -> str:
         labels = f" with the label{'s' * (len(job.labels) > 1)} {' and '.join(job.labels)}"

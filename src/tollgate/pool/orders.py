@@ -1,29 +1,18 @@
 """Words the orders that start a shard, and keeps the limit for hangs that each shard is given."""
 
 from collections.abc import Callable
-from functools import cached_property
 
-from msgspec.structs import fields, replace
+from msgspec.structs import replace
 
 from tollgate.base.config import Config, Job, is_undeclared
-from tollgate.base.gates import aliases_of
+from tollgate.base.gates import Tenant, aliases_of
 from tollgate.core.effects import Dispatch
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
-from tollgate.pool.labels import as_abilities
 from tollgate.pool.placement import Request
 from tollgate.pool.precautions import Precautions
-from tollgate.protocol.abilities import Abilities, needs_of
+from tollgate.pool.sharing import Labels
 from tollgate.protocol.messages import Held, Limit, Start
-
-# Workers are not sent these keys of a job, so they need not know them.
-LEADERS_KEYS = {"labels", "rerun_lost_shards", "runs_all_tests", "runs_named_tests", "selects_tests"}
-
-
-def _for_workers(job: Job) -> Job:
-    """A key that spells its default out is left out too: the encoder omits only the default object itself."""
-    given = (key.name for key in fields(job) if getattr(job, key.name) != key.default)
-    return Job(**{name: getattr(job, name) for name in given if name not in LEADERS_KEYS})
 
 
 def _ticket_for(job: Job, request: Request) -> Ticket:
@@ -38,9 +27,8 @@ class Orders:
     def __init__(self, config: Config, epoch: int, hang_limit: Callable[[int], HangLimit]) -> None:
         self._config, self._epoch, self._hang_limit = config, epoch, hang_limit
         self._job_digest, self._focusing = config.job_digest, config.focusing_shards
-        self._jobs = [(job, shard) for job in map(_for_workers, config.jobs) for shard in range(job.shards)]
-        self._declared = [job for job in config.jobs for _ in range(job.shards)]
-        self._labels = [as_abilities(job.labels) for job in config.jobs for _ in range(job.shards)]
+        self._jobs = [(job, shard) for job in config.jobs for shard in range(job.shards)]
+        self._labels = [Labels(job.labels) for job in config.jobs for _ in range(job.shards)]
         self._limits = [hang_limit(shard) for shard in range(config.shards)]
         self._aliases = aliases_of(config.repo.branch, config.default_branch)
         self.precautions = Precautions()
@@ -57,37 +45,26 @@ class Orders:
             limit=self._limits[shard],
             gate=self._config.gate,
         )
-        order = Start(
+        return Start(
             held=held,
             attempt=dispatch.attempt,
             job=job,
             job_shard=job_shard,
-            ticket=replace(_ticket_for(self._declared[shard], request), aliases=self._aliases),
+            ticket=replace(_ticket_for(job, request), aliases=self._aliases),
             patience=dispatch.patience,
             focus=dispatch.focus if shard in self._focusing else None,
             prepare_seconds=self._config.cluster.prepare_seconds,
             log_bytes=self._config.retention.log_bytes_per_shard,
             precautions=self.precautions.of(job.name, dispatch.tree),
             is_rerun=is_rerun,
+            tenant=self._config.tenant or Tenant(),
         )
-        return replace(order, tenant=tenant) if (tenant := self._config.tenant) else order
 
     def request(self, dispatch: Dispatch, ticket: Ticket) -> Request:
         request = Request(dispatch, ticket)
-        # A build's orders differ only in their jobs, whose needs are among the common ones.
-        needs = self.common_needs | needs_of(self.start(request, request.shards[0]))
         for shard in sorted(request.shards, key=lambda shard: -len(self._labels[shard])):
-            request.groups.setdefault(needs | self._labels[shard], []).append(shard)
+            request.groups.setdefault(self._labels[shard], []).append(shard)
         return request
-
-    @cached_property
-    def common_needs(self) -> Abilities:
-        """What the configuration makes every worker need."""
-        ticket = Ticket(tree="", root="", stream="", length=0, base="", checkout=self._config.checkout)
-        # A control may show every file to a job that selects.
-        ticket = replace(ticket, every_file=True)
-        blank = Request(Dispatch(0, "", self._config.shards, attempt=1, priority=0), ticket)
-        return Abilities().union(*(needs_of(self.start(blank, shard)) for shard in blank.shards))
 
     def note_lack(self, held: Held, now: float) -> None:
         self.precautions.learn(self._jobs[held.shard][0].name, held.tree, held.lacked, now)

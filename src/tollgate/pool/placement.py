@@ -7,7 +7,7 @@ from enum import Enum, auto
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Seat
 from tollgate.packs.ticket import Ticket
-from tollgate.protocol.abilities import Abilities
+from tollgate.pool.sharing import Labels
 
 
 @dataclass(slots=True, eq=False)
@@ -15,13 +15,13 @@ class Request:
     dispatch: Dispatch
     ticket: Ticket
     # Its shards, by what they need of their workers. The most demanding come first.
-    groups: dict[Abilities, list[int]] = field(default_factory=dict)
+    groups: dict[Labels, list[int]] = field(default_factory=dict)
 
     @property
     def shards(self) -> Sequence[int]:
         return self.dispatch.only or range(self.dispatch.shards)
 
-    def needs(self, shard: int) -> Abilities:
+    def needs(self, shard: int) -> Labels:
         return next(needs for needs, shards in self.groups.items() if shard in shards)
 
 

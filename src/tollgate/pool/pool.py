@@ -87,21 +87,14 @@ class Pool:
     @property
     def notices(self) -> list[str]:
         """What an operator should know about cells and machines."""
-        down = (
-            [] if self._unheard_cells else [cell for cell in self._cell_names if not self._cells.is_up(cell)]
-        )
+        down = [] if self._unheard_cells else self._cells.down
         notices = [f"cell {cell} is down, or out of the leader's reach" for cell in down]
         notices += [f"cell {cell} {problem}" for cell, problem in self._cells.problems.items() if problem]
-        if unmet := sorted(self._scheduler.unmet_needs()):
-            notices.append(
-                f"builds wait for workers that understand {', '.join(unmet)}: upgrade more of them"
-            )
+        notices += self._cells.refusals
         notices += self._fairness.notices if self._fairness else ()
-        sick, machines = self._roster.sick(), self._roster.machines.values() if self._roster.required else ()
-        outdated = [(machine.name, why) for machine in machines if (why := self._roster.outdated(machine))]
+        sick = self._roster.sick()
         for is_out, what in ((True, "out of service"), (False, "avoided")):
             found = [(machine.name, each.why) for machine, each in sick if each.out_of_service == is_out]
-            found += outdated if is_out else []
             notices += [f"machine {name} is {what}: {why}" for name, why in found[:MOST_NAMED]]
             if found[MOST_NAMED:]:
                 notices.append(f"so are {len(found) - MOST_NAMED} more: see `tollgate machines`")

@@ -14,12 +14,11 @@ from tollgate.pool.choice import choose_stand_in
 from tollgate.pool.handover import Handover
 from tollgate.pool.interface import PoolListener
 from tollgate.pool.machine_health import MachineHealth
-from tollgate.pool.old_workers import for_worker
 from tollgate.pool.orders import Orders
 from tollgate.pool.placement import Assignment, Placement, Placements, Request, Stage
 from tollgate.pool.roster import Roster
+from tollgate.pool.sharing import Labels
 from tollgate.pool.stock import Worker
-from tollgate.protocol.abilities import Abilities
 from tollgate.protocol.connection import silence_seconds
 from tollgate.protocol.messages import Ending, Held, Order, Report, Stop
 
@@ -38,7 +37,7 @@ class WorkerReconciler:
         self._lease = config.cluster.worker_lease_seconds
         self._listener, self._send = listener, send
         self.orders = Orders(config, epoch, listener.hang_limit)
-        self.roster = Roster(config.shards, self.orders.common_needs, config.jobs)
+        self.roster = Roster(config.shards, config.jobs)
         self.placements = Placements()
         self.handover = Handover(epoch, self._lease)
         least_workers = max(config.queue.min_workers or 0, config.shards)
@@ -188,7 +187,7 @@ class WorkerReconciler:
             order = self.orders.start(
                 placement.request, shard, placement.offer, is_rerun=shard in placement.moved
             )
-            self._send(cell, worker.name, for_worker(order, worker.report.abilities))
+            self._send(cell, worker.name, order)
 
     def _follow(self, placement: Placement, held: Held) -> None:
         if placement.tree is None:
@@ -354,9 +353,11 @@ class WorkerReconciler:
 
     # Changing placements.
 
-    def _seat_of(self, worker: Worker, needs: Abilities) -> Seat:
+    def _seat_of(self, worker: Worker, needs: Labels) -> Seat:
         machine = worker.machine.name
-        is_sole = worker.bay.rack.labels > 0 and not self.roster.stock().able_to(needs).outside({machine})[0]
+        is_sole = (
+            bool(worker.bay.rack.labels) and not self.roster.stock().able_to(needs).outside({machine})[0]
+        )
         return Seat(worker.name, machine, is_sole)
 
     def _seat(self, placement: Placement, seconds: float) -> None:

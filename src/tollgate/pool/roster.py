@@ -10,10 +10,10 @@ from msgspec import Struct
 
 from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
-from tollgate.pool.labels import as_abilities, label_limit
+from tollgate.pool.labels import label_limit
 from tollgate.pool.machine_status import MachineStatus, Sickness
+from tollgate.pool.sharing import Labels
 from tollgate.pool.stock import Bay, Machine, Rack, Stock, Worker
-from tollgate.protocol.abilities import Abilities
 from tollgate.protocol.messages import Report
 
 # A machine that keeps crashing must not come back with a clean record each time.
@@ -36,13 +36,11 @@ class MachineSummary(Struct, frozen=True, kw_only=True):
 
 
 def _traits(report: Report) -> tuple[object, ...]:
-    return report.machine, report.abilities, report.labels
+    return report.machine, report.labels
 
 
 class Roster:
-    def __init__(self, shards: int, required: Abilities = frozenset(), jobs: Sequence[Job] = ()) -> None:
-        # A worker that lacks any of these is not in service.
-        self.required = required
+    def __init__(self, shards: int, jobs: Sequence[Job] = ()) -> None:
         self.workers: dict[str, Worker] = {}
         # With those that lost their last worker a short while ago.
         self.machines: dict[str, Machine] = {}
@@ -59,7 +57,7 @@ class Roster:
         self._vacant_until: OrderedDict[Machine, float] = OrderedDict()
         self._shards, self._jobs = shards, jobs
         self._labels = {label for job in jobs for label in job.labels}
-        self._racks: dict[Abilities, Rack] = {}
+        self._racks: dict[Labels, Rack] = {}
 
     @property
     def live(self) -> int:
@@ -148,18 +146,12 @@ class Roster:
                     worker.bay.free[name] = worker
             self._recount(machine)
 
-    def live_by_kind(self, without: Set[str]) -> dict[Abilities, int]:
+    def live_by_kind(self, without: Set[str]) -> dict[Labels, int]:
         stock = self.stock()
-        return {rack.abilities: stock.only([rack]).outside(without)[0] for rack in stock.racks}
+        return {rack.labels: stock.only([rack]).outside(without)[0] for rack in stock.racks}
 
     def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
         return label_limit(self._jobs, self.live_by_kind(without))
-
-    def outdated(self, machine: Machine) -> str | None:
-        """Why some of its workers can run no build, if they are of too early a release."""
-        racks = (rack for rack, bay in machine.bays.items() if bay.workers)
-        lacking = sorted({need for rack in racks for need in self.required - rack.abilities})
-        return f"upgrade its workers, which don't understand {', '.join(lacking)}" if lacking else None
 
     def set_drained(self, names: set[str]) -> None:
         """Undraining a sick machine is an admin's word that it is repaired."""
@@ -202,7 +194,7 @@ class Roster:
             workers=len(machine.workers),
             busy=sum(name in self.busy or each.report.taken for name, each in machine.workers.items()),
             drained=machine.name in self._drained,
-            quarantined=why if machine.out_of_service else self.outdated(machine),
+            quarantined=why if machine.out_of_service else None,
             slow=None if machine.out_of_service else why,
             labels=tuple(
                 sorted({label for each in machine.workers.values() for label in each.report.labels})
@@ -226,15 +218,14 @@ class Roster:
         return machine.bays[rack]
 
     def _rack_for(self, report: Report) -> Rack:
-        labels = self._labels.intersection(report.labels)
-        if (abilities := report.abilities | as_abilities(labels)) not in self._racks:
-            racks = [*self._racks.values(), Rack(abilities, len(labels), self._shards)]
-            self._racks = {rack.abilities: rack for rack in sorted(racks, key=lambda rack: rack.labels)}
-        return self._racks[abilities]
+        if (labels := Labels(self._labels.intersection(report.labels))) not in self._racks:
+            racks = [*self._racks.values(), Rack(labels, self._shards)]
+            self._racks = {rack.labels: rack for rack in sorted(racks, key=lambda rack: len(rack.labels))}
+        return self._racks[labels]
 
     def _recount(self, machine: Machine) -> None:
         was_live = machine.counted_live > 0
         serving = machine.name not in self._drained and not machine.out_of_service
         for rack, bay in machine.bays.items():
-            rack.count(bay, in_service=serving and self.required <= rack.abilities)
+            rack.count(bay, in_service=serving)
         self.live_machines += (machine.counted_live > 0) - was_live

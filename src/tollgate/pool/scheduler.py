@@ -11,8 +11,8 @@ from tollgate.pool.interface import PoolListener
 from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
 from tollgate.pool.seclusion import Seclusion
+from tollgate.pool.sharing import Labels
 from tollgate.pool.stock import Worker
-from tollgate.protocol.abilities import OWN, Abilities
 
 BUILDS_PER_CALL = 200
 
@@ -29,7 +29,7 @@ class Scheduler:
         self.seclusion = Seclusion(config.gate, self.roster, self.reconciler.placements, rivals)
         self._queued: dict[int, Request] = {}
         # By what their builds need.
-        self._lines: dict[tuple[Abilities, ...], Line] = {}
+        self._lines: dict[tuple[Labels, ...], Line] = {}
 
     @property
     def held(self) -> int:
@@ -47,16 +47,6 @@ class Scheduler:
         self._queued.pop(build, None)
         self.seclusion.released(build)
         self.reconciler.release(build)
-
-    def unmet_needs(self) -> Abilities:
-        """What some queued build needs, beyond what all do, and too few workers have."""
-        stock, fronts = (
-            self.roster.stock(),
-            (self._queued.get(line[0][1]) for line in self._lines.values() if line),
-        )
-        groups = (group for request in fronts if request for group in request.groups.items())
-        unmet = (needs for needs, shards in groups if stock.able_to(needs).outside(set())[0] < len(shards))
-        return (Abilities().union(*unmet) & OWN) - self.roster.required
 
     def place(self) -> bool:
         """Serves the queue in order, so that its front never starves. True: call again for more.

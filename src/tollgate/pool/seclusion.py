@@ -12,9 +12,8 @@ from msgspec.structs import replace
 from tollgate.pool.choice import barred_machines, choose_workers
 from tollgate.pool.placement import Placements, Request
 from tollgate.pool.roster import Roster
-from tollgate.pool.sharing import share_out
+from tollgate.pool.sharing import Labels, share_out
 from tollgate.pool.stock import Machine, Worker
-from tollgate.protocol.abilities import Abilities
 
 # For the other gates to hear of a reservation, and for this one to hear of what they had just placed.
 NOTICE_SECONDS = 1.0
@@ -108,7 +107,7 @@ class Seclusion:
             able = [
                 each
                 for each in machines
-                if any(needs <= rack.abilities and bay.counted_live for rack, bay in each.bays.items())
+                if any(needs <= rack.labels and bay.counted_live for rack, bay in each.bays.items())
             ]
             chosen += [each for each in able[: len(request.shards)] if each not in chosen]
         for machine in chosen[::-1]:
@@ -128,8 +127,8 @@ def _taken(machine: Machine) -> int:
 
 
 def _can_hold(machines: list[Machine], request: Request) -> bool:
-    live = Counter[Abilities]()
+    live = Counter[Labels]()
     for machine in machines:
         for rack, bay in machine.bays.items():
-            live[rack.abilities] += bay.counted_live
+            live[rack.labels] += bay.counted_live
     return share_out({needs: len(shards) for needs, shards in request.groups.items()}, live) is not None

@@ -3,19 +3,19 @@
 from collections import Counter
 from collections.abc import Mapping
 
-from tollgate.protocol.abilities import Abilities
+# Those that a worker has, or that a shard needs its worker to have.
+Labels = frozenset[str]
+Counts = Mapping[Labels, int]
 
-Counts = Mapping[Abilities, int]
 
-
-def share_out(wanted: Counts, supply: Counts) -> dict[Abilities, Counter[Abilities]] | None:
+def share_out(wanted: Counts, supply: Counts) -> dict[Labels, Counter[Labels]] | None:
     """For each set of needs, how many workers of each kind it gets. None if there are too few for all.
 
     A group that finds its kinds used up has other groups move to theirs, so no way to fit them is missed.
     """
-    spare, shares = dict(supply), {needs: Counter[Abilities]() for needs in wanted}
+    spare, shares = dict(supply), {needs: Counter[Labels]() for needs in wanted}
 
-    def serve(needs: Abilities, most: int, tried: set[Abilities]) -> int:
+    def serve(needs: Labels, most: int, tried: set[Labels]) -> int:
         for kind in supply:
             if kind in tried or not needs <= kind:
                 continue

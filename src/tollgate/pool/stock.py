@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 from itertools import groupby, islice
 
 from tollgate.pool.machine_status import MachineStatus
-from tollgate.protocol.abilities import Abilities
+from tollgate.pool.sharing import Labels
 from tollgate.protocol.messages import Report
 
 
@@ -14,7 +14,7 @@ from tollgate.protocol.messages import Report
 class Machine:
     name: str
     workers: dict[str, "Worker"] = field(default_factory=dict)
-    # One, unless its workers differ in their labels or their release.
+    # One, unless its workers differ in their labels.
     bays: dict["Rack", "Bay"] = field(default_factory=dict)
     status: MachineStatus = field(default_factory=MachineStatus)
 
@@ -30,7 +30,7 @@ class Machine:
 
 @dataclass(slots=True, eq=False)
 class Bay:
-    """The workers of one machine that have the same abilities."""
+    """The workers of one machine that have the same labels."""
 
     machine: Machine
     rack: "Rack"
@@ -58,10 +58,10 @@ class Worker:
 
 
 class Rack:
-    """The bays of all machines that have the same abilities, of which so many are `labels`."""
+    """The bays of all machines that have the same labels."""
 
-    def __init__(self, abilities: Abilities, labels: int, shards: int) -> None:
-        self.abilities, self.labels = abilities, labels
+    def __init__(self, labels: Labels, shards: int) -> None:
+        self.labels = labels
         self.live = self.free = 0
         self._full = shards
         # By their free workers, up to a build's worth. The longest unused come first.
@@ -95,8 +95,8 @@ class Stock:
     withheld: frozenset[Worker] = frozenset()
     taken: frozenset[Worker] = frozenset()
 
-    def able_to(self, needs: Abilities) -> "Stock":
-        return self.only([rack for rack in self.racks if needs <= rack.abilities])
+    def able_to(self, needs: Labels) -> "Stock":
+        return self.only([rack for rack in self.racks if needs <= rack.labels])
 
     def only(self, racks: Sequence[Rack]) -> "Stock":
         return self if len(racks) == len(self.racks) else replace(self, racks=racks)
@@ -109,8 +109,8 @@ class Stock:
         return self.outside(frozenset())[1]
 
     @property
-    def free_by_kind(self) -> dict[Abilities, int]:
-        return {rack.abilities: self.only([rack]).free for rack in self.racks}
+    def free_by_kind(self) -> dict[Labels, int]:
+        return {rack.labels: self.only([rack]).free for rack in self.racks}
 
     def bays_of(self, name: str) -> list[Bay]:
         bays = machine.bays if (machine := self.machines.get(name)) else {}
@@ -122,7 +122,7 @@ class Stock:
 
     def best_fits(self, needed: int) -> Iterator[Bay]:
         """Bays with free workers: first those that have just enough, last those that have fewest."""
-        for _, group in groupby(self.racks, lambda rack: rack.labels):
+        for _, group in groupby(self.racks, lambda rack: len(rack.labels)):
             alike = list(group)
             for free in (*range(needed, len(alike[0].shelves)), *range(needed - 1, 0, -1)):
                 for rack in alike:

@@ -5,6 +5,7 @@ import msgspec
 from aiohttp import web
 
 from tollgate.protocol.connection import LINK_ERRORS
+from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, UNNAMED
 
 # A node's /healthz sends it back. It takes several packets, as a pack does.
 PADDING = {"Tollgate-Padding": "x" * 4000}
@@ -22,10 +23,11 @@ class CellStatus(msgspec.Struct, omit_defaults=True):
     out_of_reach: tuple[str, ...] = ()
     # The fields above concern the gate that was asked about. This is whether it can serve any other.
     serves_others: bool = False
+    protocol: int = UNNAMED
 
     @property
     def can_serve(self) -> bool:
-        return (self.led and not self.error) or self.serves_others
+        return self.protocol == PROTOCOL and ((self.led and not self.error) or self.serves_others)
 
 
 def padding_for(request: web.Request) -> dict[str, str]:
@@ -36,7 +38,7 @@ async def cell_status(session: aiohttp.ClientSession, url: str, seconds: float) 
     """None if it does not answer."""
     try:
         async with session.get(
-            f"{url}/healthz", headers=PADDING, timeout=aiohttp.ClientTimeout(seconds)
+            f"{url}/healthz", headers=PADDING | PROTOCOL_HEADER, timeout=aiohttp.ClientTimeout(seconds)
         ) as response:
             return msgspec.json.decode(await response.read(), type=CellStatus)
     except LINK_ERRORS:

@@ -26,7 +26,7 @@ MAX_BATCH_MESSAGES = 1000
 MAX_OUTBOX_MESSAGES = 200_000
 CLOSE_SECONDS = 0.2
 PATIENCE_TURNS = 30
-# What a peer that is down, cut off, refusing or speaking another version looks like.
+# What a peer that is down, cut off or refusing looks like.
 LINK_ERRORS = (aiohttp.ClientError, OSError, msgspec.DecodeError)
 
 
@@ -143,7 +143,7 @@ class Connection:
     def _skip(self, why: str) -> None:
         if why != self._last_skipped:
             self._last_skipped = why
-            log.warning("skipped a message, perhaps of a later release", error=why)
+            log.warning("skipped a message that can't be read", error=why)
 
     async def _write(self) -> None:
         with contextlib.suppress(aiohttp.ClientError, OSError):

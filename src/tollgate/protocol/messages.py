@@ -3,14 +3,12 @@
 A worker only ever reports its whole state, and the leader answers with whatever order brings that state
 closer to what it wants. So a message may be lost or repeated: the next report puts things right.
 
-    machine ──Report, Gone──> cell ──Report, Gone, Synced──> leader
+    machine ──Report, Gone──> cell ──Report, Gone, Synced, Refused──> leader
     machine <──Forward, NameTaken, Ailing── cell <──Forward── leader
 
 Leaders of gates that share the cells also send each other a `Claim` through them.
 
-Releases may be mixed. A new field has a default, a cell passes on fields that it does not know, and any
-node skips a message that it can't read. `abilities.py` keeps a `Start` from workers that would misread it.
-A worker may put a new kind of value in an old field only if its order asked for that.
+All of them speak one protocol, which `version.py` names.
 """
 
 from typing import Literal
@@ -24,11 +22,11 @@ from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 
 MACHINE_PATH = "/v1/machine"
-# Up to 0.4.0, each worker has a link of its own.
-WORKER_PATH = "/v1/worker"
+# Where workers of the earliest releases dial. They too must be told to upgrade.
+EARLY_WORKER_PATH = "/v1/worker"
 LEADER_PATH = "/v1/leader"
 LOG_PATH = "/v1/logs/{build}/{shard}/{worker}"
-# A cell's status for a log of which it has nothing. An older leader reads that as empty.
+# A cell's status for a log of which it has nothing.
 NO_SUCH_LOG = 204
 LOG_CHUNK_BYTES = 256 * 1024
 # A job that begins within this time is not worth two more reports.
@@ -44,9 +42,10 @@ class Message(Struct, frozen=True, kw_only=True, omit_defaults=True, tag=True, g
 
 
 class Welcome(Message, frozen=True, kw_only=True):
-    """A cell's first word to a machine, which has no configuration of its own."""
+    """A cell's first word. A machine has no configuration of its own."""
 
     lease_seconds: float
+    protocol: int
 
 
 class Ending(Message, frozen=True, kw_only=True):
@@ -69,7 +68,7 @@ class Held(Message, frozen=True, kw_only=True):
     job_digest: str
     # Of the leader that ordered it.
     epoch: int
-    # Which of that leader's offers it is part of. A leader of 0.5.0 may offer a build twice.
+    # Which of that leader's offers it is part of.
     offer: int = 0
     limit: HangLimit | None = None
     # It has waited over `PREPARING_SECONDS` for its checkout or its turn, and its job has yet to begin.
@@ -109,8 +108,6 @@ class Report(Message, frozen=True, kw_only=True):
     leaving: bool = False
     # Its own job could have told it so.
     may_be_jobs_doing: bool = False
-    # See `abilities.py`.
-    abilities: frozenset[str] = frozenset()
     labels: tuple[Name, ...] = ()
     # A cell puts this in the place of `held`, for the leaders of the other gates.
     taken: bool = False
@@ -126,6 +123,12 @@ class Synced(Message, frozen=True):
     """The cell has reported every worker that was attached when the leader connected."""
 
 
+class Refused(Message, frozen=True, kw_only=True):
+    """Why the cell has lately refused each machine of another protocol. It replaces the last such message."""
+
+    reasons: tuple[str, ...]
+
+
 class Start(Message, frozen=True, kw_only=True):
     held: Held
     attempt: int
@@ -136,11 +139,10 @@ class Start(Message, frozen=True, kw_only=True):
     prepare_seconds: float
     log_bytes: int
     patience: int = 1
-    # A worker that does not know this field confirms no test, like a job that ignores it.
     focus: Focus | None = None
     tenant: Tenant = Tenant()
-    # What earlier builds lacked. None: the leader remembers none, so a disturbed job starts again in place.
-    precautions: tuple[str, ...] | None = None
+    # What earlier builds lacked.
+    precautions: tuple[str, ...] = ()
     # Another worker has started this shard before.
     is_rerun: bool = False
 

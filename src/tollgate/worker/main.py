@@ -16,13 +16,12 @@ from tollgate.runtime.net import client_session
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
-from tollgate.worker.checkout.leftovers import clear
 from tollgate.worker.checkout.workspace import Workspace
 from tollgate.worker.link.channel import Door
 from tollgate.worker.link.switchboard import Switchboard
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
-from tollgate.worker.quarters import CACHE, GATES
+from tollgate.worker.quarters import CACHE
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.sandbox.signal_watch import why_signals_go_unseen
@@ -57,9 +56,6 @@ async def run_workers(
     tokens = Tokens(tokens_dir)
     async with client_session(tls_ca) as session:
         cache = ObjectCache(dir / CACHE, session, tokens)
-        # The shared checkouts of 0.5.0. Another worker may be deleting them.
-        with contextlib.suppress(OSError):
-            clear(dir, [*dir.glob(".layers"), *dir.glob(f"{GATES}/*/.layers")])
         for name in names:
             # A job may have filled the disk, and this process has files to write before it takes a shard.
             await Workspace(cache, dir / name).make_room()

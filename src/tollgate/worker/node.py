@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
-from tollgate.protocol import abilities
 from tollgate.protocol.connection import describe
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 from tollgate.worker.link.tether import Tether
@@ -92,7 +91,6 @@ class Node:
             held=self._held,
             leaving=self._leaving.is_set(),
             may_be_jobs_doing=self._leaving.is_set() and self._host.sandbox.lets_jobs_signal_worker,
-            abilities=abilities.OWN,
             labels=self._labels,
         )
 

@@ -53,15 +53,11 @@ class Verdict(Struct, frozen=True):
 
 
 class Disturbed(Exception):
-    """Another job, or its cached result, got in the way.
+    """Another job, or its cached result, got in the way. Later builds have what this lost one `lacked`."""
 
-    The build is lost, and later ones have what it `lacked`. If that is nothing, the job is prepared and run
-    again, in its `turn` and under new ids.
-    """
-
-    def __init__(self, why: str, *lacked: str) -> None:
+    def __init__(self, why: str, lacked: str, *more: str) -> None:
         super().__init__(why)
-        self.lacked = lacked
+        self.lacked = (lacked, *more)
 
 
 class Runner(ABC):

@@ -39,8 +39,7 @@ FETCH_RETRY_SECONDS = 0.3
 UPLOAD_SECONDS = 30.0
 # A timer may fire this much early.
 CLOCK_SLACK_SECONDS = 0.01
-MOST_RUNS = 5
-# A shard that starts again gets its build's id plus a multiple of this.
+# A shard that runs again on another worker gets its build's id plus a multiple of this.
 BEYOND_ANY_BUILD = 10**12
 # From this build of a tree on, the wait for its content has a limit of its own. A slow server would otherwise
 # lose every build, and never be slow enough for the leader to blame it.
@@ -127,7 +126,7 @@ class Shard:
         runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
         self.watchdog.begin()
         try:
-            outcome, verdict, silence = await self._run_undisturbed(runner)
+            outcome, verdict, silence = await self._run_in_turn(runner)
             logged = outcome
         except asyncio.CancelledError:
             logged = "cancelled"
@@ -210,7 +209,7 @@ class Shard:
             lease_seconds=self._tether.lease_seconds,
             machine=host.machine,
             focus=order.focus,
-            precautions=order.precautions or (),
+            precautions=order.precautions,
         )
         if order.is_rerun:
             assignment = _under_new_ids(assignment)
@@ -311,23 +310,17 @@ class Shard:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 
-    async def _run_undisturbed(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
-        for _ in range(MOST_RUNS):
-            try:
-                async with contextlib.AsyncExitStack() as turn:
-                    await self._wait_for_turn(runner, turn)
-                    self._stop_waiting()
-                    self._report_preparing(False)
-                    self.watchdog.begin()
-                    return await self._run_job(runner)
-            except Disturbed as error:
-                if error.lacked and self._order.precautions is not None:
-                    self.log.write(f"\n[tollgate: {error}, so it starts again in a new build]\n".encode())
-                    raise
-                self.log.write(f"\n[tollgate: {error}, so this one waits and starts again]\n".encode())
-            runner.assignment = _under_new_ids(runner.assignment)
-            await self._prepare(runner)
-        raise MachineFault(f"other jobs on this machine disturbed the job {MOST_RUNS} times")
+    async def _run_in_turn(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
+        try:
+            async with contextlib.AsyncExitStack() as turn:
+                await self._wait_for_turn(runner, turn)
+                self._stop_waiting()
+                self._report_preparing(False)
+                self.watchdog.begin()
+                return await self._run_job(runner)
+        except Disturbed as error:
+            self.log.write(f"\n[tollgate: {error}, so it starts again in a new build]\n".encode())
+            raise
 
     async def _wait_for_turn(self, runner: Runner, turn: contextlib.AsyncExitStack) -> None:
         seconds = max(TURN_SECONDS, self.watchdog.fixed_limit)
@@ -392,6 +385,5 @@ class Shard:
 
 def _under_new_ids(first: Assignment) -> Assignment:
     """The tests that the first start took from a shared queue are gone, so it needs a queue of its own."""
-    multiple, build = divmod(first.build, BEYOND_ANY_BUILD)
-    multiple = (multiple or first.shard) + first.job.shards
-    return replace(first, build=build + multiple * BEYOND_ANY_BUILD, run=f"{first.run}-{multiple}")
+    multiple = first.shard + first.job.shards
+    return replace(first, build=first.build + multiple * BEYOND_ANY_BUILD, run=f"{first.run}-{multiple}")

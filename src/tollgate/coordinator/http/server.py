@@ -29,6 +29,7 @@ from tollgate.coordinator.restore.peer_sightings import SIGHTING_PATH
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
+from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, protocol_in, require_protocol
 from tollgate.runtime.lateness import number_in, possible_age, watch_freezes
 from tollgate.runtime.net import has_hung_up, json_errors, json_response
 from tollgate.store.interface import StoreUnavailable
@@ -37,6 +38,10 @@ MOST_BODY_BYTES = 2**16
 MOST_WEBHOOK_BYTES = 2**20
 # A failure must not be refused for naming every test of a suite.
 MOST_REPORT_BYTES = 2**24
+
+
+def _passed() -> web.Response:
+    return web.json_response({}, headers=PROTOCOL_HEADER)
 
 
 class Api:
@@ -124,7 +129,7 @@ class Api:
     async def _reach(self, request: web.Request) -> web.Response:
         await self._require_fit(request)
         await self._context.mirror.fetch(msgspec.json.decode(await request.read() or b"[]", type=list[str]))
-        return json_response({})
+        return _passed()
 
     async def _sighting(self, request: web.Request) -> web.Response:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
@@ -144,21 +149,22 @@ class Api:
             lambda: term == self._election.other and not has_hung_up(request),
             leader_answers,
         )
-        return json_response({})
+        return _passed()
 
     async def _merge_trial(self, request: web.Request) -> web.Response:
         await self._require_fit(request)
         await try_merge(self._context, msgspec.json.decode(await request.read(), type=str))
-        return json_response({})
+        return _passed()
 
     async def _require_fit(self, request: web.Request) -> None:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
+        require_protocol("the leader", protocol_in(request.headers), f"coordinator {self._election.name}")
         if problem := await why_unfit(self._context, self._election.name):
             raise Unavailable(f"this coordinator {problem}")
 
     async def _health(self, request: web.Request) -> web.Response:
         """200 while this coordinator can serve requests, itself or through the leader."""
-        health = self._election.health()
+        health = replace(self._election.health(), protocol=PROTOCOL)
         response = json_response(health, 503 if health.error else 200)
         response.headers.update(padding_for(request))
         return response

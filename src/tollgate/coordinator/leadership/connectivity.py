@@ -15,6 +15,7 @@ from tollgate.coordinator.leadership.making_way import (
     works,
 )
 from tollgate.protocol.cell_status import cell_status
+from tollgate.protocol.version import PROTOCOL
 from tollgate.runtime.tasks import race
 
 REACH_PATH = "/internal/reach"
@@ -56,7 +57,9 @@ async def why_unfit(context: CoordinatorContext, name: str) -> str | None:
 async def _reaches_cell(context: CoordinatorContext, name: str, url: str) -> bool:
     """Both ways, as far as the cell knows."""
     status = await cell_status(context.session, url, CELL_SECONDS)
-    return status is not None and context.config.cluster.coordinators[name] not in status.out_of_reach
+    if status is None or status.protocol != PROTOCOL:
+        return False
+    return context.config.cluster.coordinators[name] not in status.out_of_reach
 
 
 async def make_way(context: CoordinatorContext, name: str, leader: Condition) -> None:

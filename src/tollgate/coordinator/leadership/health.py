@@ -6,6 +6,7 @@ import aiohttp
 import msgspec
 
 from tollgate.protocol.connection import LINK_ERRORS
+from tollgate.protocol.version import UNNAMED
 
 CHECK_SECONDS = 2.0
 # One missed answer may be a restart or a busy moment.
@@ -23,6 +24,7 @@ class CoordinatorHealth(msgspec.Struct, omit_defaults=True):
     out_of_reach: str | None = None
     # What is wrong with its disk. A standby serves all the same, but could not lead.
     disk: str | None = None
+    protocol: int = UNNAMED
 
 
 async def ask_health(session: aiohttp.ClientSession, url: str) -> CoordinatorHealth | None:

@@ -7,6 +7,7 @@ import aiohttp
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.protocol.connection import LINK_ERRORS
+from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, protocol_in
 
 PEER_SECONDS = 60.0
 
@@ -34,10 +35,12 @@ async def make_way_for_better_peer(
 async def peer_passes(
     context: CoordinatorContext, url: str, method: str, body: object = None, waits_seconds: float = 0
 ) -> bool:
-    headers, timeout = context.tokens.header("cluster"), aiohttp.ClientTimeout(PEER_SECONDS + waits_seconds)
+    headers = context.tokens.header("cluster") | PROTOCOL_HEADER
+    timeout = aiohttp.ClientTimeout(PEER_SECONDS + waits_seconds)
     try:
         async with context.session.request(method, url, json=body, headers=headers, timeout=timeout) as reply:
-            return reply.ok
+            # A peer of an earlier release may pass, and yet could not lead.
+            return reply.ok and protocol_in(reply.headers) == PROTOCOL
     except LINK_ERRORS:
         return False
 

@@ -3,6 +3,7 @@
 import asyncio
 
 import aiohttp
+import structlog
 
 from tollgate.base.config import Config
 from tollgate.coordinator.leadership.health import (
@@ -11,6 +12,9 @@ from tollgate.coordinator.leadership.health import (
     CoordinatorHealth,
     ask_health,
 )
+from tollgate.protocol.version import mismatch
+
+log = structlog.get_logger()
 
 
 class Standbys:
@@ -42,11 +46,19 @@ class Standbys:
             health = await ask_health(self._session, self._config.cluster.coordinators[name])
             misses = 0 if health and health.role else misses + 1
             if not 0 < misses < MISSES_TO_REPORT:
-                self._heard[name] = health
+                before, self._heard[name] = self._heard.get(name), health
+                if health and not (before and before.protocol == health.protocol):
+                    self._log_mismatch(name, health)
+
+    def _log_mismatch(self, name: str, health: CoordinatorHealth) -> None:
+        if why := mismatch(f"coordinator {name}", health.protocol, "the leader"):
+            log.warning("refused a peer", error=why)
 
     def _problem(self, health: CoordinatorHealth | None) -> str | None:
         if health is None:
             return "is down, or out of the leader's reach"
+        if why := mismatch("that coordinator", health.protocol, "the leader"):
+            return f"could not take over, since {why}"
         if health.role is None:
             return "can't serve requests: see its log"
         if health.out_of_reach == self._leader:

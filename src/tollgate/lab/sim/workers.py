@@ -10,7 +10,6 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
-from tollgate.protocol.abilities import OWN
 from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
 
 
@@ -88,7 +87,6 @@ class Node:
         self.serial += 1
         worker, machine = self.seat.worker, self.seat.machine
         return Report(
-            abilities=OWN,
             worker=worker,
             machine=machine,
             boot=str(self.boots),

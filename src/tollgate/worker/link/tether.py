@@ -129,7 +129,7 @@ class Tether:
         try:
             order = _orders.decode(forward.order)
         except msgspec.ValidationError as error:
-            log.warning("skipped an order, perhaps of a later release", error=describe(error))
+            log.warning("skipped an order that can't be read", error=describe(error))
         else:
             if member := self._members.get(forward.worker):
                 member.obey(order)

@@ -16,7 +16,6 @@ from tollgate.protocol.cell_status import cell_status
 from tollgate.protocol.connection import (
     BEATS_PER_LEASE,
     LINK_ERRORS,
-    MAX_BATCH_BYTES,
     Connection,
     describe,
     hang_up,
@@ -24,7 +23,9 @@ from tollgate.protocol.connection import (
     patience,
     silence_seconds,
 )
-from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Gone, NameTaken, Report, Welcome
+from tollgate.protocol.greeting import greet_cell
+from tollgate.protocol.messages import MACHINE_PATH, Ailing, Forward, Gone, NameTaken, Report
+from tollgate.protocol.version import OtherProtocol
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.link.channel import FIRST_LEASE_SECONDS
@@ -36,7 +37,7 @@ _messages = msgspec.msgpack.Decoder(Forward | NameTaken | Ailing)
 FIRST_WAIT_SHARE = 0.02
 LONGEST_WAIT_SHARE = 0.1
 HOMING_LEASES = 3
-OLD_CELL = "that is no cell, or one of an earlier release: upgrade the cells before the workers"
+OLD_CELL = "that is no cell, or one of an earlier release: upgrade the cells"
 
 
 def ranked(cells: Sequence[str], machine: str) -> list[str]:
@@ -158,19 +159,13 @@ class Uplink:
         self._owner.deliver(message)
 
     async def _dial(self, cell: str) -> aiohttp.ClientWebSocketResponse | None:
-        socket = None
+        query, token = {"machine": self._machine}, self._tokens.header("worker")
         try:
             async with patience(silence_seconds(self.lease_seconds) / 2):
-                socket = await self._session.ws_connect(
-                    cell + MACHINE_PATH,
-                    params={"machine": self._machine},
-                    headers=self._tokens.header("worker"),
-                    max_msg_size=MAX_BATCH_BYTES,
+                socket, welcome = await greet_cell(
+                    self._session, cell + MACHINE_PATH, query, token, cell="that cell", own="this machine"
                 )
-                welcome = msgspec.msgpack.decode(await socket.receive_bytes(), type=Welcome)
-        except (*LINK_ERRORS, aiohttp.WSMessageTypeError) as error:
-            if socket is not None:
-                await hang_up(socket)
+        except (*LINK_ERRORS, OtherProtocol) as error:
             self._complain(cell, error)
             return None
         self.lease_seconds, self._welcomed = welcome.lease_seconds, True

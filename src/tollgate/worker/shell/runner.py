@@ -78,9 +78,9 @@ class ShellRunner(Runner):
     def _is_alone(self) -> bool:
         return not self._is_sealed or ALL_THE_ROOM in self._precautions
 
-    def _disturbed(self, why: str, *lacked: str) -> Disturbed:
-        self._precautions.update(lacked)
-        return Disturbed(why, *lacked)
+    def _disturbed(self, why: str, lacked: str) -> Disturbed:
+        self._precautions.add(lacked)
+        return Disturbed(why, lacked)
 
     @property
     def _running_flag(self) -> Path:
