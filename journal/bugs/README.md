@@ -621,3 +621,13 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 - [new-top-first-lifts-cancel](new-top-first-lifts-cancel.md): A cancelled commit landed if the top's pull request was opened first
 - [new-squash-forgets-dropped-file](new-squash-forgets-dropped-file.md): The squash of a failed fix skipped the tests of a file that the fix had put back
 - [new-restore-forgets-patch](new-restore-forgets-patch.md): A restore forgot a failed change's patch
+
+## Numbered bugs of 0.6.0
+
+- [235-ended-pause-explains-nothing](235-ended-pause-explains-nothing.md): The report laid a pause's wait at rebuilds once it had ended
+- [249-readers-exhaust-the-store](249-readers-exhaust-the-store.md): One viewer's reads took the store to 42 GB
+- [252-proof-called-a-stall](252-proof-called-a-stall.md): An ordinary proof was called a stall
+- [254-sign-out-at-a-stopped-gate](254-sign-out-at-a-stopped-gate.md): Signing out on a stopped gate's page left the sign-in valid
+- [255-flakes-in-controls](255-flakes-in-controls.md): A test that flaked in controls was not listed
+- [256-main-is-another-branch](256-main-is-another-branch.md): A gate of another branch spoke of main, and hid a mistyped job
+- [257-small-faults-of-the-page](257-small-faults-of-the-page.md): Five small faults of the dashboard

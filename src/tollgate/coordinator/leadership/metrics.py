@@ -19,7 +19,7 @@ GAUGES = {
     "main_red": "1 while main itself fails its tests.",
     "queued": "Changes in the queue.",
     "oldest_wait_seconds": "How long the change at the front has waited.",
-    "stalled": "1 while the front of the queue has not moved for three run times.",
+    "stalled": "1 once the first change has neither ended nor had a result of its proof for three run times.",
     "window": "The adaptive window.",
     "live_builds": "Builds that are waiting or running.",
     "workers_live": "Workers in service.",
