@@ -39,7 +39,7 @@ Three coordinators on etcd had 7,000 changes queued, on 4 cores of a shared mach
 
 `python -m benchmarks.readers --queued 7000 --readers 300 --seconds 20 none events events` spreads the readers over all three coordinators, and has them ask again and again. At a load of about 35, the members' peaks came to 416 MB, from 356. The slowest of 60 acknowledgements took 0.54 and 1.15 s in two runs, and 1.28 s with no readers. About 30% of the reads were served, 2% outlasted the readers' 15 s, and the rest got 503.
 
-No rule was switched off to measure it alone. The store's rules, the line, the unsent replies and the story each have a test of their own.
+No rule was switched off to measure it alone. The suite sends 300 readers to servers that may each grow by 400 MB, which 0.6.0 fails on both stores.
 
 **Cost.** A crowd gets about five full pages a second, since the leader gives lists 15% of its time, and the rest must ask again. A log of one-record appends takes a round trip for every 32.
 
