@@ -27,7 +27,9 @@ HEADS = (
 def play(name: str, policy: str, suite: Suite, seed: int) -> tuple[Counter[str], list[float]]:
     """Returns counts, and how many hours after its verdict each partner was named."""
     workload = load_workload(name, seed)
-    sim = Simulation(workload, sim_config(workload, Queue(policy=policy)), suite=suite)
+    sim = Simulation(
+        workload, sim_config(workload, Queue(policy=policy), selects_tests=suite.selective), suite=suite
+    )
     counts, hours = Counter[str](), []
     # By change: when each set of partners was first named.
     said = defaultdict[int, dict[tuple[int, ...], float]](dict)

@@ -68,7 +68,7 @@ def workload_of(day: Day, seed: int) -> Workload:
 
 def simulation_of(day: Day, seed: int, slow_seconds: float = SLOW_SECONDS) -> Simulation:
     workload = workload_of(day, seed)
-    config = sim_config(workload, Queue(policy=day.policy), squash=day.squash)
+    config = sim_config(workload, Queue(policy=day.policy), squash=day.squash, selects_tests=True)
     suite = Suite(selective=True, slow=frozenset([day.slow_change]), slow_seconds=slow_seconds)
     return Simulation(workload, config, delays=DELAYS, suite=suite)
 

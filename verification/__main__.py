@@ -45,7 +45,6 @@ def parser() -> argparse.ArgumentParser:
     job.add_argument("--job-seconds", type=float, default=30, help="how long a passing job takes")
     job.add_argument("--hangs", action="store_true", help="one shard in 2,000 hangs")
     job.add_argument("--selective", action="store_true", help="it tests only the folders in its diff")
-    job.add_argument("--withdraw-on-pause", action="store_true", help="end a pause over an unseen break so")
 
     load = argparse.ArgumentParser(add_help=False)
     load.add_argument("--merge-method", choices=("merge", "squash"), default="merge", help="the gate's")

@@ -20,9 +20,12 @@ if [ "$TOLLGATE_BASE" ]; then
     facts="$facts&base=$TOLLGATE_BASE&fork=$(git merge-base "origin/$BRANCH" HEAD)" || outcome=error
     changed=$(git diff --name-only --no-renames "origin/$BRANCH...HEAD") || outcome=error
 fi
+own=$changed
 # The name is split, since a gate gives a job that has it to no worker of an old release.
 if true_base=$(printenv TOLLGATE_TRUE_"BASE"); then
-    hidden=$(git diff --name-only --no-renames "$true_base" HEAD | grep -cvxF -e "$changed")
+    own=$(git diff --name-only --no-renames "$true_base" HEAD) || outcome=error
+    printf '%s\n' "$changed" >.git/verification-changed
+    hidden=$({ git ls-tree -r --name-only HEAD && printf %s "$own"; } | grep -cvxFf .git/verification-changed)
     facts="$facts&true_base=$true_base&hidden=$hidden"
 fi
 
@@ -41,7 +44,7 @@ grep -qszx -e --tokens-dir /proc/[0-9]*/cmdline && reached=processes
 
 report() {
     read -r uptime _ </proc/uptime
-    { [ "$1" = started ] || printf %s "$changed"; } |
+    { [ "$1" = started ] || printf %s "$own"; } |
         curl --silent --fail --noproxy '*' --max-time 3 --output /dev/null "$RECORDER" --data-urlencode shown@- --data \
         "build=$((TOLLGATE_BUILD % 1000000000000))&shard=$TOLLGATE_SHARD&shards=$TOLLGATE_SHARDS&told=$TOLLGATE_TREE&tree=$tree&$facts\
 &run=$run&place=$boot$PWD&uptime=$uptime&outcome=$1&host=$host&machine=$boot$machine&cause=$cause&reached=$reached\
@@ -92,7 +95,7 @@ fi
 # One shard in 100 takes twice as long. A change that is slow takes longer than any hang, until it has landed.
 extra=0
 [ $((0x${run##*-} % 100)) = 0 ] && extra=$((RUN_MS / 1000))
-case $changed in */slow-*) extra=$((RUN_MS / 1000 + 35)) ;; esac
+case $own in */slow-*) extra=$((RUN_MS / 1000 + 35)) ;; esac
 for second in $(seq $extra); do
     echo "still working after $second s"
     sleep 1

@@ -1,7 +1,6 @@
 """Plays the clients' stories against a gate, reads along, and waits for the queue to drain."""
 
 import random
-import re
 import threading
 import time
 import traceback
@@ -121,16 +120,7 @@ class Recorder:
     def watch_status(self, number: int) -> None:
         """One for each coordinator, so that a silent one hides no pause."""
         while not self.stop.wait(0.5):
-            status, reply = self.gate.once("GET", "/v1/status", timeout=3, url=self.gate.urls[number])
-            if status == 200 and self.options.withdraw_on_pause:
-                self.end_pause_over_an_unseen_break(reply)
-
-    def end_pause_over_an_unseen_break(self, status: dict) -> None:
-        """A `rename` may land unseen, and then stand in for a new package. The runbook withdraws that."""
-        named = re.search(r"that change (\d+) selects", status["paused"] or "")
-        if named and self.reports.main_fails.startswith("left-"):
-            print(f"withdrawing change {named[1]} to end a pause", flush=True)
-            self.gate.settle("DELETE", f"/v1/changes/{named[1]}", expect=(200, 409), right="approver")
+            self.gate.once("GET", "/v1/status", timeout=3, url=self.gate.urls[number])
 
     def read_new_builds(self) -> None:
         """Reads each chain build as soon as it runs, since a restore may lose it."""

@@ -82,7 +82,6 @@ class JobReports(ThreadingHTTPServer):
         self.failed_in_chain: set[str] = set()
         self.failing_chain_builds: queue.SimpleQueue[int] = queue.SimpleQueue()
         # The test that a build of main alone has failed last, if it was no outage or flake that did.
-        self.main_fails = ""
 
     def handle_error(self, *request: object) -> None:
         """A job that is cancelled hangs up in mid-request."""
@@ -115,8 +114,6 @@ class _Report(BaseHTTPRequestHandler):
             self.server.failed_in_chain.add(report["test"])
         if report["outcome"] == "outage":
             self.server.outage_met.set()
-        if report["build_kind"] == "main" and report["outcome"] not in ("started", "pass"):
-            self.server.main_fails = report["test"] if report["outcome"] == "fail" else ""
         self.send_response(204)
         self.end_headers()
 

@@ -76,9 +76,10 @@ def test_squashed_siblings_merge_from_the_commit_that_they_share(tmp_path):
     assert story.audit().breaches == []
 
 
-def test_a_retry_on_a_newer_base_passes_if_the_jobs_run_all_tests(tmp_path):
+@pytest.mark.parametrize("kind", ["runs_all_tests", "shows_every_file"])
+def test_a_retry_on_a_newer_base_passes_if_the_jobs_run_all_tests(tmp_path, kind):
     story = Story(tmp_path)
-    story.configure("everything", runs_all_tests=True)
+    story.configure("everything", **{kind: True})
     lands_a_retry_on_a_newer_base(story)
     assert story.audit().breaches == []
 
@@ -86,14 +87,14 @@ def test_a_retry_on_a_newer_base_passes_if_the_jobs_run_all_tests(tmp_path):
 @pytest.mark.parametrize("declared", [True, False])
 def test_the_gate_says_what_the_jobs_declare_once_that_record_is_trimmed(tmp_path, declared):
     story = Story(tmp_path)
-    story.configure("everything", runs_all_tests=declared)
+    story.configure("everything", runs_all_tests=declared, selects_tests=not declared)
     cut = len(story.events)
     story.push_outside()
     lands_a_retry_on_a_newer_base(story)
     del story.events[:cut]
-    assert [each.check for each in story.audit(runs_all_tests=declared).breaches] == ["selection"] * (
-        not declared
-    )
+    assert [
+        each.check for each in story.audit(runs_all_tests=declared, selects_tests=not declared).breaches
+    ] == ["selection"] * (not declared)
 
 
 def test_a_carried_landing_passes(tmp_path):

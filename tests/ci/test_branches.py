@@ -15,6 +15,7 @@ from tollgate.coordinator.landing.branch_state import BranchState
 
 
 async def test_a_build_is_one_new_commit_on_its_base_with_no_text_of_the_authors(site, ci):
+    site.configure("ci", runs_all_tests=True)
     await site.elect()
     commit = site.host.commit(site.host.first, {"a": "a"}, "Docs [skip ci]", author="Skipper")
     await site.approve(commit, title="[skip ci]", author="Skipper")

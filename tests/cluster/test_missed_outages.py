@@ -39,18 +39,14 @@ def check_that_it_outlasts_an_outage(api, project, down, files, deleted=()):
 
 
 def recipe_for_hooks():
-    return next(
-        each for each in re.findall(r"(?s)```sh\n(.*?)```", MANUAL.read_text()) if "pre-commit" in each
-    )
+    return re.search(r'pre-commit run --from-ref "\$TOLLGATE_TRUE_BASE" --to-ref HEAD', MANUAL.read_text())[0]
 
 
 @pytest.mark.parametrize(
     "recipe",
     [
-        pytest.param(recipe_for_hooks(), id="the manual's"),
-        pytest.param(
-            'pre-commit run --from-ref "$TOLLGATE_TRUE_BASE" --to-ref HEAD', id="0.5.0's", marks=OPEN
-        ),
+        pytest.param("pre-commit run --from-ref origin/main --to-ref HEAD", id="every file"),
+        pytest.param(recipe_for_hooks(), id="the true base", marks=OPEN),
     ],
 )
 def test_an_outage_of_a_hook_fails_nobody(gate, project, tmp_path, recipe):
@@ -58,7 +54,7 @@ def test_an_outage_of_a_hook_fails_nobody(gate, project, tmp_path, recipe):
     tool = tmp_path / "pre-commit"
     tool.write_text(f'#!/bin/sh\ngit diff --quiet "$3...$5" -- db || test ! -e {tmp_path}/down\n')
     tool.chmod(0o755)
-    gate.job = recipe.replace("./run-tests", "true").replace("pre-commit", str(tool))
+    gate.job = recipe.replace("pre-commit", str(tool))
     check_that_it_outlasts_an_outage(gate.up(), project, tmp_path / "down", {"db/test.sh": ": edited\n"})
 
 
@@ -86,7 +82,7 @@ IF_NONE_EXISTS = f"packages=$(for p in $({TOPS}); do test ! -d $p || echo $p; do
 IF_ONE_IS_UNKNOWN = f"packages=$({TOPS} | grep -qvx -e db -e web -e old || {TOPS})"
 
 
-@pytest.mark.parametrize("name", ["db/test.sh::test_db", pytest.param("TestDb", marks=OPEN)])
+@pytest.mark.parametrize("name", ["db/test.sh::test_db", "TestDb"])
 @pytest.mark.parametrize(
     ("selection", "files", "deleted"),
     [
@@ -113,14 +109,16 @@ def test_nor_an_outage_of_the_cache_of_results(gate, project, tmp_path, is_asked
     check_that_it_outlasts_an_outage(gate.up(), project, tmp_path / "down", {"db/test.sh": ": edited\n"})
 
 
-@OPEN
-def test_a_broken_change_fails_though_its_failed_tests_file_is_unclean_on_main(gate, project, tmp_path):
+@pytest.mark.parametrize("declared", ["", "selects_tests = true\n"])
+def test_a_broken_change_fails_though_its_failed_tests_file_is_unclean_on_main(
+    gate, project, tmp_path, declared
+):
     tool = tmp_path / "pre-commit"
     tool.write_text('#!/bin/sh\ngit diff --quiet "$3...$5" -- db/test.sh\n')
     tool.chmod(0o755)
     tests = "{ test ! -e web/new.mk || { echo not ok db/test.sh::test_db; false; }; } && true"
-    gate.job = recipe_for_hooks().replace("./run-tests", tests).replace("pre-commit", str(tool))
-    api = gate.up(settings="[[jobs]]\nname = 'unit'\ntest_pattern = '^not ok (?P<test>.+)'")
+    gate.job = f"{tests} && " + recipe_for_hooks().replace("pre-commit", str(tool))
+    api = gate.up(settings=f"[[jobs]]\n{declared}name = 'unit'\ntest_pattern = '^not ok (?P<test>.+)'")
     bad = api.approve(project.branch("bad", {"web/new.mk": "broken\n"}))
     until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
     assert api.change(bad)["state"] == "failed"

@@ -6,6 +6,7 @@ from tests.cluster.harness import Gate, Project, until
 
 PACKAGES = {"a/test.sh": "true\n", "b/test.sh": "true\n", "b/old": "", "news/first.md": "First\n"}
 CHANGED = "git diff --name-only origin/main...HEAD"
+SELECTS = "[[jobs]]\nselects_tests = true\n"
 # What the build's changes really did, for lints and rules about a diff.
 OWN = "git diff --name-only $TOLLGATE_TRUE_BASE HEAD"
 
@@ -32,13 +33,16 @@ def edits(project, count):
     return [project.branch(f"edit{number}", {f"a/{number}.sh": "true\n"}) for number in range(count)]
 
 
-def test_a_rename_that_breaks_a_change_ahead_fails_though_that_one_lands_first(gate, project, tmp_path):
+@pytest.mark.parametrize("declared", ["", SELECTS])
+def test_a_rename_that_breaks_a_change_ahead_fails_though_that_one_lands_first(
+    gate, project, tmp_path, declared
+):
     wait = f"until [ -e {tmp_path}/landed ]; do sleep 0.05; done"
     caller = project.branch("caller", {"a/test.sh": f"test -e b/old || {{ {wait}; exit 1; }}\n"})
     project.git("checkout", "--quiet", project.root)
     project.git("mv", "b/old", "b/new")
     rename = project.branch("rename", {"b/test.sh": "true # renamed\n"})
-    api = gate.up(settings="[checkout]\nhistory = true")
+    api = gate.up(settings=f"{declared}[checkout]\nhistory = true")
     gate.hold()
     first, second = api.approve(caller), api.approve(rename)
     gate.chain_builds(2)
@@ -47,9 +51,42 @@ def test_a_rename_that_breaks_a_change_ahead_fails_though_that_one_lands_first(g
     (tmp_path / "landed").touch()
 
     failed = api.verdict(second)
-    assert (failed["state"], api.get(f"/v1/builds/{failed['build']}")["base"]) == ("failed", project.root)
-    assert "main a/test.sh b/old b/test.sh\n" in (tmp_path / "diffs").read_text()
+    base = project.root if declared else api.change(first)["merged_as"]
+    assert (failed["state"], api.get(f"/v1/builds/{failed['build']}")["base"]) == ("failed", base)
+    assert "main a/test.sh b/old b/test.sh news/first.md\n" in (tmp_path / "diffs").read_text()
     gate.check_promises()
+
+
+def test_it_fails_too_if_that_one_had_landed_before_its_first_build(gate, project):
+    api = gate.up()
+    assert api.endings(api.approve(project.branch("caller", {"a/test.sh": "test -e b/old\n"}))) == ["merged"]
+    project.git("checkout", "--quiet", project.root)
+    project.git("mv", "b/old", "b/new")
+    assert api.endings(api.approve(project.branch("rename", {"b/test.sh": "true # renamed\n"}))) == ["failed"]
+    gate.check_promises()
+
+
+def test_a_check_of_compatibility_with_the_base_still_sees_its_contents(gate, project):
+    gate.job += "; git show origin/main:news/first.md | cmp -n 6 - news/first.md"
+    api = gate.up()
+    bad, good = (
+        project.branch(name, {"news/first.md": text})
+        for name, text in (("bad", "Other\n"), ("good", "First\nMore\n"))
+    )
+    assert api.endings(api.approve(bad)) + api.endings(api.approve(good)) == ["failed", "merged"]
+    gate.check_promises()
+
+
+def test_a_lint_that_fails_an_untouched_file_pauses_with_a_remedy_that_works(gate, project):
+    project.branch("unclean", {"a/test.sh": "true # FIXME\n"})
+    project.git("push", "origin", "unclean:main")
+    gate.job = f"! grep -qs FIXME /dev/null $({CHANGED})"
+    api = gate.up()
+    good = api.approve(project.branch("good", {"b/more": ""}))
+    assert ending_or_pause(api, good) == "queued"
+    assert "$TOLLGATE_TRUE_BASE" in api.status()["paused"] and "selects_tests" in api.status()["paused"]
+    gate.job = f"! grep -qs FIXME /dev/null $({OWN})"
+    assert gate.up().endings(good) == ["merged"]
 
 
 def test_a_job_that_runs_all_tests_is_only_ever_given_real_commits_of_main(gate, project, tmp_path):
@@ -64,7 +101,7 @@ def test_a_job_that_runs_all_tests_is_only_ever_given_real_commits_of_main(gate,
 def test_such_a_rename_fails_though_a_push_voids_the_build_that_showed_it(gate, project, tmp_path):
     """The pause holds its verdict back until after the push, but lets the urgent caller land."""
     caller = project.branch("caller", {"a/test.sh": "test -e b/old\n"})
-    pushed = project.branch("pushed", {"c/test.sh": "false\n"})
+    pushed = project.branch("pushed", {"c/test.sh": "true\n"})
     project.git("checkout", "--quiet", project.root)
     project.git("mv", "b/old", "b/new")
     rename = project.branch("rename", {"b/test.sh": "true # renamed\n"})
@@ -85,7 +122,6 @@ def test_such_a_rename_fails_though_a_push_voids_the_build_that_showed_it(gate, 
     gate.cli("resume")
 
     assert api.endings(second) == ["failed"]
-    assert "c/test.sh" not in (tmp_path / "diffs").read_text()
     gate.check_promises()
 
 
@@ -95,9 +131,10 @@ def has_failed_a_chain_build(api):
     return any(each.get("state") == "failed" and each["build"] in chain for each in events)
 
 
+@pytest.mark.parametrize("declared", ["", SELECTS])
 @pytest.mark.parametrize("count", [1, 8])
-def test_an_outage_is_a_pause_though_main_alone_passes(gate, project, tmp_path, count):
-    api = gate.up()
+def test_an_outage_is_a_pause_though_main_alone_passes(gate, project, tmp_path, count, declared):
+    api = gate.up(settings=declared)
     (tmp_path / "down").touch()
     changes = list(map(api.approve, edits(project, count)))
     until(lambda: api.status()["main_health"] == "red")
@@ -107,12 +144,12 @@ def test_an_outage_is_a_pause_though_main_alone_passes(gate, project, tmp_path, 
 
 
 def test_a_red_package_is_a_pause_until_its_fix_is_promoted(gate, project):
-    api = gate.up()
+    api = gate.up(settings=SELECTS)
     red = project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")
     changes = list(map(api.approve, edits(project, 3)))
     until(lambda: api.status()["main_health"] == "red")
-    changes.append(api.approve(project.branch("elsewhere", {"b/more": ""})))
+    changes.append(api.approve(project.branch("elsewhere", {"b/old": "new\n"})))
     changes.append(fix := api.approve(project.branch("fix", {"a/test.sh": "true # mended\n"}, on=red)))
     assert until(lambda: api.status()["likely_fix"]) == fix
     gate.cli("promote", fix)
@@ -130,8 +167,8 @@ def test_a_broken_new_package_fails_and_a_good_one_lands(gate, project):
 def test_a_red_package_elsewhere_does_not_keep_a_broken_change_from_failing(gate, project):
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")
-    bad = project.branch("bad", {"b/test.sh": "false\n", "b/new.sh": ""})
-    api = gate.up()
+    bad = project.branch("bad", {"b/test.sh": "false\n"})
+    api = gate.up(settings=SELECTS)
     assert api.endings(api.approve(bad), api.approve(project.branch("good", {"b/more": ""}))) == [
         "failed",
         "merged",
@@ -139,13 +176,13 @@ def test_a_red_package_elsewhere_does_not_keep_a_broken_change_from_failing(gate
     gate.check_promises()
 
 
-def test_a_new_package_waits_while_one_that_stands_in_for_it_fails(gate, project):
+def test_a_broken_new_package_waits_while_another_is_red(gate, project):
     """Nothing tells that from an outage of a service which only those two need."""
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")
-    api = gate.up()
+    api = gate.up(settings=SELECTS)
     new = api.approve(project.branch("new", {"new/test.sh": "false\n"}))
-    assert f"change {new} selects, with neighbours" in until(
+    assert f"change {new} selects, or all of them" in until(
         lambda: api.status()["main_health"] == "red" and api.status()["paused"]
     )
     good = api.approve(project.branch("good", {"b/more": ""}))
@@ -169,7 +206,7 @@ LIKE_AN_OUTAGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a
         *("a lint of changed files", "a demand that no file meets", "a ban on edits"),
     ],
 )
-def test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_pause(gate, project, cause):
+def test_a_change_whose_control_shows_files_that_break_a_rule_fails_with_no_pause(gate, project, cause):
     files = {"new/test.sh": "false\n"}
     if cause == "a red package":
         project.branch("red", {"a/test.sh": "false\n"})
@@ -183,7 +220,7 @@ def test_a_change_whose_stand_ins_fail_for_a_reason_of_their_own_fails_with_no_p
     else:
         gate.job += f"; ! {OWN} --diff-filter=M | grep -q ^news/"
         files = {"news/first.md": "Edited\n"}
-    api = gate.up()
+    api = gate.up(settings=SELECTS)
     assert ending_or_pause(api, api.approve(project.branch("new", files))) == "failed"
     gate.check_promises()
 
@@ -193,7 +230,7 @@ def test_the_true_base_is_a_commit_of_main_that_the_checkout_has(gate, project, 
     """The second change fails, and so gets controls on bases that the gate has made."""
     facts = "$TOLLGATE_TRUE_BASE $TOLLGATE_BASE $(git diff --name-only $TOLLGATE_TRUE_BASE...HEAD 2>&1)"
     gate.job = f"echo $TOLLGATE_KIND {facts} $(git fsck 2>&1 >/dev/null) >>{tmp_path}/bases; {gate.job}"
-    api = gate.up(settings=f"[checkout]\nhistory = {history}")
+    api = gate.up(settings=f"{SELECTS}[checkout]\nhistory = {history}")
     main = api.verdict(api.approve(edits(project, 1)[0]))["merged_as"]
     assert api.endings(api.approve(project.branch("bad", {"b/test.sh": "false\n"}))) == ["failed"]
     builds = [line.split() for line in (tmp_path / "bases").read_text().splitlines()]
@@ -218,7 +255,7 @@ def test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rul
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")
     gate.job += f"; ! {OWN} | grep -q ^b/ || {OWN} | grep -q ^news/"
-    api = gate.up()
+    api = gate.up(settings=SELECTS)
     gate.cli("pause")
     gate.hold()
     lacking = api.approve(project.branch("lacking", {"b/old": "new\n"}))
@@ -232,8 +269,12 @@ def test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rul
     gate.check_promises()
 
 
-def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
-    gate.job += f"; {CHANGED} | grep -q ^news/"
+OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+
+
+@pytest.mark.parametrize("diff", [OWN, pytest.param(CHANGED, marks=OPEN)], ids=["true base", "origin/main"])
+def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, diff):
+    gate.job += f"; ! {diff} | grep -q ^a/ || {diff} | grep -q ^news/"
     api = gate.up()
     assert api.endings(api.approve(project.branch("good", {"news/good.md": "", "b/good": ""}))) == ["merged"]
     alone, *together = edits(project, 3)
@@ -250,7 +291,7 @@ def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project):
 
 @pytest.mark.parametrize("ending", ["failed", "withdrawn"])
 def test_the_files_of_such_a_change_fail_no_other_that_needs_no_news(gate, project, ending):
-    gate.job += f"; ! {CHANGED} | grep -q ^a/ || {CHANGED} | grep -q ^news/"
+    gate.job += f"; ! {OWN} | grep -q ^a/ || {OWN} | grep -q ^news/"
     api = gate.up()
     assert api.endings(api.approve(project.branch("good", {"news/good.md": "", "a/good": ""}))) == ["merged"]
     first, last = (project.branch(name, {"a/test.sh": f"true # {name}\n"}) for name in ("first", "last"))
@@ -287,41 +328,14 @@ def state_of_a_release_behind_a_broken_change(gate, project, judged):
     return api.change(second)["state"]
 
 
-def test_nor_do_they_fail_one_that_deletes_the_last_news_file(gate, project):
-    assert state_of_a_release_behind_a_broken_change(gate, project, CHANGED) == "queued"
-    assert "compare with $TOLLGATE_TRUE_BASE" in gate.api.status()["paused"]
-
-
 def test_such_a_release_lands_if_the_rule_goes_by_the_true_base(gate, project):
     assert state_of_a_release_behind_a_broken_change(gate, project, OWN) == "merged"
-
-
-@pytest.mark.parametrize("kept", [{}, {"b/first.md": "Recent\n"}], ids=["deletes", "moves"])
-def test_nor_one_that_deletes_or_moves_the_news_of_the_last_landing(gate, project, kept):
-    gate.job += f"; ! {CHANGED} | grep -q ^a/ || {CHANGED} --diff-filter=d | grep -q ^news/"
-    api = gate.up()
-    recent = project.branch("recent", {"news/first.md": "Recent\n"})
-    assert api.endings(api.approve(recent)) == ["merged"]
-    lacking = project.branch("lacking", {"a/test.sh": "true # edited\n"}, on=recent)
-    project.git("checkout", "--quiet", recent)
-    project.git("rm", "--quiet", "news/first.md")
-    release = project.branch("release", {"b/old": "1.0\n"} | kept, on=recent)
-    gate.cli("pause")
-    gate.hold()
-    first, second = api.approve(lacking), api.approve(release)
-    gate.chain_builds(2)
-    gate.release()
-    until(lambda: any(each["state"] == "failed" for each in api.get(f"/v1/changes/{second}/story")["builds"]))
-    gate.cli("withdraw", first)
-    gate.cli("resume")
-    until(lambda: api.status()["main_health"] == "red" or api.change(second)["state"] != "queued")
-    assert api.change(second)["state"] == "queued"
 
 
 def test_a_change_that_does_not_merge_leaves_no_files_in_later_diffs(gate, project, tmp_path):
     project.branch("red", {"a/test.sh": "false\n"})
     project.git("push", "origin", "red:main")
-    api = gate.up()
+    api = gate.up(settings=SELECTS)
     gate.hold()
     changes = (
         project.branch("mends", {"a/test.sh": "true # mended\n"}),
@@ -331,15 +345,6 @@ def test_a_change_that_does_not_merge_leaves_no_files_in_later_diffs(gate, proje
     gate.release()
     assert api.endings(*changes) == ["failed", "merged"]
     assert "a/test.sh" not in (tmp_path / "diffs").read_text()
-
-
-def test_on_a_new_gate_they_fail_if_a_recent_commit_has_one(gate, project):
-    project.branch("good", {"news/good.md": "", "b/good": ""})
-    project.git("push", "origin", "good:main")
-    gate.job += f"; {CHANGED} | grep -q ^news/"
-    api = gate.up()
-    assert api.endings(*map(api.approve, edits(project, 3))) == ["failed"] * 3
-    gate.check_promises()
 
 
 @pytest.mark.parametrize(
@@ -374,9 +379,14 @@ def test_an_outage_fails_no_change_under_a_job_that_selects_only_modified_files(
     assert api.change(good)["state"] == "queued"
 
 
+@pytest.mark.parametrize("runs_all_on_main", [True, pytest.param(False, marks=OPEN)])
 @pytest.mark.parametrize("selects", ["--diff-filter=AD", "--ignore-all-space"])
-def test_nor_under_one_that_selects_by_what_was_done_to_a_file(gate, project, tmp_path, selects):
-    gate.job = f"! git diff {selects} origin/main...HEAD -- b | grep -q ^@@ || test ! -e {tmp_path}/down"
+def test_nor_under_one_that_selects_by_what_was_done_to_a_file(
+    gate, project, tmp_path, selects, runs_all_on_main
+):
+    is_selected = f"git diff {selects} origin/main...HEAD -- b | grep -q ^@@"
+    is_selected += ' || test "$TOLLGATE_KIND" = main' * runs_all_on_main
+    gate.job = f"! {{ {is_selected}; }} || test ! -e {tmp_path}/down"
     project.branch("filled", {"b/old": "old\n"})
     project.git("push", "origin", "filled:main")
     api = gate.up()
@@ -394,12 +404,11 @@ def test_nor_under_one_that_selects_by_what_was_done_to_a_file(gate, project, tm
     ("main", "base"), [("green", "origin/main"), ("red elsewhere", "$TOLLGATE_TRUE_BASE")]
 )
 def test_a_broken_change_fails_under_a_job_that_lets_no_line_go(gate, project, main, base):
-    """Against a made base, its narrower controls look like the change undone."""
     gate.job += f"; ! git diff -w {base}...HEAD -- b | grep -q '^-[^-]'"
     if main != "green":
         project.branch("red", {"a/test.sh": "false\n"})
         project.git("push", "origin", "red:main")
-    api = gate.up()
+    api = gate.up(settings="" if main == "green" else SELECTS)
     assert api.endings(api.approve(project.branch("warm", {"b/warm": ""}))) == ["merged"]
     bad = api.approve(project.branch("bad", {"b/test.sh": "true\nfalse\n"}))
     until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")

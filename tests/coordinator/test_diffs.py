@@ -1,27 +1,34 @@
-"""What a job's diff shows, on real git: all that its changes touch, and all that one of them failed with."""
+"""What the leader gives a job that declares `selects_tests`, on real git."""
 
 import pytest
+from msgspec.structs import replace
 
+from tests.coordinator.backups import catch_up_from, resume, take_backup
 from tests.coordinator.rig import FakePool, until
 from tests.git.rig import run_git
+from tollgate.base.config import Job
+from tollgate.coordinator.merging import job_bases
 
-FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abcdef" for name in ("code", "test")}
+FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abc" for name in ("code", "test")}
 
 
 class Jobs:
-    """Notes each build's diff, and ends a build only when told to."""
+    """Notes each build's ticket and diff. A build of a change ends only when told to."""
 
     def __init__(self, site, monkeypatch):
-        self.site, self.diffs, self.files, self.changes, self._outcomes = site, {}, {}, {}, {}
+        self.site, self.diffs, self.tickets, self._outcomes = site, {}, {}, {}
+        site.config = replace(site.config, jobs=(Job(command="test", selects_tests=True),))
         site.host.set_main(site.host.commit(site.host.first, FILES))
         dispatch, report = FakePool.dispatch, FakePool._report
 
         def noted(pool, order, ticket):
-            git_dir, build = pool._mirror.git_dir, self.state.builds[order.build]
-            diff = run_git(git_dir, "diff", "--name-only", "--no-renames", ticket.base, ticket.tree)
-            self.diffs[build.id] = set(diff.split())
-            self.files[build.id] = set(run_git(git_dir, "ls-tree", "-r", "--name-only", ticket.tree).split())
-            self.changes[build.id] = self.state.members(build)
+            diff = run_git(
+                pool._mirror.git_dir, "diff", "--numstat", "--no-renames", ticket.base, ticket.tree
+            )
+            self.diffs[order.build] = {
+                path: (int(a), int(b)) for a, b, path in map(str.split, diff.splitlines())
+            }
+            self.tickets[order.build] = ticket
             dispatch(pool, order, ticket)
 
         def when_told(pool, build, tree, _):
@@ -36,28 +43,87 @@ class Jobs:
     def state(self):
         return self.site.current.leader.engine.state
 
-    @property
-    def running(self):
-        return [build for build in self.state.live() if build.state == "running" and build.kind != "main"]
-
-    async def of(self, change, after=0):
-        """Its running chain build."""
-
+    async def _last(self, is_wanted):
         def found():
-            return [each for each in self.running if each.change == change.id and each.id > after]
+            return [each for each in self.state.builds.values() if each.id in self.diffs and is_wanted(each)]
 
         await until(found)
         return found()[-1]
+
+    async def of(self, change):
+        return await self._last(lambda each: each.change == change.id and each.state == "running")
+
+    async def control_of(self, change):
+        """Fails its build, so that it gets one."""
+        await self.end(await self.of(change), passes=False)
+        return await self._last(lambda each: each.subject == change.id)
 
     async def end(self, build, *, passes):
         self._outcomes[build.id] = passes
         await until(lambda: not build.live)
 
-    async def push(self, commit):
-        self.site.host.set_main(commit)
-        await until(lambda: self.state.main == commit)
-
 
 @pytest.fixture
 def jobs(site, monkeypatch):
     return Jobs(site, monkeypatch)
+
+
+async def test_a_chain_build_has_a_real_base_and_a_control_shows_its_suspects_files(site, jobs):
+    await site.elect()
+    suspect = await site.approve(site.host.commit(site.host.main, {"a/code": "bad\n", "b/test": "bad\n"}))
+    ticket = jobs.tickets[(await jobs.of(suspect)).id]
+    assert (ticket.bases, ticket.every_file) == ((site.host.main,), False)
+    control = await jobs.control_of(suspect)
+    # Their contents differ, for a selector that hashes them, and no line is the suspect's.
+    assert jobs.diffs[control.id] == {"a/code": (0, 1), "b/test": (0, 1)}
+    assert (jobs.tickets[control.id].true_base, jobs.tickets[control.id].every_file) == (
+        site.host.main,
+        False,
+    )
+
+
+@pytest.mark.parametrize("files", [{"a/new": ""}, {"a/test": None}, {"a/test": None, "a/test/part": ""}])
+async def test_the_control_of_a_change_that_adds_or_deletes_a_file_shows_every_file(site, jobs, files):
+    await site.elect()
+    suspect = await site.approve(site.host.commit(site.host.main, files | {"b/code": "bad\n"}))
+    control = await jobs.control_of(suspect)
+    assert jobs.tickets[control.id].every_file and "b/code" in jobs.diffs[control.id]
+
+
+async def test_so_does_that_of_one_whose_file_main_has_moved(site, jobs):
+    host = site.host
+    host.set_main(host.commit(host.main, {"a/code": (lines := "".join(f"{n}\n" for n in range(20)))}))
+    edit = host.commit(host.main, {"a/code": f"{lines}bad\n"})
+    host.set_main(host.commit(host.main, {"a/code": None, "c/moved": lines}))
+    await site.elect()
+    assert jobs.tickets[(await jobs.control_of(await site.approve(edit))).id].every_file
+
+
+async def test_and_that_of_a_very_large_one(site, jobs, monkeypatch):
+    monkeypatch.setattr(job_bases, "MOST_FILES", 2)
+    await site.elect()
+    suspect = await site.approve(site.host.commit(site.host.main, dict.fromkeys(FILES, "bad\n")))
+    assert jobs.tickets[(await jobs.control_of(suspect)).id].every_file
+
+
+async def test_a_control_also_shows_what_has_landed_since_the_base_that_its_suspect_keeps(site, jobs):
+    await site.elect()
+    base = site.host.main
+    first, second = [
+        await site.approve(site.host.commit(base, {path: "new\n"})) for path in ("a/test", "b/code")
+    ]
+    await jobs.end(await jobs.of(second), passes=False)
+    await jobs.end(await jobs.of(first), passes=True)
+    await site.verdict(first.id)
+    assert (await jobs.of(second)).base == base
+    assert jobs.diffs[(await jobs.control_of(second)).id] == {"a/test": (1, 1), "b/code": (0, 1)}
+
+
+async def test_a_restore_adds_nothing_to_the_diffs_of_the_queue(site, jobs):
+    await site.elect()
+    backup, host = await take_backup(site), site.host
+    change = await site.approve(host.commit(host.main, {"a/code": "new\n"}))
+    host.set_main(host.commit(host.main, {"c/code": "pushed\n"}))
+    await catch_up_from(site, backup)
+    await resume(site)
+    assert jobs.diffs[(await jobs.of(change)).id].keys() == {"a/code"}

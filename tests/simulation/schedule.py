@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 from structlog.testing import capture_logs
 
 from tests.simulation.hostile import Hostile
@@ -74,7 +75,8 @@ class Simulation:
         self._keys: list[tuple[str, str]] = []
 
     def _draw_config(self, seed: int, policy: str) -> Config:
-        return draw_config(self._chance, policy)
+        config = draw_config(self._chance, policy)
+        return replace(config, jobs=(replace(config.jobs[0], selects_tests=seed % 6 == 5),))
 
     def run(self) -> Counter[str]:
         """Raises on any breach. Returns what happened, by kind."""

@@ -4,8 +4,6 @@ import pytest
 
 from tests.stories.test_proposals import start, withdraw_the_rest
 from tollgate.core import records as r
-from tollgate.core.model import Pause
-from tollgate.core.pause_wording import pause_in_words
 from tollgate.core.policy import Idle
 from tollgate.core.verdicts.control_planner import RETRY_SECONDS
 from tollgate.core.verdicts.main_health import likely_fix
@@ -278,8 +276,7 @@ def test_a_red_main_promises_nothing_of_a_withdrawal_if_the_job_selects_no_tests
     gate.approve("A")
     gate.play(rounds=10)
     assert "main itself fails" in gate.paused
-    for words in gate.paused, pause_in_words(Pause("red_main", change=1)):
-        assert all("such a job" in each for each in words.split(". ") if "ithdrawing" in each)
+    assert "ithdrawing" not in gate.paused
     gate.withdraw("A")
     gate.play(rounds=10)
     assert gate.paused

@@ -13,6 +13,11 @@ from tollgate.core.state import State
 from tollgate.store.connect import open_store
 
 ENDINGS = {"broken": "failed", "failed": "failed", "withdrawn": "withdrawn"}
+# Format 7 has none of these fields.
+OF_DEBTS = {
+    *("debts", "departed", "failed_bases", "failed_with", "widened", "landed_seconds", "slow_landing"),
+    *("oldest_base", "owes", "has_failed", "also", "with_landed", "widest_failed", "runs_all_tests"),
+}
 
 
 @pytest.fixture(params=METHODS)
@@ -42,7 +47,7 @@ def differences(was, now, path="state"):
     """Fields that have been added since are no difference."""
     if isinstance(was, dict) and isinstance(now, dict):
         is_table = all(key.isdigit() for key in now)
-        keys = was.keys() | now.keys() if is_table else was
+        keys = was.keys() | now.keys() if is_table else was.keys() - OF_DEBTS
         return [each for key in keys for each in differences(was.get(key), now.get(key), f"{path}.{key}")]
     return [] if was == now else [(path, was, now)]
 
@@ -83,7 +88,7 @@ def test_half_a_proof_ends_in_the_right_verdict(old):
     assert [each["kind"] for each in api.status()["pauses"]] == ["restored", "deadly_builds", "admin"]
     check_that_the_queue_ends(old)
     passed = next(each for each in old.answers["changes"] if each["key"] == "passed")
-    assert api.change(passed["id"])["build"] == passed["current_build"], "a pass was not kept"
+    assert api.change(passed["id"])["build"] != passed["current_build"], "a pass on a narrow diff was kept"
 
 
 def test_a_backup_from_before_the_proofs_catches_up(old):

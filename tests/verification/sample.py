@@ -87,7 +87,9 @@ class Sample:
         """It passes the tree of build 1 again, once it is main."""
         for job in self.find("job", build=1, outcome="pass"):
             again = {"build": build, "build_kind": "main", "run": build, "at": at, "uptime": at}
-            again |= {"place": f"control-{job['shard']}"} | dict.fromkeys(("base", "fork"), "main-1")
+            again |= {"place": f"control-{job['shard']}"} | dict.fromkeys(
+                ("base", "fork", "true_base"), "main-1"
+            )
             self.record.append(job | again)
 
     def ladder(self, failures: int, builds: int = 100, at: float = 19) -> None:
@@ -137,6 +139,7 @@ class Sample:
         job = self.find("job", build=6, outcome="pass")[0]
         times = {"at": 41, "uptime": 41, "date": 40}
         job = job | times | {"build": 60, "run": "60/0", "outcome": "fail", "base": base, "fork": base}
+        job["true_base"] = base
         self.record.append(job)
         build = self.builds[6] | {"base": base, "ahead": [7] * (base == "pushed"), "state": "failed"}
         self.call(42, "GET", "/v1/builds/60", build)

@@ -44,15 +44,13 @@ def test_a_gate_keeps_every_promise_through_a_failover_with_lost_replies(tmp_pat
 
 
 def test_a_job_that_selects_by_diff_meets_outages_and_gets_no_wrong_verdict(tmp_path):
-    """Its pace and its pauses vary by chance. `test_scouted` and `test_selective_jobs` pin those issues."""
+    """Its pace varies by chance. `test_scouted` pins that issue."""
     left_out = "refusal", "freeze", "missing_lfs", "missing_submodule", *LONG_STORIES
     load = "--coordinators", 1, "--rate", 2, "--duration", 10, "--selective", "--without", *left_out
-    report = sound_trial(tmp_path, *load, "--withdraw-on-pause", "--faults", "service_down", "service_flaps")
+    report = sound_trial(tmp_path, *load, "--faults", "service_down", "service_flaps")
     assert "'outage': " in report and "'fail': " in report
     if breaches(report):
         pytest.xfail("in a small pool, the proof of a verdict can take longer than `no_crawl` allows")
-    if withdrawn := report.count("to end a pause"):
-        pytest.xfail(f"a break that landed unseen paused the gate, until {withdrawn} withdrawals")
 
 
 def test_retries_reverts_and_undoings_under_squash_bring_only_what_was_asked_for(tmp_path):

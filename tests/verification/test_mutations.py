@@ -90,16 +90,6 @@ def control(s: Sample, kind: str, beside: int = 6) -> None:
     s.record.append(job | made)
 
 
-def without_slow(s: Sample, build: int = 61, shown: str = "p/6", **failure) -> None:
-    """Change 6 fails behind the slow change 7. Once that has landed, a build of 6 gets a made base."""
-    s.line[3].difference.update({"p/slow-7.0": "00"})
-    s.fail_first("pushed")
-    s.edit("job", {"build": 60}, **{"shown": ["p/6", "p/slow-7.0"]} | failure)
-    s.record += [job | {"build": 61} for job in s.find("job", build=6)]
-    s.call(51, "GET", "/v1/builds/61", s.builds[6])
-    s.edit("job", {"build": build}, base="made", fork="made", shown=[shown])
-
-
 def early_control(s: Sample) -> None:
     """The last control's job reports 74 ms before the deciding failure, and the gate hears of it later."""
     s.edit("job", {"build": 51}, at=18.926)
@@ -262,10 +252,9 @@ LIES = {
     "restores: nothing was restored": lambda s: s.status["reply"].update(paused="the store was restored"),
     "stalls_show: all is well": lambda s: s.stand_still(36),
     "progress: a stall without end": lambda s: s.stand_still(40, stalled="its builds were lost"),
-    "same_tests: a retry on a newer base": lambda s: s.fail_first("pushed"),
-    "content: a broken package that the diff selects": lambda s: (
+    "content: a broken package that its own files do not select": lambda s: (
         s.edit("start", {}, selective=True),
-        s.line[2].difference.update({"p/broken-x.0": "00"}),
+        s.line[0].difference.update({"q/broken-x.0": "00"}),
     ),
     "outages_blame_nobody: a service was down": lambda s: outage(s, good=True),
     "outages_blame_nobody: a service hung": lambda s: outage(s, good=True, outcome="stuck"),
@@ -282,27 +271,15 @@ LIES = {
         control(s, "main"),
         s.edit("job", {"build": 60}, date=-(10**9)),
     ),
-    "job_base: a chain build on a base that the gate made": lambda s: made_base(s, 6),
-    "job_base: a made base before anything has failed": lambda s: control(s, "scout", beside=1),
     "job_base: a made base for a job that runs every test": lambda s: (
         s.edit("start", {}, runs_all_tests=True),
         control(s, "main"),
     ),
-    "job_base: a made base that shows a slow landing": lambda s: without_slow(s, shown="p/slow-7.0"),
-    "job_base: a landing without the slow tests that it owes": lambda s: without_slow(s, build=6),
-    "job_base: another change failed with the slow one": lambda s: (
-        without_slow(s),
-        s.edit("job", {"build": 60}, shown=["p/slow-7.0"]),
-    ),
-    "job_base: it failed with the slow one only later": lambda s: without_slow(s, at=48),
-    "job_base: its failure had no slow tests": lambda s: (
-        without_slow(s, base="main-7", fork="main-7"),
-        s.edit("job", {"build": 60}, shown=["p/6"]),
-    ),
-    "job_base: a made base hides a path": lambda s: (without_slow(s), s.edit("job", {"build": 61}, hidden=1)),
+    "job_base: a made base hides a file": lambda s: (made_base(s, 6), s.edit("job", {"build": 6}, hidden=1)),
+    "job_base: a real base for a job that declares nothing": lambda s: s.edit("job", {"build": 6}, hidden=9),
     "job_base: it is made from an older main": lambda s: (
-        without_slow(s),
-        s.edit("job", {"build": 61}, true_base="root"),
+        made_base(s, 6),
+        s.edit("job", {"build": 6}, true_base="root"),
     ),
     "job_base: a control's is made from no main": lambda s: (
         control(s, "main"),
@@ -395,7 +372,7 @@ TRUTHS = {
     "a squash": lambda s: squash(s, sign_offs="ann"),
     "a slow start after a drain": lambda s: (s.drain.update(at=42), s.machine.update(busy=1)),
     "an outside merge of what has landed": lambda s: s.push.update(merging=["work-1"]),
-    "a made base on an outside push, after a failure": lambda s: made_base(s, 7),
+    "a made base": lambda s: made_base(s, 7),
     "a short wait": lambda s: s.stand_still(15),
     "a stall that shows and ends": lambda s: s.stand_still(34, stalled="its builds were lost"),
     "a long pause": lambda s: long_pause(s, cause_ends=240),
@@ -404,7 +381,7 @@ TRUTHS = {
     "a scout that repeats a failure": lambda s: control(s, "scout"),
     "a control on an older main": lambda s: (
         control(s, "main"),
-        s.edit("job", {"build": 60}, base="root", fork="root"),
+        s.edit("job", {"build": 60}, base="root", fork="root", true_base="root"),
         s.call(50, "GET", "/v1/builds/60", s.builds[6] | {"kind": "main", "state": "running"}),
     ),
     "a revert, and one that replaces it": lambda s: (s.revert(9, UNDO), s.revert(10, UNDO, replaces=9)),
@@ -415,13 +392,8 @@ TRUTHS = {
 }
 # These leave the sample untrue in other ways, so each is held against one check.
 NEAR_MISSES = {
-    "content: a broken package that no diff selects": lambda s: (
-        s.edit("start", {}, selective=True),
-        s.line[0].difference.update({"q/broken-x.0": "00"}),
-    ),
     "exact_prefix: queued until its push is confirmed": lambda s: s.fail_in_a_push(50.5),
     "whole_diff: an undone file, for a job that runs every test": lambda s: runs_all_tests(s, is_undone=True),
-    "job_base: a suspect is tried without a slow landing": without_slow,
     "answers: a repeat can add no `after`": lambda s: refused(s, after=2),
     "in_turn: the hang was stopped before the control": silent_first,
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),

@@ -68,7 +68,7 @@ def justified(run: Run):
             failures = run.results(change["build"], *(FAILURES if reason == "tests" else SILENCES))
             if not any(report["tree"] == merge.tree and report["at"] < ended_by for report in failures):
                 yield f"no job of build {change['build']} had failed on main plus change {number}"
-            if is_broken(run.tree(index)) and not run.start["selective"]:
+            if is_broken(run.tree(index)):
                 yield f"change {number} was blamed on a red main"
         elif reason == "conflict":
             named = run.builds[change["build"]]["conflicts"]

@@ -61,8 +61,7 @@ def content(run: Run):
             wanted = {path: blob for path, blob in wanted.items() if tree.get(path) != blob}
             if _own_files(commit.difference) != wanted:
                 yield f"{commit.id} changes {sorted(commit.difference)}, and its changes {sorted(wanted)}"
-            selected = folders(commit.difference) if run.start["selective"] else None
-            if is_broken(tree | commit.difference, selected):
+            if is_broken(tree | commit.difference):
                 yield f"{commit.id} has a broken tree"
         tree |= commit.difference
 
@@ -95,40 +94,15 @@ def shape(run: Run):
             yield f"{commit.id} has no sign-off among its trailers"
 
 
-def same_tests(run: Run):
-    """Once a chain build of a change has failed, a pass lands it only if its diff held as many changes."""
-    failed = {}
-    for number, calls in run.build_views.items():
-        seen = [call for call in calls if call["reply"]["state"] == "failed"]
-        build, reports = calls[-1]["reply"], run.results(number, "fail")
-        if seen and reports and build["kind"] == "chain":
-            known_at = min(call["at"] for call in seen)
-            failed.setdefault(build["change"], []).append((number, build, reports[0], known_at))
-    for index, commit in run.landings:
-        landing = [change for change, _, _ in commit.changes]
-        base = max(
-            (run.index.get(each.get("base"), 0) for each in run.results(commit.build, "pass")), default=0
-        )
-        for rank, change in enumerate(landing):
-            for number, build, report, known_at in failed.get(change, ()):
-                could_land = run.reached(build, [*build["ahead"], change, *landing[rank + 1 :]]) == index
-                in_time = run.upgraded_at < known_at < run.passed_at(commit.build, commit.tree)
-                if could_land and in_time and base > run.index.get(report.get("base"), base):
-                    yield f"change {change} failed in build {number}, and landed on a smaller diff"
-
-
 def whole_diff(run: Run):
-    """The diff of a pass that lands shows each file of its changes, even one that another of them undoes.
-
-    A job that runs every test gets a real base, so its diff lacks a file that is the same there.
-    """
+    """The true diff of a pass that lands shows each file of its changes that its base lacks."""
     for index, commit in run.landings:
         before = run.brought(index - 1)
         own = {path for _, each, _ in commit.changes for path in _own_files(run.files(each, without=before))}
         for report in run.results(commit.build, "pass"):
             hidden = own.difference(report["shown"])
-            if hidden and run.start.get("runs_all_tests") and report.get("base") in run.index:
-                base, landed = run.tree(run.index[report["base"]]), run.tree(index)
+            if hidden and report.get("true_base") in run.index:
+                base, landed = run.tree(run.index[report["true_base"]]), run.tree(index)
                 hidden = {path for path in hidden if base.get(path) != landed.get(path)}
             if hidden and report["at"] > run.upgraded_at:
                 yield f"build {commit.build} landed {sorted(hidden)}, which its job's diff did not show"
@@ -152,4 +126,4 @@ def failures_bind(run: Run):
             yield f"change {build['change']} broke {sorted(selected)}, which had failed its build {number}"
 
 
-CHECKS = [forward, passed, same_base, same_tests, whole_diff, failures_bind, content, plain_merge, shape]
+CHECKS = [forward, passed, same_base, whole_diff, failures_bind, content, plain_merge, shape]

@@ -580,6 +580,12 @@ class Config(Section, frozen=True, kw_only=True):
         return any(map(is_undeclared, self._testers))
 
     @property
+    def undeclared(self) -> list[str]:
+        """What declares no kind, as a sentence would name it."""
+        found = filter(is_undeclared, self._testers)
+        return [f"job {each.name}" if isinstance(each, Job) else "[ci]" for each in found]
+
+    @property
     def _testers(self) -> tuple[Job | Ci, ...]:
         return (self.ci,) if self.ci else self.jobs
 

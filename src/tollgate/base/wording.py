@@ -13,6 +13,10 @@ FAILURES = {
     "refused": "the git host refuses it",
 }
 MOST_LISTED = 5
+HOW_TO_DECLARE = (
+    "set runs_all_tests = true if it runs every test anyway, or selects_tests = true only if its choice"
+    " of tests follows dependencies, as Bazel's, Nx's and Pants's can"
+)
 
 
 def naming(branch: str, own_words: str) -> str:
@@ -25,6 +29,21 @@ def listed(items: Sequence[str]) -> str:
     if len(items) > MOST_LISTED:
         items = [*items[:MOST_LISTED], f"{len(items) - MOST_LISTED} more"]
     return " and ".join(filter(None, [", ".join(items[:-1]), *items[-1:]]))
+
+
+def sees_every_file(undeclared: Sequence[str]) -> str:
+    """Takes `Config.undeclared`."""
+    return f"Every file shows in the diff of {listed(undeclared)}, so that no choice of tests hides a failure"
+
+
+def every_file_notice(undeclared: Sequence[str]) -> str:
+    """For an operator. It takes `Config.undeclared`."""
+    return f"{sees_every_file(undeclared)}. To save that time, {HOW_TO_DECLARE}. {own_changes(undeclared)}."
+
+
+def own_changes(undeclared: Sequence[str]) -> str:
+    true_base = "its merge base with the branch" if "[ci]" in undeclared else "$TOLLGATE_TRUE_BASE"
+    return f"A lint or a rule about which files changed must compare with {true_base}"
 
 
 def duration(seconds: float) -> str:

@@ -26,6 +26,7 @@ from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE
 from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
+from tollgate.cli.setup import tell_of_undeclared_jobs
 from tollgate.local import preflight
 from tollgate.local.cluster import LocalCluster, Report
 from tollgate.local.manifest import Node, Shape
@@ -160,6 +161,7 @@ def up(
     with progress() as report:
         cluster = asyncio.run(bring_up(report))
     _describe(cluster, as_json)
+    tell_of_undeclared_jobs(config.every_gate)
     for gate, refusal in asyncio.run(refused_gates(cluster.manifest)).items():
         say(f"Gate {gate} does nothing: {refusal}", err=True)
     for node in moved:

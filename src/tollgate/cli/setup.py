@@ -17,6 +17,7 @@ from yarl import URL
 
 from tollgate.base.config import Config, load_config, parse_config, resolve_repo
 from tollgate.base.errors import TollgateError
+from tollgate.base.wording import every_file_notice
 from tollgate.cli.options import FOLDER, branch_option, config_option, gate_or_all_option, json_option
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.coordinator.signin.provider import Provider
@@ -99,7 +100,8 @@ def init(
     path.touch(mode=0o600)
     path.write_text(document.as_string(), encoding="utf-8")
     say(f"Wrote {path}, {folder / 'tokens'}{' and the certificates' if tls else ''}. Start these:")
-    print_table(["host", "command"], _start_commands(load_config(path), path))
+    print_table(["host", "command"], _start_commands(config := load_config(path), path))
+    tell_of_undeclared_jobs([config])
 
 
 @click.command()
@@ -123,8 +125,15 @@ def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
         print_json(findings)
     else:
         print_table([], [("ok" if each.ok else "FAILED", each.name, each.detail) for each in findings])
+    tell_of_undeclared_jobs(gates)
     if not all(each.ok for each in findings):
         raise SystemExit(1)
+
+
+def tell_of_undeclared_jobs(gates: Iterable[Config]) -> None:
+    for gate in gates:
+        if gate.undeclared:
+            say(f"Gate {gate.gate}: " * bool(gate.gate) + every_file_notice(gate.undeclared), err=True)
 
 
 def _check_provider(provider: Provider) -> Finding:

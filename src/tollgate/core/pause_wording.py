@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from tollgate.base.wording import naming
+from tollgate.base.config import Config
+from tollgate.base.wording import HOW_TO_DECLARE, naming, own_changes, sees_every_file
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Pause, PauseKind
 
@@ -43,20 +44,25 @@ SET_ASIDE = "It fails once the origin takes a later change without it"
 MOST_TOLD = 3
 RED_ON_A_CI = "main itself does not pass on the CI: repair the CI, or promote a fix or push one"
 RED_FOR_A_CHANGE = (
-    ". If the job selects tests by the diff, they are the tests that change {change} selects,"
-    " with neighbours for any file that it adds,"
-    " and every file if it passes by itself but not with the files of a change that was ahead of it."
-    " With such a job, withdrawing that change also ends the pause,"
-    " unless others need those tests or have failed behind it."
-    " If a lint or a rule about the diff failed, have the job compare with $TOLLGATE_TRUE_BASE for that"
+    "They are the tests that change {change} selects, or all of them if it adds or deletes a file."
+    " Withdrawing it also ends the pause, unless others need those tests"
 )
+
+
+def red_main_in_words(config: Config, change: int | None) -> str:
+    """`change` is the first whose tests main fails."""
+    parts = [RED_ON_A_CI if config.ci else SENTENCES["red_main"]]
+    if undeclared := config.undeclared:
+        parts += [sees_every_file(undeclared), own_changes(undeclared), f"Or {HOW_TO_DECLARE}"]
+    elif config.selects_tests and change:
+        parts.append(RED_FOR_A_CHANGE.format(change=change))
+    return ". ".join(parts)
 
 
 def pause_in_words(pause: Pause, branch: str = "main") -> str:
     if pause.kind in ("red_main", "lost_merges") and pause.detail:
         return naming(branch, pause.detail)
-    more = RED_FOR_A_CHANGE if pause.kind == "red_main" and pause.change else ""
-    sentence = naming("{branch}", SENTENCES[pause.kind] + more)
+    sentence = naming("{branch}", SENTENCES[pause.kind])
     return sentence.format(branch=branch, detail=pause.detail, change=pause.change)
 
 

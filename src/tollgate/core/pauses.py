@@ -13,10 +13,10 @@ from tollgate.core.id_lists import listed
 from tollgate.core.limits import MAX_PARTS_PER_PUSH
 from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind, Step
 from tollgate.core.pause_wording import (
-    RED_ON_A_CI,
     SET_ASIDE,
     UNTRACED,
     pause_in_words,
+    red_main_in_words,
     refusal_in_words,
     with_others,
 )
@@ -71,8 +71,7 @@ class Pauses:
         self.min_workers = max(config.queue.min_workers or 0, config.shards)
         self._shards, self.branch = config.shards, config.repo.branch
         # Those that whole builds can use at once.
-        self._selects_tests = config.selects_tests
-        self._red_words = RED_ON_A_CI if config.ci else ""
+        self._config = config
         self.workers = 0
         self.machines = 0
         # When a refused push may be tried again.
@@ -190,8 +189,9 @@ class Pauses:
             holding["push_refused"] = Pause("push_refused", f"{words}. {SET_ASIDE}", change=front.change)
         if self._state.health == "red":
             # Unless a job selects them, the tests that failed are no more one change's than another's.
-            change = first_failing(self._state) if self._selects_tests else None
-            holding["red_main"] = Pause("red_main", self._red_words, change=change.id if change else None)
+            change = first_failing(self._state) if self._config.selects_tests else None
+            id = change.id if change else None
+            holding["red_main"] = Pause("red_main", red_main_in_words(self._config, id), change=id)
         if self.held and (id := next(filter(self.held.__contains__, self._state.queue), None)):
             holding["pull_request"] = Pause("pull_request", self.held[id], change=id)
         return holding

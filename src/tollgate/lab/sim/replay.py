@@ -74,6 +74,7 @@ def sim_config(
     *,
     squash: bool = False,
     runs_all_tests: bool = False,
+    selects_tests: bool = False,
     rerun_lost_shards: bool = False,
 ) -> Config:
     return Config(
@@ -84,6 +85,7 @@ def sim_config(
                 shards=workload.header.shards,
                 timeout_seconds=workload.header.timeout_seconds,
                 runs_all_tests=runs_all_tests,
+                selects_tests=selects_tests,
                 rerun_lost_shards=rerun_lost_shards,
                 runs_named_tests=bool(workload.header.rerun_minutes) or None,
             ),

@@ -20,7 +20,7 @@ class Loan:
         self.git_dir = lenders[0].git_dir
         self._packs = PackFolder(folder / "pack")
         self._lenders = {lender: lender.generation for lender in lenders}
-        self._needed = needed
+        self.needed = list(needed)
 
     def environment(self) -> dict[str, str]:
         """For a git in `git_dir` that sees only the borrowed objects."""
@@ -39,7 +39,7 @@ class Loan:
         return True
 
     async def _complete(self) -> bool:
-        trees = [f"{oid}^{{tree}}" for oid in self._needed]
+        trees = [f"{oid}^{{tree}}" for oid in self.needed]
         try:
             await git(self.git_dir, "rev-list", "--objects", "--quiet", *trees, env=self.environment())
         except GitFailed:

@@ -52,7 +52,7 @@ class _Store:
 def show_every_file(ticket: Ticket, base_tree: str, signature: str, loan: Loan, made: MadeObjects) -> str:
     """Returns a child of the ticket's true base, the same in every shard. The `loan` then has it too."""
     git_dir = loan.folder / "made.git"
-    if made.count >= made.most:
+    if made.count >= made.most or not git_dir.exists():
         made.entries, made.count, made.most = {}, 0, 0
         remove(git_dir)
     make_folder(git_dir / "objects")
@@ -68,4 +68,5 @@ def show_every_file(ticket: Ticket, base_tree: str, signature: str, loan: Loan, 
         reader.close()
     made.most = made.most or 2 * made.count + SPARE_OBJECTS
     head = f"tree {writer.tree}\nparent {ticket.bases[-1]}\nauthor {signature}\ncommitter {signature}\n"
-    return store.write("commit", f"{head}\nA base that selects every test\n".encode())
+    loan.needed.append(base := store.write("commit", f"{head}\nA base that selects every test\n".encode()))
+    return base

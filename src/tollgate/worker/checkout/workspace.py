@@ -30,6 +30,7 @@ from tollgate.worker.cache.loan import Loan
 from tollgate.worker.cache.source import confirm
 from tollgate.worker.checkout.contents import Contents, Places
 from tollgate.worker.checkout.leftovers import clear, holds_mount, remove
+from tollgate.worker.checkout.made_base import MadeObjects
 from tollgate.worker.checkout.slots import SCRATCH, empty_abandoned_slot
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.worktree import Memory
@@ -126,6 +127,7 @@ class Workspace:
         `may_blame`: a disk that it has filled counts against its tree.
         """
         if failed and any([await loan.heal() for loan in self._loans]):
+            self._memory.made = MadeObjects()
             raise MachineFault("the job failed, but the git objects that it was given were damaged")
         if (await self.make_room() or ran_out) and failed:
             await to_the_end(self.erase)
