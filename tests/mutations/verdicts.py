@@ -3,7 +3,41 @@
 from tests.mutations.mutation import Mutation
 
 DIFFS = "tests/coordinator/test_diffs.py"
+EVERY_FILE = "tests/worker/test_every_file.py"
 LISTED = {
+    ("git/every_file.py", EVERY_FILE): [
+        ("a plain file shows", "Entry(EXECUTABLE, entry.id)", "entry"),
+        ("a change of mode alone still shows", " and entry == tested.get(name):", ":"),
+        ("a submodule shows", "SUBMODULE:\n        return ABSENT", "SUBMODULE:\n        return entry"),
+        ("a script shows", 'content + b"\\n"', "content"),
+        ("a script of the base still runs", 'content.startswith(b"#!") or ', ""),
+        ("other contents stay true", " or not only_scripts", " or True"),
+    ],
+    ("worker/checkout/contents.py", EVERY_FILE): [
+        ("a worker shows every file", "if ticket.every_file:", "if False:"),
+    ],
+    ("pool/orders.py", "tests/pool/test_kinds_of_job.py"): [
+        (
+            "an undeclared job sees every file",
+            "every_file = is_undeclared(job) and",
+            "every_file = False and",
+        ),
+        ("only a selector gets a made base", "if job.selects_tests:", "if not is_undeclared(job):"),
+    ],
+    ("ci/parents.py", "tests/ci/test_diffs.py"): [
+        ("an undeclared CI sees every file", "(is_undeclared(self._ci) and", "(False and"),
+    ],
+    ("coordinator/merging/job_bases.py", DIFFS): [
+        ("a control shows its suspect's files", "if not edits:", "if True:"),
+        ("a new file takes every file", "every_file |= not (", "every_file &= not ("),
+    ],
+    ("core/gate.py", "tests/stories/test_selective_jobs.py"): [
+        (
+            "an upgrade voids narrow passes",
+            "config.repo.merge_method, *self._kinds_of_job)",
+            "config.repo.merge_method, *on_record[2:])",
+        ),
+    ],
     ("coordinator/restore/recovery.py", "tests/upgrade/test_old_landings.py"): [
         ("an old approval does not date the upgrade", "each.title_given is not None", "True"),
     ],

@@ -127,7 +127,7 @@ class Workspace:
         `may_blame`: a disk that it has filled counts against its tree.
         """
         if failed and any([await loan.heal() for loan in self._loans]):
-            self._memory.made = MadeObjects()
+            self.doubt_made_base()
             raise MachineFault("the job failed, but the git objects that it was given were damaged")
         if (await self.make_room() or ran_out) and failed:
             await to_the_end(self.erase)
@@ -139,6 +139,10 @@ class Workspace:
             )
         if left_much:
             await to_the_end(self.erase)
+
+    def doubt_made_base(self) -> None:
+        """The next base that shows every file then reuses nothing of the earlier ones."""
+        self._memory.made = MadeObjects()
 
     async def confirm_sources(self, supply: Supply) -> None:
         """Raises Unbuildable if a server has dropped, since the checkout, content that the tree adds."""

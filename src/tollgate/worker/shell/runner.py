@@ -246,6 +246,8 @@ class ShellRunner(Runner):
                 reading.result()
         if ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set():
             return ending == reaper.PASSED and not watch.failed
+        if ending == reaper.NOT_STARTED:
+            self.workspace.doubt_made_base()
         fault, why = CUT_SHORT[ending]
         raise fault(why)
 
