@@ -1,4 +1,4 @@
-"""Three rules that pass `pending`, `pending`, `success` with no link, each in a real leader against two CIs.
+"""Five rules for `pending`, `pending`, `success` with no link, each in a real leader against two CIs.
 
 One CI has a job that starts twice. The other has two jobs of one name, and the second, which the change
 breaks, has lost its runner. A rule must land the first CI's change, and not the second's.
@@ -42,6 +42,15 @@ class Rules:
     def by_descriptions(self, statuses, is_of_main):
         return statuses[1:] if statuses[0].said != statuses[1].said else statuses
 
+    def by_balance(self, statuses, is_of_main):
+        """Each start needs an ending of its own."""
+        starts = sum(each.state == "running" for each in statuses)
+        return statuses[starts - 1 :] if 2 * starts <= len(statuses) else statuses[:1]
+
+    def by_declaration(self, statuses, is_of_main):
+        """The operator has truly said that main's one job starts twice. A change may then add a namesake."""
+        return statuses[1:] if sum(each.state == "running" for each in statuses) == 2 else statuses
+
     def by_mains_habit(self, statuses, is_of_main):
         """No change can hang a job of main's own tree, so its silence is taken for proof of one job."""
         if is_of_main and not self._main_passed_at:
@@ -51,7 +60,7 @@ class Rules:
 
 
 @pytest.mark.parametrize("kind", CIS)
-@pytest.mark.parametrize("rule", ["at_once", "by_descriptions", "by_mains_habit"])
+@pytest.mark.parametrize("rule", ["at_once", "by_descriptions", "by_balance", "by_declaration", "by_mains_habit"])
 async def test_rule(site, ci, monkeypatch, rule, kind):
     statuses = [
         CheckResult(name="test", state=state, said=said, by="ci")

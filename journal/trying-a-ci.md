@@ -29,6 +29,15 @@ never mention its switch.
 It was tried with real Buildbot on one worker, with Gitea Actions, with the stand-in for GitHub, and with reports by `POST /v1/checks`.
 Protecting the branches, so that only the gate may push them, does not work on Gitea 1.25: it then lets nobody delete them.
 
+## A CI that reports a pass early
+
+Jenkins's plugin for Gitea can [post `success` at a checkout](bugs/185-jenkins-passes-at-checkout.md), and no rule on one build's statuses tells that from a sound run. But the garbled build must fail, so any pass of a check that fails there is an early one.
+The trial used to stop at that pass and read once more after ten seconds. A quick failure then replaced the pass, and the CI was called sound. A slow one got the advice for a CI that selects tests.
+
+Now the trial waits on after that pass, until the CI has been silent for `start_seconds`. It remembers each pass that it has read, and asks the forge's history and the gate's inbox for one that came and went between two readings.
+If the failure takes longer than that wait, `check` still fails, and names both causes. The statuses were written by tests on real Gitea, and Jenkins was not run.
+It misses a pipeline that passes early only on some runs, and a project with no file that looks like a test.
+
 ## What it costs, and what it misses
 
 `check` takes as long as a run of the CI, and costs three runs. Test files are known by their names. One garbled file is enough to fail the third build, so it shows that a control runs some tests that its diff does not touch, and not that it runs them all.

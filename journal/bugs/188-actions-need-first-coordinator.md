@@ -21,5 +21,18 @@ Counting legs exactly was dropped, since any slip in the rules for `include` and
 An id grows at least as fast as the run's number, so each run that is found, or that a webhook tells of, lets the search leap. The jobs then decide, as if a webhook had come. Evaluating the names was not built, since that needs Gitea's whole language of expressions.
 That costs up to 100 asks at each reading of such a build, each of about 8 ms on a local Gitea. A miss takes four calls, since a 404 is confirmed.
 
-**What is left.** An id of another repository answers like one that does not exist, so a stretch of them can only be counted through. A new leader that hears no webhook starts again from the run's number, and loses such builds until it has caught up.
-The last case of `test_a_matrix_that_excludes_a_leg_passes_with_no_webhook` is an expected failure. It is left to try storing the search's progress, which would confine that to the first search.
+An id of another repository answers like one that does not exist, so a stretch of them can only be counted through. In 0.6.0 a search that ran out of calls was a doubt, which lost the build after 30 s, and six such losses paused the gate.
+Now that check counts as awaited, and each poll goes on with the search. Only a search that has gone past a deleted run is still a doubt.
+
+We first looked for a way to ask instead, with the gate's own token on a private repository of Gitea 1.25.5:
+
+| Route | Answer |
+| --- | --- |
+| The repository's `actions/runs` and `actions/jobs` | 403, for all but an owner |
+| The account's own `actions/runs` and `actions/jobs` | Empty, since they list its own repositories |
+| `actions/tasks`, and the commit's combined status | The run's number, and neither its id nor its state |
+| A workflow's runs | 404 |
+| The workflow's badge for the build's branch, and the run's page | 404: those pages take no token |
+
+**What is left.** Such a pass is late by one reading for each 100 runs of other repositories, and a new leader that hears no webhook counts from the start. The test that counts past 200 took 8 s on a busy machine.
+A build that reaches `ci.timeout_seconds` meanwhile is lost, and blames nobody. The test is `test_a_build_waits_while_the_search_counts_past_other_repositories_runs`.

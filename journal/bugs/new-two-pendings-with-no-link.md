@@ -23,6 +23,15 @@
 | Two different descriptions are one job's | Lands | **Never lands** | Held | **Lands** |
 | Learn the habit from a build of main that stays silent until its timeout | Lands | Lands | **Lands** | **Lands** |
 
+Two rules that guess nothing were run in the same way for 0.7.0.
+
+| Rule | One job | One job whose starts read alike | Two jobs | Two jobs whose starts read differently |
+| --- | --- | --- | --- | --- |
+| Each start needs an ending of its own | **Never lands** | **Never lands** | Held | Held |
+| The operator declares that the job starts twice | Lands | Lands | **Lands** | **Lands** |
+
+A declaration is sound only while it is true, and the CI's definition is in the tree. So a change that splits the job in two makes it false for its own build. It is also as much work as the remedy, which is a link.
+
 **Why no rule can mend it.** Take one CI with a job that starts twice, and one with two jobs, whose second has lost its runner.
 Both write `pending`, `pending` and `success` on every tree, main's too, for as long as that outage lasts. Whatever passes the first lands changes on the second whose other job never ran.
 Only the CI can tell them apart, by a link or a `run`. The changelog has that upgrade step, and `tollgate check` finds a CI that needs it.

@@ -6,10 +6,12 @@ from dataclasses import dataclass, field
 import pytest
 
 from tests.git.rig import Host, open_leaders
+from tollgate.api.schemas import CheckReport
 from tollgate.base.config import Ci
 from tollgate.base.errors import TollgateError
 from tollgate.ci import trial
 from tollgate.ci.cached_results import check_caches
+from tollgate.ci.one_run import AFTER_A_PASS
 from tollgate.forge.ci_reports import TWO_RUNS, CheckResult, state_of
 
 TEST = "assert True\n"
@@ -60,8 +62,8 @@ async def mirror(tmp_path, host):
         yield (await leaders.standby()).mirror
 
 
-async def findings(mirror, ci):
-    settings, main = Ci(checks=("test",), timeout_seconds=0.01), await mirror.refresh()
+async def findings(mirror, ci, timeout_seconds=0.01):
+    settings, main = Ci(checks=("test",), timeout_seconds=timeout_seconds), await mirror.refresh()
     found = {}
     for name, judge in (await trial.CiTrial(settings, mirror, main, ci).run()).items():
         try:
@@ -107,6 +109,28 @@ async def test_a_second_job_that_starts_after_the_first_has_passed_is_named(host
 
     ci.read = read
     assert (await findings(mirror, ci))["builds"] == f"wrong: `test` can't count: {TWO_RUNS}"
+
+
+@pytest.mark.parametrize("early_reads", [1, 5])
+async def test_a_ci_that_reports_a_pass_before_its_tests_end_is_named(host, mirror, early_reads):
+    ci, reads = FakeCi(host), Counter()
+
+    async def read(commit):
+        reads[commit] += 1
+        early = [CheckResult(name="test", state="passed")]
+        return early if reads[commit] <= early_reads else await FakeCi.read(ci, commit)
+
+    ci.read = read
+    found = await findings(mirror, ci, timeout_seconds=120)
+    assert found["failures"].startswith(f"wrong: `test` {AFTER_A_PASS}. A pass must be the last word")
+
+
+async def test_a_posted_pass_is_not_hidden_from_the_trial_by_the_failure_that_follows(site, ci):
+    inbox, commit = (await site.elect()).leader.pool.inbox, "a" * 40
+    name = inbox.trial(commit).checks[0].name
+    for state in ("running", "passed", "failed", "failed"):
+        await inbox.report(CheckReport(commit=commit, name=name, state=state, run="1"))
+    assert inbox.trial(commit).check(name).said == AFTER_A_PASS
 
 
 async def test_runs_that_have_not_ended_are_cancelled(host, mirror):

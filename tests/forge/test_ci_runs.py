@@ -10,6 +10,9 @@ from tests.forge import test_ci_checks
 from tests.forge.gitea_actions import LABEL, Runner
 from tests.forge.github import model
 from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
+from tollgate.base.config import Ci
+from tollgate.ci.one_run import AFTER_A_PASS
+from tollgate.ci.trial_reports import TrialReports
 from tollgate.forge.ci_reports import NO_START
 from tollgate.forge.gitea import ci_source, run_ids
 from tollgate.forge.gitea.action_runs import UNTOLD
@@ -82,13 +85,12 @@ async def test_a_job_that_no_runner_has_taken_is_only_awaited(gitea_team, follow
     assert [each.is_awaited for each in await checks.read(commit)] == [False, True]
 
 
-FAR_OFF = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run's id is not found in time")
 UNWORKED = "${{ matrix.os || 'a' }}"
 
 
 @pytest.mark.parametrize(
     ("name", "most_asks"),
-    [("${{ matrix.os }}", 0), (UNWORKED, 1000), pytest.param(UNWORKED, 0, marks=FAR_OFF)],
+    [("${{ matrix.os }}", 0), (UNWORKED, 1000)],
 )
 async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(
     gitea_team, follow, monkeypatch, name, most_asks
@@ -100,6 +102,21 @@ async def test_a_matrix_that_excludes_a_leg_passes_with_no_webhook(
     commit = push_workflow(gitea_team, test={"name": name, "strategy": {"matrix": matrix}})
     runner.end(runner.take(1)["test"], "success")
     assert [(each.state, each.doubt) for each in await checks.read(commit)] == [("passed", "")]
+
+
+async def test_a_build_waits_while_the_search_counts_past_other_repositories_runs(gitea_team, follow):
+    runner, matrix = Runner(gitea_team), {"os": ["a", "b"], "exclude": [{"os": "b"}]}
+    checks = await follow(gitea_team, "CI / a (push)", account="gitea-actions")
+    gitea_team.lose_webhooks()
+    commit = push_workflow(gitea_team, test={"name": UNWORKED, "strategy": {"matrix": matrix}})
+    runner.end(runner.take(1)["test"], "success")
+    ids = checks._source._runs._ids
+    # It starts so far below the run's id, and no id on the way is one of this repository's.
+    ids.note(1, -2 * run_ids.MOST_ASKS)
+    readings = [*await checks.read(commit)]
+    while readings[-1].is_awaited:
+        readings += await checks.read(commit)
+    assert len(readings) > 1 and {each.doubt for each in readings} == {""} and readings[-1].state == "passed"
 
 
 @pytest.mark.parametrize(
@@ -203,6 +220,23 @@ async def test_jenkins_passes_by_its_ending_and_not_by_its_checkout(
     monkeypatch.setattr(ci_source, "SETTLING_SECONDS", settling_seconds)
     statuses = ", ".join(["pending job/a/", *(f"{state} job/a/1/" for state in states.split())])
     assert await result_of(gitea_team, follow, statuses, PIPELINE) == expected
+
+
+@pytest.mark.parametrize(
+    ("states", "is_early"),
+    [
+        ("pending failure", False),
+        ("pending success failure", True),
+        ("pending pending success warning", True),
+    ],
+)
+async def test_check_sees_a_pass_at_checkout_though_the_run_has_since_failed(
+    gitea_team, follow, states, is_early
+):
+    statuses = ", ".join(["pending job/a/", *(f"{state} job/a/1/" for state in states.split())])
+    assert await result_of(gitea_team, follow, statuses, PIPELINE) == "failed"
+    reports = TrialReports(Ci(checks=(PIPELINE,)), await follow(gitea_team, PIPELINE), None)
+    assert [each.said == AFTER_A_PASS for each in await reports.read(gitea_team.project.root)] == [is_early]
 
 
 async def test_a_build_stays_open_while_a_workflow_may_yet_start_a_namesake(github_team, follow, actions):

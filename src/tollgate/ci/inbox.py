@@ -57,7 +57,7 @@ class Inbox:
             return CheckReceipt(build=build, counted=True)
         self._late.posted(commit, check)
         if commit in self._trials:
-            self._trials[commit] = self._trials[commit].after(one_run.vetted(self._trials[commit], check))
+            self._trials[commit] = self._trials[commit].after(one_run.on_trial(self._trials[commit], check))
         elif not build:
             raise NotFound(
                 f"no recent build has the commit {commit}: report the tip of a tollgate-ci/ branch"

@@ -10,6 +10,8 @@ from tollgate.core.ci_runs import UNCONFIRMED, Check, CiRun
 from tollgate.forge.ci_reports import TWO_RUNS
 
 UNANNOUNCED = "only a run whose start is on record can pass: report `running` first, and `run` in each report"
+# Said of a failure in a build of `tollgate check`.
+AFTER_A_PASS = "failed after it had reported a pass"
 
 
 def vetted(run: CiRun, posted: Check) -> Check:
@@ -22,6 +24,12 @@ def vetted(run: CiRun, posted: Check) -> Check:
         return as_second_run(posted)
     # A request may be repeated, and so come after its own run's pass.
     return known if known.state == "passed" else posted
+
+
+def on_trial(run: CiRun, posted: Check) -> Check:
+    if posted.state == "failed" and run.check(posted.name).state == "passed":
+        return replace(posted, said=AFTER_A_PASS)
+    return vetted(run, posted)
 
 
 def second_ending(build: int, passed: Check, late: Check) -> str | None:

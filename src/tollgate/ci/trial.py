@@ -12,6 +12,7 @@ from typing import Protocol
 from tollgate.base.config import Ci
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.ci.branches import trial_branch
+from tollgate.ci.one_run import AFTER_A_PASS
 from tollgate.core.model import BuildKind
 from tollgate.forge.ci_reports import CheckResult, State
 from tollgate.git.mirror.mirror import Main, Mirror
@@ -30,6 +31,10 @@ _TEST_SOURCE = re.compile(
 )
 # An error in every one of those languages.
 _GARBLED = b")}] Tollgate's check garbled this file, to see that the CI notices.\n"
+_REPORT_LAST = (
+    "A pass must be the last word of the only job of its name, or a broken change can land."
+    " In Jenkins, don't set currentBuild.result before the last checkout"
+)
 
 # By name. Each says what held, or raises with what did not.
 Findings = dict[str, Callable[[], Awaitable[str]]]
@@ -51,7 +56,14 @@ class Reports(Protocol):
 class _Build:
     branch: str
     commit: str
+    must_fail: bool = False
     results: list[CheckResult] = field(default_factory=list)
+    # The checks that any reading has shown as passed.
+    passes: set[str] = field(default_factory=set)
+
+    def note(self, results: list[CheckResult]) -> None:
+        self.results = results
+        self.passes.update(each.name for each in results if each.state == "passed")
 
     def first(self, state: State) -> CheckResult | None:
         return next((each for each in self.results if each.state == state), None)
@@ -73,6 +85,7 @@ class CiTrial:
         if tests := await self._test_sources():
             tree = await self._with(tests, _GARBLED)
             garbled = self._build("main", tree, self._commit(tree, main.commit))
+            garbled.must_fail = True
         builds = [change, control, *filter(None, [garbled])]
         for build in builds:
             if not await self._reports.expect(build.commit):
@@ -98,7 +111,7 @@ class CiTrial:
             await self._wait_for(builds)
             await asyncio.sleep(LAST_POLLS * POLL_SECONDS)
             for build in filter(self._has_passed, builds):
-                build.results = await self._reports.read(build.commit)
+                build.note(await self._reports.read(build.commit))
         finally:
             await self._clear_away(pushed)
 
@@ -111,7 +124,8 @@ class CiTrial:
             outage = None
             try:
                 for build in waiting:
-                    before, build.results = build.results, await self._reports.read(build.commit)
+                    before = build.results
+                    build.note(await self._reports.read(build.commit))
                     if build.results != before or build.first("running"):
                         active_at = time.monotonic()
             except Unavailable as error:
@@ -136,6 +150,7 @@ class CiTrial:
 
     async def _judge_change(self, build: _Build) -> str:
         """It may fail, since a new file can break a rule."""
+        _require_no_early_pass(build)
         await self._require_verdict(
             build, "Have the CI build every push to a branch under tollgate-ci/, with no path filter"
         )
@@ -157,8 +172,10 @@ class CiTrial:
         if self._has_passed(build):
             raise TollgateError(
                 f"a control passed with all {count:,} test file(s) garbled{_link(build.results[0])}. On the"
-                " branches under tollgate-ci/main/, the CI must run all tests, not select them by the diff"
+                " branches under tollgate-ci/main/, the CI must run all tests, not select them by the diff."
+                f" Or that pass came before the tests had ended. {_REPORT_LAST}"
             )
+        _require_no_early_pass(build)
         await self._require_verdict(build, "A failed test must fail one of ci.checks")
         return (
             f"a control fails once the {count:,} test file(s) are garbled."
@@ -188,9 +205,12 @@ class CiTrial:
         return {each.name for each in build.results if each.state == "passed"} >= set(self._ci.checks)
 
     def _has_ended(self, build: _Build) -> bool:
-        """One check may be skipped because another has failed, and be reported first."""
+        """One check may be skipped because another has failed, and be reported first.
+
+        The pass of a build that must fail may not be its ending.
+        """
         is_lost = build.first("error") and not build.first("running")
-        return bool(self._has_passed(build) or build.first("failed") or is_lost)
+        return bool((self._has_passed(build) and not build.must_fail) or build.first("failed") or is_lost)
 
     def _build(self, kind: BuildKind, tree: str, parent: str) -> _Build:
         return _Build(trial_branch(kind, self._mirror.repo.branch), self._commit(tree, parent))
@@ -212,6 +232,12 @@ class CiTrial:
         await git("read-tree", self._main.tree)
         await git("update-index", "-z", "--index-info", stdin=entries)
         return (await git("write-tree")).decode().strip()
+
+
+def _require_no_early_pass(build: _Build) -> None:
+    for each in build.results:
+        if each.state == "failed" and (each.name in build.passes or each.said == AFTER_A_PASS):
+            raise TollgateError(f"`{each.name}` {AFTER_A_PASS}{_link(each)}. {_REPORT_LAST}")
 
 
 async def _not_tried() -> str:

@@ -5,12 +5,14 @@ from collections.abc import AsyncIterator
 from dataclasses import dataclass
 
 import msgspec
+from msgspec.structs import replace
 
 from tollgate.api.client import Client
 from tollgate.base.config import Ci, Config
 from tollgate.base.errors import Unavailable
 from tollgate.ci.branches import Branch
 from tollgate.ci.cancels import run_command
+from tollgate.ci.one_run import AFTER_A_PASS
 from tollgate.core.ci_runs import Check
 from tollgate.forge.ci_checks import ForgeChecks
 from tollgate.forge.ci_reports import NO_START, CheckResult, outcome
@@ -35,7 +37,7 @@ class TrialReports:
         return bool(self._gate or self._forge)
 
     async def read(self, commit: str) -> list[CheckResult]:
-        results = await self._posted(commit) + (await self._forge.read(commit) if self._forge else [])
+        results = await self._posted(commit) + await self._on_the_forge(commit)
         by_check = ([each for each in results if each.name == name] for name in self._ci.checks)
         outcomes = (outcome(each) for each in by_check if each)
         return [each.as_no_pass(NO_START) if each.doubt == NO_START else each for each in outcomes]
@@ -50,6 +52,14 @@ class TrialReports:
             await run_command(self._ci.cancel_command, Branch(branch, commit))
         if self._forge:
             await self._forge.cancel(commit)
+
+    async def _on_the_forge(self, commit: str) -> list[CheckResult]:
+        if not self._forge:
+            return []
+        results = await self._forge.read(commit)
+        failed = {each.name for each in results if each.state == "failed"}
+        early = failed & await self._forge.said_to_pass(commit) if failed else set()
+        return [replace(each, said=AFTER_A_PASS) if each.name in early else each for each in results]
 
     async def _posted(self, commit: str) -> list[CheckResult]:
         shown = (await self._gate.call("PUT", f"/v1/checks/{commit}"))["checks"] if self._gate else []

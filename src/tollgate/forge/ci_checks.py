@@ -77,6 +77,11 @@ class ForgeChecks:
         self._source.forget(commit)
         return histories
 
+    async def said_to_pass(self, commit: str) -> set[str]:
+        """The named checks that have a plain `success`, whatever came later and whether or not it counts."""
+        statuses = (each for history in await self._histories(commit) for each in history if not each.run)
+        return {each.name for each in statuses if each.said == "success"}
+
     async def until_spare_turn(self) -> None:
         await asyncio.sleep(SPARE_GAPS * self._source.poll_gap_seconds)
         while not self._source.has_spare_quota:

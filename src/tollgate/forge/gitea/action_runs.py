@@ -112,20 +112,26 @@ class ActionRuns:
             result = _by_jobs(status, own)
             for number, known in ((each, begun[each]) for each in numbers[name] & begun.keys()):
                 if result.state == "passed" and await self.workflows.may_have_more(commit, name, len(known)):
-                    has_ended = all(job.conclusion for job in known)
-                    if has_ended and await self._learns_id(commit, number):
+                    if not all(job.conclusion for job in known):
+                        result = replace(result, state="running")
+                    elif instead := await self._learn_id(commit, number, result):
+                        result = instead
+                    else:
                         return await self.judge(commit, statuses, since)
-                    result = replace(result, doubt=UNTOLD) if has_ended else replace(result, state="running")
             results.append(result)
         return results
 
-    async def _learns_id(self, commit: str, number: str) -> bool:
-        """As a webhook would have told it."""
-        if not (number.isdecimal() and (id := await self._ids.find(int(number)))):
-            return False
-        for job in (own := [each for each in await self._jobs(id) if each.head_sha == commit]):
-            self.announce(job)
-        return bool(own and self.announced.get((commit, number)))
+    async def _learn_id(self, commit: str, number: str, passed: CheckResult) -> CheckResult | None:
+        """As a webhook would have told it. If that fails, returns what the pass amounts to for now."""
+        if number.isdecimal() and (id := await self._ids.find(int(number))):
+            for job in (own := [each for each in await self._jobs(id) if each.head_sha == commit]):
+                self.announce(job)
+            if own and self.announced.get((commit, number)):
+                return None
+        elif number.isdecimal() and self._ids.is_on_the_way_to(int(number)):
+            # A doubt would lose the build, and the next one's run is only further off.
+            return replace(passed, state="running", is_awaited=True)
+        return replace(passed, doubt=UNTOLD)
 
     async def _number_of(self, id: int) -> int | None:
         run = await self._api.find(f"{self._api.repo}/actions/runs/{id}", _Run)

@@ -21,6 +21,10 @@ class RunIds:
         if len(self._least) > REMEMBERED_NUMBERS:
             del self._least[min(self._least)]
 
+    def is_on_the_way_to(self, number: int) -> bool:
+        """After a search that found nothing: whether it only ran out of calls."""
+        return number in self._least
+
     async def find(self, number: int) -> int | None:
         """None if that takes too many calls. The next search goes on from there."""
         for _ in range(MOST_ASKS):
@@ -30,6 +34,7 @@ class RunIds:
                 self.note(number, id + 1)
             elif found < number:
                 self.note(found, id)
+                self.note(number, id + number - found)
             elif found == number:
                 self.note(found, id)
                 return id
