@@ -1,16 +1,20 @@
-"""Measures how often a change lands whose own test fails most runs. See journal/unsteady-changes.md.
+"""Measures how often a change lands whose own test fails most runs. See journal/lucky-passes.md.
 
 python -m benchmarks.unsteady_changes --days 200
 
-A cell has the share of days on which it landed, and the mean minutes until it was failed on the others.
+A cell has the share of all days on which it landed, the same of the days on which a build of it had failed,
+and the mean minutes until it was failed on the others.
 """
 
 import json
 from concurrent.futures import ProcessPoolExecutor
 from statistics import fmean
+from typing import NamedTuple
 
 import click
 
+from tollgate.base.config import Queue
+from tollgate.core import records as r
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.workload import parse_workload
 
@@ -24,13 +28,26 @@ CASES = {
     "hangs": {"kind": "hang"},
     "20 behind it": {"behind": 20},
     "short runs": {"header": {"rerun_minutes": 3}},
+    "classic": {"config": {"queue": Queue(policy="classic")}},
+    "wide": {"config": {"queue": Queue(policy="wide")}},
     "small pool": {"header": {"workers": 16}},
     "small pool, short runs": {"header": {"workers": 16, "rerun_minutes": 3}},
 }
 
 
-def failed_after(chance: float, seed: int, header=(), config=(), kind="test", behind=0) -> float | None:
+class Day(NamedTuple):
+    has_landed: bool
+    has_failed_a_build: bool
+    minutes: float
+
+
+def failed_after(chance: float, seed: int, **case) -> float | None:
     """None if it landed."""
+    day = play(chance, seed, **case)
+    return None if day.has_landed else day.minutes
+
+
+def play(chance: float, seed: int, header=(), config=(), kind="test", behind=0) -> Day:
     defect = {"test": "t", "at": 0.5, "chance": chance, "kind": kind}
     lines = [
         {"workload": "unsteady", "seed": seed, "workers": 90, "shards": 2, "flake_rate": 0, **dict(header)},
@@ -39,12 +56,19 @@ def failed_after(chance: float, seed: int, header=(), config=(), kind="test", be
     ]
     workload = parse_workload(map(json.dumps, lines))
     day = Simulation(workload, sim_config(workload, **dict(config)))
-    return None if day.run().merged > behind else day.now / 60
+    records = list[r.Record]()
+    day.on_record = records.append
+    has_landed = day.run().merged > behind
+    has_failed = any(isinstance(each, r.BuildEnded) and each.state == "failed" for each in records)
+    return Day(has_landed, has_failed, day.now / 60)
 
 
 def cell(case: str, chance: float, days: int) -> str:
-    failed = list(filter(None, (failed_after(chance, seed, **CASES[case]) for seed in range(days))))
-    return f"{1 - len(failed) / days:.0%}, {fmean(failed or [0]):.0f}"
+    played = [play(chance, seed, **CASES[case]) for seed in range(days)]
+    landed = fmean(each.has_landed for each in played)
+    after_a_failure = fmean([each.has_landed for each in played if each.has_failed_a_build] or [0])
+    minutes = fmean([each.minutes for each in played if not each.has_landed] or [0])
+    return f"{landed:.0%}, {after_a_failure:.0%}, {minutes:.0f}"
 
 
 @click.command()

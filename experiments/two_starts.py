@@ -60,7 +60,9 @@ class Rules:
 
 
 @pytest.mark.parametrize("kind", CIS)
-@pytest.mark.parametrize("rule", ["at_once", "by_descriptions", "by_balance", "by_declaration", "by_mains_habit"])
+@pytest.mark.parametrize(
+    "rule", ["at_once", "by_descriptions", "by_balance", "by_declaration", "by_mains_habit"]
+)
 async def test_rule(site, ci, monkeypatch, rule, kind):
     statuses = [
         CheckResult(name="test", state=state, said=said, by="ci")

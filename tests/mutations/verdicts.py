@@ -4,6 +4,7 @@ from tests.mutations.mutation import Mutation
 
 DIFFS = "tests/coordinator/test_diffs.py"
 EVERY_FILE = "tests/worker/test_every_file.py"
+LUCK = "tests/stories/test_lucky_passes.py"
 LISTED = {
     ("git/every_file.py", EVERY_FILE): [
         ("a plain file shows", "Entry(EXECUTABLE, entry.id)", "entry"),
@@ -55,6 +56,22 @@ LISTED = {
             "if not 0 < limits.outvoted_from <=",
             "if not 0 > limits.outvoted_from <=",
         ),
+    ],
+    ("core/verdicts/tally.py", LUCK): [
+        ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),
+        ("a failure with no name is no known flake", "return bool(build.named_at) and not", "return not"),
+        ("a scout's failure counts", "if limits.passes_per_failure == 1:", "if True:"),
+    ],
+    ("core/apply.py", LUCK): [
+        (
+            "a retry inherits failures",
+            "if earlier := state.indexes.ended.get(change.commit):",
+            "if earlier := ():",
+        ),
+        ("one pass makes no known flake", '"chain" or not state.is_outvoted(candidate)', '"chain" or True'),
+    ],
+    ("coordinator/storage/archive.py", "tests/coordinator/test_inherited_failures.py"): [
+        ("the archive keeps what a commit owes", "if change.handed_on.passes:", "if False:"),
     ],
     ("core/apply.py", "tests/stories/test_endings.py"): [
         ("only a whole pass proves a machine", "if not state.thresholds.whole_results:", "if True:"),

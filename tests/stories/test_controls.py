@@ -34,7 +34,7 @@ def test_an_outage_that_ends_before_the_control_starts_blames_nobody(gate):
     gate.fails("A")
     gate.passes("-A")
     gate.expect(queued="A")
-    gate.passes("A")
+    gate.passes("A", "A")
     gate.expect(merged="A")
 
 
@@ -77,7 +77,7 @@ def test_a_control_that_flakes_is_run_again(gate):
 def test_a_control_is_stopped_once_its_suspect_has_passed(gate):
     gate.approve(*"AB")
     gate.fails("AB")
-    gate.passes("AB")
+    gate.passes("AB", "AB")
     assert gate.running == ["A"]
     gate.passes("A")
 

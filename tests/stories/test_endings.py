@@ -104,16 +104,6 @@ def test_a_quick_shard_that_passes_does_not_show_that_a_machine_is_sound(begin):
     gate.expect(merged="A")
 
 
-@pytest.mark.parametrize("workers", [SHARDS, LARGE])
-def test_under_the_default_policy_one_pass_does_not_excuse_one_new_failure(workers):
-    gate = TimedStory("scouted", workers=workers)
-    gate.approve("B", effect="breaks")
-    tries = gate.world.state.chain_builds
-    gate.is_lucky = lambda build: build in tries(gate.world.state.candidates[build.candidate])[1:2]
-    gate.finish(runs=40)
-    gate.expect(failed="B")
-
-
 @pytest.mark.parametrize("workers", [8, LARGE])
 def test_the_state_does_not_grow_while_main_is_red(begin, workers):
     gate = begin(workers=workers)

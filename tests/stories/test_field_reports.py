@@ -203,9 +203,9 @@ def test_asking_again_is_refused__a_failed_commit_may_be_approved_anew(gate):
     gate.fails("A")
     gate.fails_again("A")
     gate.approve("A")
-    gate.passes("A")
+    gate.passes(*"A" * 7)
     assert (first.state, gate.change("A").state) == ("failed", "merged")
-    assert [build.state for build in gate.builds("A")] == ["failed"] * 8 + ["passed"]
+    assert [build.state for build in gate.builds("A")] == ["failed"] * 8 + ["passed"] * 7
 
 
 @pytest.mark.parametrize("policy", ["wide", "scouted"])

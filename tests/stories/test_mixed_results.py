@@ -66,11 +66,11 @@ def test_a_trees_failures_outlast_a_promotion_that_comes_and_goes(policy, worker
 
 
 def test_a_good_tree_makes_up_for_such_failures_side_by_side(policy):
-    gate = TimedStory(policy, workers=8 * SHARDS)
+    gate = TimedStory(policy, workers=10 * SHARDS)
     fails_five_times_and_is_overtaken(gate)
     gate.is_lucky, began = lambda build: True, gate.age
     gate.until(lambda: gate.change("B").state == "merged")
-    assert sum(each.state == "passed" for each in gate.builds("ZB")) >= 5 and gate.age - began < 3 * RUN
+    assert sum(each.state == "passed" for each in gate.builds("ZB")) >= 10 and gate.age - began < 3 * RUN
 
 
 def test_a_flake_ahead_does_not_forgive_the_failures_of_a_change_whose_job_names_no_tests():
@@ -138,10 +138,10 @@ def test_the_chain_above_an_outvoted_tree_is_searched_once_for_each_new_pass(mon
     state, tree, walks = gate.world.state, gate.tree("AB"), []
     subtree = type(state).subtree
     monkeypatch.setattr(type(state), "subtree", lambda self, top: walks.append(top) or subtree(self, top))
-    assert {state.passes_lacking(tree) for _ in range(10)} == {3}
+    assert {state.passes_lacking(tree) for _ in range(10)} == {6}
     assert len(walks) <= 1
     on_top = gate.starts("ABC")
     gate.until(lambda: not on_top.live)
-    assert state.passes_lacking(tree) == 2
+    assert state.passes_lacking(tree) == 5
     gate.withdraw("C")
-    assert state.passes_lacking(tree) == 3
+    assert state.passes_lacking(tree) == 6

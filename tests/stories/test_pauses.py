@@ -381,8 +381,11 @@ def test_a_refused_push_that_carries_a_change_pauses_and_backs_off(begin):
     gate.approve(*"AB")
     gate.wait(10)
     gate.fails("A")
+    gate.planner.start(
+        gate.world.state.candidates[gate.builds("AB")[0].candidate], "chain", 0, "a second pass"
+    )
     gate.origin.refuses.add("*")
-    gate.passes("AB")
+    gate.passes("AB", "AB")
     assert gate.world.gate.pauses.find("push_refused")
     assert [each.landing.steps[0].changes for each in gate.records(r.LandingIntended)] == [(1, 2)]
     gate.origin.refuses.clear()

@@ -155,7 +155,7 @@ def test_a_void_build_stays_void_when_the_old_order_returns(gate):
 
 
 def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
-    failure, first = flaked(gate, "A"), passed(gate, "A")
+    failure, first, _ = flaked(gate, "A"), passed(gate, "A"), passed(gate, "A")
     gate.holding_pushes = True
     assert land(gate, first)
     assert not land(gate, first)

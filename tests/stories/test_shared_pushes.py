@@ -153,7 +153,7 @@ def test_a_verdict_waits_for_what_a_carried_flake_may_teach(idle):
     start(idle, "A")
     # Another test than C's, or all these failures in a row would look like an outage.
     idle.fails("A", test="flaky")
-    carrier, failure = passed(idle, "AB"), failed(idle, "ABC")
+    carrier, _, failure = passed(idle, "AB"), passed(idle, "AB"), failed(idle, "ABC")
     assert land(idle, carrier, failure)
     idle.expect(merged="AB", queued="CD")
 
@@ -162,8 +162,8 @@ def test_a_verdict_waits_for_an_outage_that_the_landing_will_show():
     gate = TimedStory(Idle, named=False, max_carry=2)
     gate.approve("A", "B")
     gate.approve("C", effect="breaks")
-    carrier = gate.starts("AB")
-    gate.until(lambda: not carrier.live)
+    carrier, second = gate.starts("AB"), gate.starts("AB")
+    gate.until(lambda: not (carrier.live or second.live))
     gate.accuses("ABC")
     gate.until(lambda: gate.planner.is_proven(gate.tree("ABC")))
     gate.is_down = lambda build: True
@@ -180,7 +180,7 @@ def test_it_waits_too_if_the_outage_went_on_after_its_first_failure_was_taken_fo
     gate.approve("C", effect="breaks")
     gate.accuses("ABC")
     gate.until(lambda: gate.planner.is_proven(gate.tree("ABC")))
-    landing, behind = gate.starts("A"), gate.starts("AB")
+    _, landing, behind = gate.starts("A"), gate.starts("A"), gate.starts("AB")
     gate.goes_on(60)
     gate.is_down = lambda build: build.kind == "chain"
     flake = gate.starts("A")

@@ -22,6 +22,7 @@ OF_THE_FORMAT = {
     "MAIN": 0,
     "MOST_FORCED_OFF": 300,
     "MOST_OFF_MAIN": 5000,
+    "MOST_PASSES": 7,
     "MOST_PERIODS": 200,
 }
 WITHOUT_EFFECT = {"inf"}
@@ -78,6 +79,7 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "remembered_timeouts": 100,
         "whole_results": False,
         "outvoted_from": 0,
+        "passes_per_failure": 1,
         "forgiven_failures": 4,
         "long_pass_seconds": 0,
         "assumed_run_seconds": 1200,

@@ -1,6 +1,6 @@
 """Every transition of the state. It judges only by the record's `Thresholds`, so a replay agrees."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import filterfalse
 from typing import assert_never
 
@@ -87,6 +87,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.Approved():
             _approve(state, record)
             apply_appeals.approved(state, state.changes[record.approval.id])
+            _inherit(state, state.changes[record.approval.id])
         case r.KeyAdded():
             change = state.changes[record.change]
             change.other_keys += (record.key,)
@@ -240,6 +241,13 @@ def _approve(state: State, record: r.Approved) -> None:
     note_needs(state, change)
 
 
+def _inherit(state: State, change: Change) -> None:
+    """Admission has looked for the last approval of its commit too, but that may have ended since."""
+    if earlier := state.indexes.ended.get(change.commit):
+        handed_on = state.changes[max(earlier)].handed_on
+        change.inherited = max(handed_on, change.inherited, key=lambda each: each.passes)
+
+
 def _queue_length(state: State) -> int | None:
     """While a restore replays the past, the queue is not that of those days."""
     return len(state.queue) if state.known_below is None else None
@@ -350,7 +358,9 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
         state.progress_at = at
     del state.queue[state.position(change)]
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
+    state.indexes.add_ended(change)
     if ending in ("failed", "withdrawn"):
+        change.owed = state.passes_left_by(_on_sound_prefixes(state, change))
         change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
     _uncover(state, change)
     _forget_needs(state, change)
@@ -370,6 +380,13 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     if change.urgent and urgency.drop_needless(state) and state.known_below is None:
         apply_orders.note_order(state)
     return change
+
+
+def _on_sound_prefixes(state: State, change: Change) -> Iterator[Candidate]:
+    for candidate in filter(None, map(state.candidates.get, change.candidates)):
+        ahead = state.candidates.get(candidate.parent or 0)
+        if ahead and not candidate.probe and (ahead.landed or ahead is state.root or state.passed(ahead)):
+            yield candidate
 
 
 def _skip_ids(state: State, record: r.Restored) -> None:
@@ -602,12 +619,18 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     is_whole_pass = build.state == "passed" and not (build.only or build.focus)
     if is_whole_pass:
         _prove_machines(state, build, build.seats)
-    is_lucky = is_whole_pass and build.kind != "main" and state.is_outvoted(state.candidates[build.candidate])
-    if is_whole_pass and not is_lucky and (build.kind == "chain" or not build.is_of_ladder):
-        apply_doubt.note_good_run(state, None)
-        apply_doubt.tree_passed(state, state.candidates[build.candidate], build)
+    if is_whole_pass and (build.kind == "chain" or not build.is_of_ladder):
+        _note_good_tree(state, state.candidates[build.candidate], build)
     if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:
         apply_doubt.main_tested(state, build)
+
+
+def _note_good_tree(state: State, candidate: Candidate, passed: Build) -> None:
+    """A lucky pass shows nothing. Nor may one pass make a known flake of the failure that outvotes it."""
+    if passed.kind == "main" or state.mostly_passes(candidate):
+        apply_doubt.note_good_run(state, None)
+        shows_flakes = passed.kind != "chain" or not state.is_outvoted(candidate)
+        apply_doubt.tree_passed(state, candidate, passed, shows_flakes=shows_flakes)
 
 
 def _evict(state: State, record: r.Archived) -> None:
@@ -621,6 +644,7 @@ def _evict(state: State, record: r.Archived) -> None:
         tips += state.changes[id].candidates
     for id in record.changes:
         change = state.changes.pop(id)
+        indexes.remove_ended(change)
         tips += change.candidates
         for key in (change.key, *change.other_keys):
             state.keys.pop(key, None)

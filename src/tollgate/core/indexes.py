@@ -27,6 +27,8 @@ class Indexes:
         # The root's builds that test main, with what its list of builds was like then.
         self.tests_of_main: tuple[tuple[int, ...], list[Build]] = ((), [])
         self.ladders_dropped = 0
+        # By commit, the changes that have ended.
+        self.ended: dict[str, set[int]] = {}
         # By candidate, what earlier walks towards the root have found. See `State.runs`.
         self.rows: dict[int, tuple[int, Candidate]] = {}
         # By candidate: the chain builds on top of it that had passed. Each new pass empties this.
@@ -58,6 +60,13 @@ class Indexes:
     def forget(self, candidate: int) -> None:
         for found in (self.rows, self.passed_on_top):
             found.pop(candidate, None)
+
+    def add_ended(self, change: Change) -> None:
+        self.ended.setdefault(change.commit, set()).add(change.id)
+
+    def remove_ended(self, change: Change) -> None:
+        if others := self.ended.pop(change.commit, set()) - {change.id}:
+            self.ended[change.commit] = others
 
     def add(self, build: Build, tree: str | None) -> None:
         self.trees[tree] += 1

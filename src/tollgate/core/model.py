@@ -16,6 +16,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from tollgate.core.ci_runs import CiRun
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
@@ -104,6 +105,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     # If the gate itself has queued it in place of a failed change: that change, and its key.
     retry_of: int | None = None
     first_key: str = ""
+    # For the failures of this commit's earlier approvals.
+    inherited: PassesOwed = NOTHING_OWED
 
 
 class Change(Approval, kw_only=True):
@@ -126,6 +129,8 @@ class Change(Approval, kw_only=True):
     control: int | None = None
     reason: Reason | None = None
     merged_as: str | None = None
+    # If it did not merge: for its own failures.
+    owed: PassesOwed = NOTHING_OWED
     # If it did not merge: the commits of `covers` that landed while it was queued.
     landed_meanwhile: tuple[str, ...] = ()
     # How often main has got some of its commits without it. Its paths may then be fewer.
@@ -153,6 +158,11 @@ class Change(Approval, kw_only=True):
     # The builds that have it as their last change.
     builds: list[int] = field(default_factory=list)
     candidates: list[int] = field(default_factory=list)
+
+    @property
+    def handed_on(self) -> PassesOwed:
+        """What the next approval of its commit inherits."""
+        return NOTHING_OWED if self.state == "merged" else self.inherited.plus(self.owed)
 
 
 # The note of a change that was bound to fail for its parent, and that a retry withdrew to queue it again.

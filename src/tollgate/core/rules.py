@@ -144,8 +144,10 @@ def _step(
     changes = state.queue[ended : ended + len(path)]
     require([each.change for each in path] == changes, "a landing may not pass a queued change")
     require(len(changes) <= max_carry or mends_as_a_stack(state, changes), "too many changes for one commit")
-    require(not any(map(state.is_outvoted, path)), "it has failed more often than it has passed")
-    require(all(state.can_land(build, each) for each in path), "a build that ran more tests has failed")
+    require(
+        all(state.selects_what_failed(build, each) for each in path), "a build that ran more tests has failed"
+    )
+    require(not any(map(state.is_outvoted, path)), "it has too few passes to make up for its failures")
     assert candidate.tree is not None
     return Step(build.id, candidate.tree, tuple(changes))
 

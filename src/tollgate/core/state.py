@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import islice
 from typing import Any
@@ -28,7 +28,8 @@ from tollgate.core.verdicts.doubt import Doubt
 from tollgate.core.verdicts.hangs import Passes
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.loss_rate import LossRate
-from tollgate.core.verdicts.tally import passes_owed
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
+from tollgate.core.verdicts.tally import Tally, tally
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
 BUILD_ID_GAP = 1_000_000
@@ -165,6 +166,9 @@ class State(Struct, kw_only=True, dict=True):
         for build in self.builds.values():
             indexes.add(build, self.candidates[build.candidate].tree)
             yield
+        for change in self.changes.values():
+            if change.state != "queued":
+                indexes.add_ended(change)
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
         for id, appeal in self.appeals.items():
             indexes.add_appeal(self.changes[id], appeal)
@@ -308,25 +312,43 @@ class State(Struct, kw_only=True, dict=True):
         return any(build.kind == "chain" and build.binds for build in self.builds_of(change))
 
     def is_outvoted(self, candidate: Candidate) -> bool:
-        """Whether it has failed again and again, and more often than it and the trees on top have passed."""
+        """Whether it and the trees on top have yet to pass often enough to make up for its failures."""
         return self.passes_lacking(candidate) > 0
 
     def passes_lacking(self, candidate: Candidate) -> int:
+        change = self.changes.get(candidate.change or 0)
+        if candidate.landed or not change:
+            return 0
+        counted = self._tally(candidate)
+        owed = max(0, counted.owed + change.inherited.given(counted.longest_pass) - counted.passes)
+        return owed - self.passes_on_top(candidate, owed)
+
+    def mostly_passes(self, candidate: Candidate) -> bool:
+        """Whether it and the trees on top have passed as often as it has failed, which may not land it."""
+        counted = self._tally(candidate)
+        behind = max(0, counted.failures - counted.passes)
+        return candidate.landed or behind == self.passes_on_top(candidate, behind)
+
+    def passes_left_by(self, failed: Iterable[Candidate]) -> PassesOwed:
+        """What a change that ends leaves owed, if nothing but it can have failed these trees."""
+        left = (self._tally(each).left for each in failed if self.thresholds.passes_per_failure > 1)
+        return max(left, key=lambda each: each.passes, default=NOTHING_OWED)
+
+    def _tally(self, candidate: Candidate) -> Tally:
         """Its change's failures on an equal tree count too, though those builds are void."""
         limits, of_tree = self.thresholds, self.indexes.trees[candidate.tree]
-        if not 0 < limits.outvoted_from <= of_tree or candidate.landed or not candidate.tree:
-            return 0
+        if not 0 < limits.outvoted_from <= of_tree or not candidate.tree:
+            return Tally()
         own = self.builds_of(candidate)
         if len(own) < of_tree:
             own += self._failures_of_twins(candidate)
-        own = [each for each in own if each.state != "passed" or self._selects_what_failed(each, candidate)]
-        parents = {self.candidates[each.candidate].parent or 0 for each in own}
-        ahead = (
-            each for id in parents & self.candidates.keys() for each in self.builds_of(self.candidates[id])
-        )
-        controls = (each for each in ahead if each.subject == candidate.change)
-        owed = passes_owed(own, controls, limits)
-        return owed - self.passes_on_top(candidate, owed)
+        own = [each for each in own if each.state != "passed" or self.selects_what_failed(each, candidate)]
+        return tally(own, self._controls_of(own, candidate.change), limits, self.flaky_tests)
+
+    def _controls_of(self, builds: Sequence[Build], change: int | None) -> Iterator[Build]:
+        parents = {self.candidates[each.candidate].parent or 0 for each in builds}
+        for id in parents & self.candidates.keys():
+            yield from (each for each in self.builds_of(self.candidates[id]) if each.subject == change)
 
     def _failures_of_twins(self, candidate: Candidate) -> Iterator[Build]:
         for build in self.builds_of(self.changes.get(candidate.change or 0, candidate)):
@@ -344,7 +366,7 @@ class State(Struct, kw_only=True, dict=True):
             self.indexes.passed_on_top[candidate.id] = found
         builds = filter(None, map(self.builds.get, found))
         passes = (b for b in builds if b.state == "passed" and not self.candidates[b.candidate].void)
-        return len([*islice((each for each in passes if self._selects_what_failed(each, candidate)), most)])
+        return len([*islice((each for each in passes if self.selects_what_failed(each, candidate)), most)])
 
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it.
@@ -353,9 +375,9 @@ class State(Struct, kw_only=True, dict=True):
         """
         if candidate.broken or (build.state == "passed" and self.is_outvoted(candidate)):
             return False
-        return self._selects_what_failed(build, candidate)
+        return self.selects_what_failed(build, candidate)
 
-    def _selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
+    def selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
         failed = (each for each in self.chain_builds(candidate) if each.may_have_failed)
         return not self.selects_tests or all(self.selects_all_of(build, each) for each in failed)
 

@@ -39,7 +39,9 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     whole_results: bool = False
     # A tree that has failed so often lands only once it has passed as often. With 0, one pass is enough.
     outvoted_from: int = 0
-    # Of those, for each that an outage explains, and each like failure of a control.
+    # A failure that is no known flake takes so many passes. With 1, no scout's failure counts.
+    passes_per_failure: int = 1
+    # Of those failures, for each that an outage explains, and each like failure of a control.
     forgiven_failures: int = 4
     # The longest pass beyond this is never forgotten. It is the fixed limit of a job. With 0, none is kept.
     long_pass_seconds: float = 0.0
@@ -61,7 +63,8 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
 # Those of each new term.
 THRESHOLDS = Thresholds(
     whole_results=True,
-    outvoted_from=2,
+    outvoted_from=1,
+    passes_per_failure=2,
     long_pass_seconds=7200.0,
     passes_to_overturn=11,
 )

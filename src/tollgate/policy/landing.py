@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterator
-from itertools import islice, takewhile
+from itertools import islice
 
 from tollgate.core.limits import MAX_PARTS_PER_PUSH
 from tollgate.core.model import Build, Candidate
@@ -16,21 +16,15 @@ IMPATIENT_FROM = 2.0
 
 # Gets a candidate that the core would let fail. Gives the failed build to cite, or None to wait for more.
 ToBlame = Callable[[Candidate], Build | None]
-# Gets a pass that the core would let land.
-IsEnough = Callable[[Build], bool]
 
 
-def end_front(
-    planner: Planner, to_blame: ToBlame, straggling: float = math.inf, is_enough: IsEnough = bool
-) -> None:
+def end_front(planner: Planner, to_blame: ToBlame, straggling: float = math.inf) -> None:
     """Ends all that can end now, in one push: passes, the changes that they carry, and failures in between.
 
     Call it in every `plan`. A push that has waited for its turn is proposed anew in a single step.
     """
     while planner.may_land:
-        front = takewhile(
-            lambda each: each.state == "failed" or is_enough(each), _front(planner, to_blame, straggling)
-        )
+        front = _front(planner, to_blame, straggling)
         first = next(front, None)
         if first and (first.state == "passed" or first.reason == "refused"):
             planner.land([first, *islice(front, MAX_PARTS_PER_PUSH - 1)])

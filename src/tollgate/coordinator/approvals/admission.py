@@ -402,6 +402,11 @@ class Admission:
         ]
         # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
+        inherited = await self._archive.passes_owed([each.commit for each in approvals])
+        approvals = [
+            msgspec.structs.replace(each, inherited=passes)
+            for each, passes in zip(approvals, inherited, strict=True)
+        ]
         await self._pins.add(approvals, other_keys, at := self._engine.now())
         for applicant, (change, key, _) in zip(repeats, other_keys, strict=True):
             # If it ended while the pins were pushed, the request starts again in the next batch.

@@ -14,6 +14,7 @@ from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Build, Change
 from tollgate.core.records import FORMAT
 from tollgate.core.state import State
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 from tollgate.store.interface import Store, Term
 
 KEPT_PATHS = 8
@@ -70,6 +71,10 @@ def _key_row(key: str) -> str:
     return f"key/{hashlib.sha256(key.encode()).hexdigest()[:32]}"
 
 
+def _passes_row(commit: str) -> str:
+    return f"passes/{commit}"
+
+
 def _row(kind: str, id: int) -> str:
     return f"{kind}/{id:012}"
 
@@ -84,6 +89,8 @@ def kept_paths(change: Change) -> tuple[str, ...]:
 
 def change_rows(change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
+    if change.handed_on.passes:
+        rows[_passes_row(change.commit)] = msgspec.json.encode(change.handed_on)
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
@@ -122,6 +129,16 @@ class Archive:
             ids |= {key: int(row) for key, row in zip(others, rows, strict=True) if row is not None}
         changes = {change.id: change for change in await self.changes([*{*ids.values()}])}
         return {key: changes[id] for key, id in ids.items() if id in changes}
+
+    async def passes_owed(self, commits: Sequence[str]) -> list[PassesOwed]:
+        """For each commit, what its approvals have left. `apply` adds any that ends meanwhile."""
+        ended = [self._state.indexes.ended.get(commit) for commit in commits]
+        recent = [self._state.changes[max(ids)].handed_on if ids else NOTHING_OWED for ids in ended]
+        rows = await self._store.get([*map(_passes_row, commits)]) if commits else []
+        return [
+            msgspec.json.decode(row, type=PassesOwed) if row and not owed.passes else owed
+            for owed, row in zip(recent, rows, strict=True)
+        ]
 
     async def builds(self, ids: Sequence[int]) -> list[BuildRow]:
         state = self._state

@@ -4,6 +4,7 @@ from tollgate.core import records as r
 from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
 from tollgate.core.model import Build, Change
 from tollgate.core.state import State
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 
 
 def open_for(state: State, change: Change, verdict: Build | None, tree: str | None, at: float) -> None:
@@ -125,6 +126,7 @@ def overturned(state: State, record: r.Overturned) -> None:
 
 def _overturn(state: State, change: Change, passes: tuple[int, ...]) -> None:
     change.confirmation, change.overturned_by = "overturned", passes
+    change.owed = NOTHING_OWED
 
 
 def called_off(state: State, record: r.CalledOff) -> None:

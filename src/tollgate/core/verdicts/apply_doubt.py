@@ -108,7 +108,7 @@ def _unlike_main(state: State) -> set[int]:
     }
 
 
-def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
+def tree_passed(state: State, candidate: Candidate, passed: Build, *, shows_flakes: bool = True) -> None:
     """`passed` is a build of the candidate, or one that has landed it."""
     for build in state.builds_of(candidate):
         same_tests = build.subject == passed.subject and state.selects_all_of(passed, build)
@@ -117,7 +117,7 @@ def tree_passed(state: State, candidate: Candidate, passed: Build) -> None:
             for struck in outages.struck_with(state, build):
                 _mark(state, struck, is_a_guess=state.thresholds.whole_results)
             is_flake = build.reason == "tests" or not controls.was_only_slow(state, build)
-            if is_flake and not build.flaked:
+            if is_flake and shows_flakes and not build.flaked:
                 build.flaked = True
                 note_good_run(state, build.failure.cause)
 

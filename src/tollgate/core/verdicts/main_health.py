@@ -39,7 +39,7 @@ def _watch(state: State, planner: Planner, pauses: Pauses) -> float | None:
     wake_at = None
     if head and any(build.failure and not build.excused for build in state.chain_builds(head)):
         wake_at = planner.suspect(head, FIRST)
-    elif head:
+    if head:
         _make_up_passes(state, planner, head)
     tests = [build for build in controls.of_main(state) if build.live]
     why = _why_test_main(state, planner, head, pauses.machines)
@@ -78,11 +78,14 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
 
 
 def _make_up_passes(state: State, planner: Planner, head: Candidate) -> None:
-    """Failures that blame nobody may still outvote its pass. A policy would try one build at a time."""
+    """A policy would try one build at a time, and a proof would wait for its controls."""
     own = state.chain_builds(head)
-    if not head.broken and any(each.state == "passed" for each in own):
-        for _ in range(min(state.passes_lacking(head), planner.capacity) - sum(each.live for each in own)):
-            planner.start(head, "chain", FIRST, "It must pass as often as it has failed")
+    if head.broken or not any(each.state == "passed" for each in own):
+        return
+    if state.mostly_passes(head) or all(each.excused for each in own if each.failure):
+        running = sum(each.may_pass for each in own)
+        for _ in range(min(state.passes_lacking(head), planner.capacity) - running):
+            planner.start(head, "chain", FIRST, "It needs more passes, since it has failed before")
 
 
 def _why_test_main(state: State, planner: Planner, head: Candidate | None, machines: int) -> str | None:

@@ -1,10 +1,12 @@
 """Weighs the results of one tree against those of its controls. It reads builds, and nothing else."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
+from typing import NamedTuple
 
 from tollgate.core.model import HUNG, Build
 from tollgate.core.thresholds import Thresholds
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 
 # No more hung builds are replaced, or a tree that mostly hangs would fill the pool with them.
 STUCK_PER_FAILURE = 2
@@ -22,31 +24,71 @@ def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     return [each for each in failed if not (common and each.named_at and common.isdisjoint(each.named_at))]
 
 
-def passes_owed(own: Sequence[Build], controls: Iterable[Build], limits: Thresholds) -> int:
-    """How many more passes a tree needs to land, once it has failed `outvoted_from` times.
+class Tally(NamedTuple):
+    passes: int = 0
+    longest_pass: float = 0.0
+    # Those of builds whose passes count too, less any that are forgiven.
+    failures: int = 0
+    # How many passes all its failures call for.
+    owed: int = 0
+    # As in `PassesOwed`.
+    stopped_after: float = 0.0
 
-    They must equal its failures, less so many that are forgiven for each like failure of a control,
-    and for each of its own that was excused.
+    @property
+    def left(self) -> PassesOwed:
+        return NOTHING_OWED.plus(PassesOwed(max(0, self.owed - self.passes), self.stopped_after))
+
+
+def tally(
+    own: Sequence[Build], controls: Iterable[Build], limits: Thresholds, flaky: Container[str]
+) -> Tally:
+    """A failure of `flaky` tests calls for one pass, and any other for more. See journal/lucky-passes.md.
+
+    Some failures are forgiven for each like failure of a control, and for each of its own that was excused.
     """
     tries = [each for each in own if each.kind == "chain" or each.purpose == "ladder"]
-    failed = [each for each in tries if _counts_against(each)]
     passed = [each for each in tries if each.state == "passed" and not each.focus]
+    counted = Tally(len(passed), max((each.seconds for each in passed), default=0.0))
+    if not any(each.failed_index or each.silent_index for each in own):
+        return counted
+    scouts = _failed_scouts(own, limits)
+    failed = [each for each in tries if _counts_against(each)] + scouts
     # A pass comes sooner than a timeout, so it waits for builds that show a sign which no pass has shown.
     harmless = set[str]().union(*map(_signs, passed))
     failed += (each for each in tries if each.live and not each.is_explained and _signs(each) - harmless)
     if len(failed) < limits.outvoted_from:
-        return 0
+        return counted
     # A timeout was no hang if a pass has been as silent.
     quietest = max((result.silence or 0 for each in passed for result in each.results), default=0)
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
     excuses = sum(each.is_explained and bool(each.failure) for each in tries)
     excuses += len(_alike((each for each in controls if not each.is_explained), failed))
-    return max(0, len(failed) - len(passed) - limits.forgiven_failures * excuses)
+    weights = sorted(1 if _is_known_flake(each, flaky) else limits.passes_per_failure for each in failed)
+    del weights[: limits.forgiven_failures * excuses]
+    has_only_hung = not any(each.failed_index for each in failed)
+    stopped_after = max((each.seconds for each in failed if has_only_hung), default=0.0)
+    return counted._replace(
+        failures=max(0, len(weights) - len(scouts)), owed=sum(weights), stopped_after=stopped_after
+    )
+
+
+def _failed_scouts(own: Sequence[Build], limits: Thresholds) -> list[Build]:
+    """A scout may run fewer tests than a chain build, so its pass makes up only for a scout's failure."""
+    if limits.passes_per_failure == 1:
+        return []
+    scouts = [each for each in own if each.kind == "scout" and each.purpose != "ladder"]
+    passes = sum(each.state == "passed" and not (each.only or each.focus) for each in scouts)
+    return [each for each in scouts if _counts_against(each)][passes // limits.passes_per_failure :]
 
 
 def _counts_against(build: Build) -> bool:
     return build.reason in ("tests", "timeout") and not (build.is_explained or build.focus)
+
+
+def _is_known_flake(build: Build, flaky: Container[str]) -> bool:
+    """A hang, or a failure that names no test, can't be told from any other."""
+    return bool(build.named_at) and not build.silent_index and all(test in flaky for test in build.named_at)
 
 
 def _signs(build: Build) -> set[str]:

@@ -14,6 +14,7 @@ from tollgate.lab.sim.appeal_referee import AppealReferee
 from tollgate.lab.sim.attempts import Attempt, Json, Path, Prospects, promise
 from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.ladder_referee import LadderReferee
+from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
 
@@ -70,7 +71,7 @@ class Referee:
         self._paths: dict[int, Path] = {}
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
-        self._ladders = LadderReferee(self._builds_of)
+        self._ladders, self._luck = LadderReferee(self._builds_of), LuckReferee(self._builds_of)
         # By candidate: those that put a failed change on an earlier main.
         self._probes: dict[int, Json] = {}
         self._main = ""
@@ -162,6 +163,8 @@ class Referee:
         self._cover(id, covers)
         self.queue.append(id)
         self._prospects.queued(id)
+        if self._main_has_failed:
+            self._luck.doubt([id])
         self.appeals.approved(approval)
         self.seen["returned"] += "retry_of" in approval
 
@@ -405,6 +408,7 @@ class Referee:
         )
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
         build.ended_at = record["at"]
+        self._luck.ended(build, self.queue)
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
@@ -438,6 +442,7 @@ class Referee:
         promise(1, build.kind == "chain", f"a {build.kind} build lands something")
         promise(1, build.path is ahead.path, f"build {build.id} passed on another base")
         promise(1, build.job == self.terms.job, "other jobs passed")
+        self._luck.check_landing(build.path, step["changes"])
         promise(1, build.shards == list(range(self.terms.shards)), "only some shards passed")
         *carried, last = step["changes"]
         is_a_stack = self._main_has_failed and {*map(self._commit, carried)} <= {*self._covers(last)}

@@ -28,6 +28,7 @@ from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import queued_as, same_approval
 from tollgate.core.state import State
 from tollgate.core.verdicts.hangs import HangLimit
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 from tollgate.lab.sim.attempts import promise
 from tollgate.lab.sim.origin import DECLINED, Fence, Origin
 from tollgate.lab.sim.referee import Referee, Terms
@@ -169,6 +170,7 @@ class World:
         self.archive: dict[int, Change] = {}
         self._archived_keys: dict[str, Change] = {}
         self.closed_pulls: set[int] = set()
+        self._archived_commits: dict[str, Change] = {}
         self._snapshot = msgspec.json.encode(State())
         self._epoch = 0
         self.elect()
@@ -257,6 +259,7 @@ class World:
         batch = self.gate.archivable(limit)
         for id in batch.changes:
             change = self.archive[id] = self.state.changes[id]
+            self._archived_commits[change.commit] = change
             self._archived_keys |= dict.fromkeys((change.key, *change.other_keys), change)
         self.gate.archived(batch)
 
@@ -286,6 +289,7 @@ class World:
             change = repeated
         else:
             unmet = after and after not in state.changes and self.change(after).state != "merged"
+            earlier = self._archived_commits.get(commit)
             approval = Approval(
                 id=state.next_change,
                 commit=commit,
@@ -297,6 +301,7 @@ class World:
                 covers=self.origin.covers(commit),
                 paths=paths,
                 needs=(after,) if after and unmet else (),
+                inherited=earlier.handed_on if earlier else NOTHING_OWED,
             )
             change = self.gate.requests.approve(self.now, approval)
         self.leader.replies.append(lambda: self.referee.acknowledged(change.id, commit))

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 from itertools import takewhile
 
 from tollgate.core.model import Build, Candidate
-from tollgate.policy.scouted import verdicts
 from tollgate.policy.scouted.line import Entry
 from tollgate.policy.scouted.round import Round
 from tollgate.policy.scouted.window import SPARE_PLACES
@@ -127,10 +126,9 @@ class Chain:
         carried[entry] = 0
         has_passed = any(build.state == "passed" for build in builds)
         wanted, why = (0, "") if has_passed else self._wanted(entry, candidate, behind)
-        if (self._is_first(entry) or not behind) and verdicts.wants_second_pass(
-            state, self._job.flaky_signs, candidate
-        ):
-            wanted, why = max(wanted, 2), why or "Another try"
+        # No more passes will come from behind the last change, and all wait for those of the first.
+        if (self._is_first(entry) or not behind) and (owed := state.passes_lacking(candidate)) > wanted:
+            wanted, why = owed, why or "Another try"
         if lacking := max(0, wanted - len(builds)):
             self._start(entry, lacking, "A second run, in case the first one flakes" if builds else why)
         if count := len(builds) + lacking:

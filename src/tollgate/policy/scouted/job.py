@@ -41,7 +41,7 @@ class Job:
         # That a build of a good tree does not pass on time.
         self.spoils = min(1 - (1 - self.flakes) * (1 - min(traits.mishaps.value, 0.2)), 0.5)
         self._flaked, self._broke = sum(traits.flaky_signs.values()), sum(traits.broken_signs.values())
-        self.flaky_signs = traits.flaky_signs
+        self._flaky_signs = traits.flaky_signs
         self.names_all = traits.names_all
         # A break tends to fail many tests, so their names say little.
         self.names_scatter = traits.sweeping.value > SCATTERED_FROM
@@ -77,7 +77,7 @@ class Job:
         return build.live and (build.began_at or build.started_at or math.inf) < now - self.straggling
 
     def has_flaked(self, sign: str) -> bool:
-        return sign in self.flaky_signs
+        return sign in self._flaky_signs
 
     def flake_rate(self, sign: str) -> float:
         """The chance that a build of a good tree shows this sign."""

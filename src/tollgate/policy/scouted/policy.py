@@ -159,15 +159,10 @@ class Scouted:
         return min(max(run / self._tuning.rounds_per_run, LEAST_PAUSE), LONGEST_PAUSE)
 
     def _end_front(self, planner: Planner) -> None:
-        end_front(planner, self._to_blame, self._straggling, self._is_enough)
+        end_front(planner, self._to_blame, self._straggling)
         for entry in self.line.pass_ended():
             self.evidence.ended(entry)
             self._looks.ended(entry)
-
-    def _is_enough(self, passed: Build) -> bool:
-        return not verdicts.wants_second_pass(
-            self._state, self.traits.flaky_signs, self._state.candidates[passed.candidate]
-        )
 
     def _to_blame(self, candidate: Candidate) -> Build | None:
         entry = self.line.entries[candidate.change or 0]

@@ -1,11 +1,10 @@
 """What a change's own builds show, and what to tell its author."""
 
 from collections import Counter
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 
 from tollgate.base.wording import listed, named_changes
 from tollgate.core.model import HUNG, Build, Candidate
-from tollgate.core.state_view import StateView
 from tollgate.core.verdicts.ladder import ALIKE
 from tollgate.policy.scouted.blame import Blame, Hunt
 from tollgate.policy.scouted.job import ABORTED, MANY, UNNAMED
@@ -41,15 +40,6 @@ def known_outcome(round: Round, candidate: Candidate) -> float | None:
     ):
         return 1.0 if len(failed) >= FEWEST_FAILURES else None
     return None
-
-
-def wants_second_pass(state: StateView, flaky: Container[str], candidate: Candidate) -> bool:
-    """A test that mostly fails also passes now and then. So only a known flake is excused by one pass."""
-    own = state.chain_builds(candidate)
-    failed = (each.failure for each in own if each.failure and not each.excused)
-    if all(each.test and each.test in flaky for each in failed):
-        return False
-    return sum(each.state == "passed" for each in own) <= 1 and not state.passes_on_top(candidate, 1)
 
 
 def _is_a_defect(failed: Sequence[Build], run: float) -> bool:
