@@ -8,6 +8,7 @@ from tests.coordinator.rig import until
 from tests.git.rig import FENCE
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import EpochTooLow
+from tollgate.coordinator.restore.own_backup import about_to_overwrite
 from tollgate.store.backend import Write, just_after
 from tollgate.store.backup import Contents, back_up, restore
 from tollgate.store.connect import open_backend
@@ -22,13 +23,31 @@ async def take_backup(site, name="backup"):
     return site.folder / name
 
 
-async def restore_into(site, backup, *, marked=True):
+async def restore_into(site, backup, *, marked=True, confirmed=True, **rights):
     """Unmarked, it is as if someone had copied an old file into place."""
     await site.use_store(site.folder / f"restored-{secrets.token_hex(4)}.sqlite")
     backend = await open_backend(site.config)
-    await restore(backend, Contents(backup), False, lambda _: None, dry_run=site.config.repo.dry_run)
+    await restore(
+        backend,
+        Contents(backup),
+        False,
+        lambda _: None,
+        dry_run=site.config.repo.dry_run,
+        **rights,
+    )
     if not marked:
         await backend.commit(Write(delete=[(mark := archive_key(RESTORED_KEY), just_after(mark))]))
+    await backend.close()
+    site.farm.running.clear()
+    site.confirms_restore = confirmed
+
+
+async def restore_in_place(site, backup):
+    """As `store restore --replace` does."""
+    await site.use_store(site.config.cluster.sqlite_file)
+    backend = await open_backend(site.config)
+    overwrote = await about_to_overwrite(site.store)
+    await restore(backend, Contents(backup), True, lambda _: None, overwrote=overwrote)
     await backend.close()
     site.farm.running.clear()
 

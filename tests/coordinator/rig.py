@@ -23,10 +23,12 @@ from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.config import Cluster, Config, Job, Queue, Repo
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
+from tollgate.coordinator.restore.standing import Foreign
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.git.merge.merger import Merger
@@ -296,6 +298,17 @@ class Coordinator:
         assert isinstance(self.task.exception(), Unavailable), self.task.exception()
 
 
+def _confirm_restore(takeover: Takeover) -> None:
+    succeed = takeover._succeed
+
+    async def confirmed(foreign: Foreign) -> None:
+        if foreign.is_copy and foreign.is_older:
+            takeover.take_over()
+        await succeed(foreign)
+
+    takeover._succeed = confirmed
+
+
 class Site:
     current: Coordinator
     store: Store
@@ -315,6 +328,8 @@ class Site:
         self.disk: Path | None = None
         # Whether the next leader was running, as a standby, while the origin still had its fence.
         self.was_standby = False
+        # Whether an admin runs `take-over` just before a leader would be refused as a restored copy.
+        self.confirms_restore = False
         self._standby: tuple[str, WatchedMirror] | None = None
         # Requests that a leader had not answered when it was replaced.
         self.unanswered: list[asyncio.Task[Any]] = []
@@ -352,6 +367,8 @@ class Site:
             pool.side_effect = lambda *arguments: FakePool(self.farm, mirror, checkpoints, *arguments)
             leader = Leader(context, term, state)
         checkpoints.watch(leader)
+        if self.confirms_restore:
+            _confirm_restore(leader._takeover)
         self.current = Coordinator(leader, term, checkpoints, asyncio.create_task(leader.run()))
         self._stack.push_async_callback(self.current.kill)
         return self.current
@@ -373,7 +390,7 @@ class Site:
         await self.current.kill()
         await self.store.resign(self.current.term)
         self.configure("cluster", sqlite_file=str(path))
-        self._term = None
+        self._term, self.confirms_restore = None, False
 
     async def ask(self, request: Callable[[Service], Awaitable[T]]) -> T:
         """As a client does: the same request again, to whoever leads, until one of them answers."""

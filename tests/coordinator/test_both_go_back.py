@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from unittest import mock
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
@@ -13,7 +14,9 @@ from tests.git.replica import fail_over, snapshot
 from tollgate.base.config import Security
 from tollgate.coordinator.restore import peer_sightings
 from tollgate.coordinator.restore.last_seen import LastSeen
+from tollgate.coordinator.restore.recovery import CHANGE_ID_GAP
 from tollgate.coordinator.storage import engine
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.local.ports import reserve_url
 from tollgate.runtime.net import client_session, json_response, serve
@@ -133,3 +136,17 @@ async def test_a_store_on_an_old_disk_gives_no_answers_while_the_origin_is_away(
     leader = (await site.elect()).leader
     await until(lambda: leader.engine.view.pauses.find("origin"))
     assert not leader._takeover.may_answer
+
+
+async def test_a_restore_that_skips_ids_does_not_read_each_of_them(site, monkeypatch):
+    await site.elect()
+    merged = await site.verdict((await site.approve(site.host.change("A"))).id)
+    await site.ask(lambda service: service.pause("a freeze"))
+    # A coordinator that gives no answer may have seen any id.
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.sightings_at", AsyncMock(return_value=[None]))
+    asked, changes = [], Archive.changes
+    monkeypatch.setattr(Archive, "changes", lambda self, ids: asked.extend(ids) or changes(self, ids))
+    state = (await catch_up_from(site, await take_backup(site))).leader.engine.state
+    assert state.next_change > CHANGE_ID_GAP > 10 * len(asked)
+    pages = [page async for page in Archive(site.store, state).changes_backwards(500)]
+    assert [[change.id for change in page] for page in pages] == [[merged.id]]

@@ -13,6 +13,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.base.gates import Tenant
 from tollgate.coordinator.landing.branch_state import UNCOMPARED, BranchState
 from tollgate.coordinator.leadership.election import Election
+from tollgate.coordinator.restore.own_backup import about_to_overwrite
 from tollgate.coordinator.service import guard
 from tollgate.local.ports import reserve_url
 from tollgate.store.backup import Contents, restore
@@ -93,11 +94,16 @@ async def is_refused(site):
 
 @pytest.fixture
 async def restored(site, other):
-    """A restored copy of `site`, which has yet to start, and its own link to the origin."""
+    """A restored copy of `site`, which has yet to start, and its own link to the origin.
+
+    It may replace `site`, as if it had overwritten that store.
+    """
     await one_queued(site)
     await other.elect()
-    await restore_into(other, await take_backup(site))
     await site.current.kill()
+    await restore_into(
+        other, await take_backup(site), confirmed=False, overwrote=await about_to_overwrite(site.store)
+    )
     (link := other.folder / "link.git").symlink_to(site.host.path)
     other.configure("repo", url=str(link))
     return other, link
@@ -113,6 +119,20 @@ async def test_a_copy_that_was_replaced_while_cut_off_is_refused(site, restored,
         await ask_to_take_over(copy)
     await replace_by_a_new_gate(site)
     link.symlink_to(site.host.path)
+    assert await is_refused(copy)
+
+
+async def test_so_is_one_whose_successor_has_its_addresses(site, restored):
+    copy, link = restored
+    link.unlink()
+    move(copy, 2)
+    leader = (await copy.elect()).leader
+    await until(lambda: leader.engine.view.pauses.find("origin"))
+    await copy.current.kill()
+    await replace_by_a_new_gate(site)
+    await site.current.kill()
+    link.symlink_to(site.host.path)
+    await copy.elect()
     assert await is_refused(copy)
 
 

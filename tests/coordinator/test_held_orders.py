@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import json
+import re
 
 import pytest
 
@@ -46,6 +48,16 @@ def bring_origin_back(site):
 async def reasons(site):
     await site.ask(lambda service: service.changes())
     return [each.detail for each in site.current.leader.engine.state.pauses if each.kind == "admin"]
+
+
+async def shown(site):
+    """The orders that a pause lists for an admin."""
+    await site.ask(lambda service: service.changes())
+    listings = (
+        re.search("not carried out: (.*). Give", each.detail)
+        for each in site.current.leader.engine.state.pauses
+    )
+    return [order for found in listings if found for order in found[1].split("; ")]
 
 
 @pytest.mark.parametrize("fails_over", [False, True])
@@ -112,7 +124,7 @@ async def test_an_old_disk_catches_up_first(site):
     await site.current.kill()
     bring_origin_back(site)
     await lead_until_caught_up(site)
-    assert await reasons(site) == ["earlier", "later"]
+    assert (await reasons(site), await shown(site)) == (["earlier"], ['pause for "later"'])
     assert (await site.change(merged.id)).state == "merged"
 
 
@@ -155,20 +167,25 @@ async def test_an_order_that_comes_before_the_row_is_read_leaves_the_earlier_one
     assert site.current.leader.engine.state.queue == []
 
 
-async def test_a_pause_that_only_the_backup_has_holds_after_a_restore(site):
+async def test_a_pause_that_only_the_backup_has_is_shown_after_a_restore(site):
     await one_queued(site)
     await elect_without_origin(site)
     assert await is_held(site.current.service.pause("a freeze"))
     await restore_into(site, await take_backup(site))
     bring_origin_back(site)
     await lead_until_caught_up(site)
-    assert await reasons(site) == ["a freeze"]
+    assert await shown(site) == ['pause for "a freeze"']
 
 
 @pytest.mark.parametrize(
-    ("name", "state"), [("", "withdrawn"), ("ada@example.com", "withdrawn"), ("eve", "queued")]
+    ("name", "listed"),
+    [
+        ("", ["withdraw change 2"]),
+        ("ada@example.com", ["withdraw change 2 (by ada@example.com)"]),
+        ("eve", []),
+    ],
 )
-async def test_a_withdrawal_of_a_change_that_the_backup_lacks(site, name, state):
+async def test_a_withdrawal_of_a_change_that_the_backup_lacks(site, name, listed):
     await one_queued(site)
     backup = await take_backup(site)
     later = await site.approve(site.host.change("later"))
@@ -180,7 +197,7 @@ async def test_a_withdrawal_of_a_change_that_the_backup_lacks(site, name, state)
     await site.current.kill()
     bring_origin_back(site)
     await lead_until_caught_up(site)
-    assert (await site.change(later.id)).state == state
+    assert await shown(site) == listed
 
 
 async def go_back_to_just_before_an_approval(site):
@@ -204,7 +221,9 @@ async def test_a_withdrawal_of_a_change_that_only_a_pin_tells_of(site):
     await elect_without_origin(site)
     assert await is_held(site.current.service.withdraw(later.id))
     bring_origin_back(site)
-    assert (await site.verdict(later.id)).state == "withdrawn"
+    assert (await shown(site), site.titles()) == ([f"withdraw change {later.id}"], [])
+    await site.ask(lambda service: service.withdraw(later.id))
+    assert not (await resume(site)).pauses
 
 
 async def test_a_leader_that_has_yet_to_adopt_a_pin_does_not_deny_its_change(site):
@@ -231,7 +250,6 @@ async def test_a_backups_withdrawal_of_an_unused_id_spares_a_later_change(site, 
     assert (await site.change(later.id)).state == "queued"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows which came first")
 async def test_also_if_another_copy_of_the_store_gave_that_id(site):
     first, earlier = await one_queued(site), await take_backup(site, "earlier")
     await restore_into(site, earlier)
@@ -284,7 +302,6 @@ async def test_even_if_only_a_folder_shows_that_it_is_old(site):
     assert site.current.leader.engine.state.untraced == {change.id}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the origin lists no pause that has ended")
 async def test_a_pause_that_a_restored_store_held_stays_ended_at_the_next_restore(site):
     await one_queued(site)
     await restore_into(site, await take_backup(site, "earlier"))
@@ -294,8 +311,8 @@ async def test_a_pause_that_a_restored_store_held_stays_ended_at_the_next_restor
     await site.current.kill()
     (site.folder / "away").rename(site.host.path)
     await lead_until_caught_up(site)
-    while await reasons(site):
-        await resume(site)
+    assert await shown(site) == ['pause for "a freeze"']
+    await site.ask(lambda service: service.resume(every=True))
     await catch_up_from(site, backup)
     assert not await reasons(site)
 
@@ -322,4 +339,19 @@ async def test_a_withdrawal_outlasts_a_leader_that_dies_just_after_it_has_caught
         await site.current.leader.engine.stored()
         await site.current.kill()
     await lead_until_caught_up(site)
-    assert (await site.change(later.id)).state == "withdrawn"
+    assert await shown(site) == [f"withdraw change {later.id}"]
+
+
+async def test_the_orders_that_release_0_6_0_held_are_carried_out(site):
+    change = await one_queued(site)
+    order = {
+        "type": "withdrawal",
+        "change": 1,
+        "commit": change.commit,
+        "note": "",
+        "by": "",
+        "after_restore": False,
+    }
+    await site.store.put(site.current.term, {"held-orders": json.dumps([[order, 1]]).encode()})
+    await site.elect()
+    assert (await site.verdict(change.id)).state == "withdrawn"

@@ -14,9 +14,7 @@ from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Evidence
 from tollgate.audit.shell import Git
 from tollgate.base.errors import Unavailable
-from tollgate.coordinator.restore.homes import is_elsewhere
 from tollgate.coordinator.storage.identity import Identity
-from tollgate.git.origin.fence import Fence, Home
 from tollgate.git.origin.origin import Fenced
 from tollgate.local.ports import reserve_url
 
@@ -218,7 +216,7 @@ async def test_a_copy_that_is_started_elsewhere_takes_the_branch_only_when_asked
     await site.verdict((await site.approve(site.host.change("A"))).id)
     backup = await take_backup(site)
     await other.elect()
-    await restore_into(other, backup, marked=marked)
+    await restore_into(other, backup, marked=marked, confirmed=False)
     other.configure("cluster", coordinators={"copy": reserve_url()})
     await other.elect()
     await until_refused(other)
@@ -229,21 +227,6 @@ async def test_a_copy_that_is_started_elsewhere_takes_the_branch_only_when_asked
     if other.current.task.done():
         await elect_again(other)
     assert (await other.change(2)).state == "merged"
-
-
-def test_a_backup_on_another_machine_is_elsewhere_even_at_the_same_local_addresses():
-    here, there = (Home("store", "coordinators", machine) for machine in ("here", "there"))
-    assert is_elsewhere(here, there, is_older=True)
-    assert not is_elsewhere(here, there, is_older=False)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the fence of an earlier release does not say where its gate runs",
-)
-def test_a_copy_beside_a_live_gate_of_an_earlier_release_is_elsewhere():
-    assert is_elsewhere(Home("store", "coordinators", "here"), Fence().home, is_older=True)
 
 
 async def test_a_gate_that_was_replaced_gives_no_answers_while_the_origin_is_away(site, other):

@@ -25,21 +25,21 @@ def test_only_a_gate_with_no_address_in_common_is_elsewhere(site, scheme, hosts,
         site.configure("cluster", stores=stores, coordinators=coordinators)
         return home_of(site.config)
 
-    assert is_elsewhere(home(scheme, hosts), home("http", "abc"), is_older=False) == is_copy
+    assert is_elsewhere(home(scheme, hosts), home("http", "abc")) == is_copy
 
 
 @pytest.mark.parametrize("was_standby", [True, False])
 async def test_nor_is_a_standby_of_the_last_leader(site, monkeypatch, was_standby):
     await one_queued(site)
     await site.current.kill()
-    monkeypatch.setattr("tollgate.coordinator.leadership.leader.home_of", lambda _: Home("new", "names", ""))
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.home_of", lambda _: Home("new", "names"))
     monkeypatch.setattr(rig, "Leader", partial(rig.Leader, may_be_first=not was_standby))
     await site.elect()
     assert await is_refused(site) != was_standby
 
 
 def test_a_copy_with_a_store_of_its_own_is_elsewhere_though_it_lists_a_live_coordinator():
-    assert is_elsewhere(Home("own", "own second", ""), Home("live", "first second", ""), is_older=True)
+    assert is_elsewhere(Home("own", "own second"), Home("live", "first second"))
 
 
 @pytest.mark.parametrize(
@@ -62,7 +62,7 @@ async def test_a_copied_lease_makes_no_standby(site, monkeypatch, is_listed, lea
 async def test_a_copy_that_only_saw_a_listed_leader_is_refused(site, monkeypatch):
     await one_queued(site)
     await site.current.kill()
-    monkeypatch.setattr("tollgate.coordinator.leadership.leader.home_of", lambda _: Home("new", "names", ""))
+    monkeypatch.setattr("tollgate.coordinator.leadership.leader.home_of", lambda _: Home("new", "names"))
     monkeypatch.setattr(rig, "Leader", partial(rig.Leader, may_be_first=False, may_be_copy=True))
     await site.elect()
     assert await is_refused(site)

@@ -1,13 +1,11 @@
-"""`status` is answered before a restored gate has caught up."""
+"""Until the store has been compared with the origin, `status` gives only the reason."""
 
 import pytest
 
 from tests.coordinator.backups import lead_until_caught_up, restore_into, take_backup
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a restart in an outage")
 
-
-@pytest.mark.parametrize("sign", ["mark", "folder", pytest.param("none", marks=UNSEEN)])
+@pytest.mark.parametrize("sign", ["mark", "folder", "none"])
 async def test_it_never_shows_the_backups_main(site, sign):
     async def shown():
         status = await site.ask(lambda service: service.status())
@@ -29,7 +27,6 @@ async def test_it_never_shows_the_backups_main(site, sign):
     assert (meanwhile, (await shown())[0]) == ((None, "unknown"), site.host.main)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only main is left out")
 @pytest.mark.parametrize("field", ["queued", "pauses"])
 async def test_nor_a_queue_or_a_pause_that_has_ended_since(site, field):
     await site.elect()
@@ -43,5 +40,7 @@ async def test_nor_a_queue_or_a_pause_that_has_ended_since(site, field):
     site.host.path.rename(site.folder / "away")
     await site.elect()
     status = await site.ask(lambda service: service.status())
+    assert status.paused and status.queued is None
+    assert site.current.leader.readings(None) == {"leader": 1, "paused": 1, "store_up": True}
     stale = {"queued": status.queued, "pauses": "a freeze" in str(status.pauses)}
     assert not stale[field]

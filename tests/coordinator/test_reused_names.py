@@ -7,7 +7,6 @@ import pytest
 
 from tests.coordinator.test_cut_off import ask_to_take_over, is_refused, one_queued
 from tollgate.coordinator.restore import comparison
-from tollgate.coordinator.restore.last_seen import Sighting
 from tollgate.coordinator.storage.identity import Identity
 
 
@@ -25,12 +24,25 @@ def point_at_a_clone(site, kind):
     site.configure("repo", url=clone)
 
 
-async def test_its_own_repository_needs_no_take_over(old):
-    await old.elect()
-    assert not await is_refused(old)
+async def test_its_own_repository_needs_no_take_over_unless_a_queue_could_land(site, monkeypatch):
+    monkeypatch.setattr(comparison, "gate_at", lambda _: "rel")
+    with mock.patch.object(Identity, "move_to"):
+        await site.elect()
+        await site.verdict((await site.approve(site.host.change("A"))).id)
+        await site.current.kill()
+    await site.elect()
+    assert not await is_refused(site)
 
 
-async def test_it_is_refused_in_a_fork_until_its_url_is_put_right(old):
+async def test_the_default_gate_needs_none_for_its_queue_either(site):
+    with mock.patch.object(Identity, "move_to"):
+        await one_queued(site)
+        await site.current.kill()
+    await site.elect()
+    assert not await is_refused(site)
+
+
+async def test_it_is_refused_in_a_fork_and_is_confirmed_once_in_its_own_repository(old):
     point_at_a_clone(old, "--bare")
     for _ in range(2):
         await old.elect()
@@ -38,10 +50,13 @@ async def test_it_is_refused_in_a_fork_until_its_url_is_put_right(old):
         await old.current.kill()
     old.configure("repo", url=str(old.host.path))
     await old.elect()
+    assert await is_refused(old)
+    await ask_to_take_over(old)
+    assert (await old.change(1)).state == "queued"
+    await old.elect()
     assert not await is_refused(old)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with no folder, it looks like any upgrade")
 async def test_it_is_refused_in_a_mirror(old):
     point_at_a_clone(old, "--mirror")
     await old.elect()
@@ -66,44 +81,26 @@ async def test_a_gate_that_never_stored_its_repository_is_refused_in_another(sit
     assert await is_refused(site)
 
 
-async def elect_in_the_same_folder(site):
-    await site.current.kill()
-    last = int(site.current.term.name.rpartition("-")[2])
-    shutil.copytree(site.folder / f"coordinator-{last}", site.folder / f"coordinator-{last + 1}")
-    await site.elect()
-
-
 @pytest.mark.parametrize("kind", ["--mirror", "--bare"])
-@pytest.mark.parametrize("dry_run", [False, True])
-async def test_a_coordinator_remembers_where_it_took_approvals(old, kind, dry_run):
+async def test_a_dry_run_vouches_for_no_other_repository(old, kind):
     point_at_a_clone(old, kind)
-    for is_dry in (dry_run, False):
+    for is_dry in (True, False):
         old.configure("repo", dry_run=is_dry)
-        await elect_in_the_same_folder(old)
+        await old.current.kill()
+        await old.elect()
         assert await is_refused(old)
-    old.configure("repo", url=f"file://{old.host.path}/")
-    await elect_in_the_same_folder(old)
-    assert not await is_refused(old)
 
 
-async def test_so_does_a_peer(old, monkeypatch):
-    remembers = mock.AsyncMock(return_value=[None, Sighting(first_origin=str(old.folder / "origin"))])
-    monkeypatch.setattr("tollgate.coordinator.leadership.leader.sightings_at", remembers)
-    point_at_a_clone(old, "--mirror")
-    await old.elect()
-    assert await is_refused(old)
-    remembers.return_value = [None, None]
-    await old.current.kill()
-    await old.elect()
-    assert await is_refused(old)
-
-
-async def test_an_alias_of_the_account_is_no_other_repository(old, monkeypatch):
-    (settings := old.folder / ".gitconfig").write_text(f'[url "{old.folder}/"]\ninsteadOf = short:\n')
-    monkeypatch.setenv("GIT_CONFIG_GLOBAL", str(settings))
-    old.configure("repo", url="short:origin.git")
-    await elect_in_the_same_folder(old)
-    assert not await is_refused(old)
+async def test_an_old_dry_run_goes_on_and_is_confirmed_when_its_queue_goes_live(site):
+    site.configure("repo", dry_run=True)
+    with mock.patch.object(Identity, "move_to"):
+        await one_queued(site)
+        await site.current.kill()
+    await site.elect()
+    assert not await is_refused(site)
+    site.configure("repo", dry_run=False)
+    await site.elect()
+    assert await is_refused(site)
 
 
 async def test_a_dry_run_follows_its_name_only_when_an_admin_says_so(site):

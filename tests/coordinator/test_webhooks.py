@@ -11,7 +11,14 @@ from aiohttp import web
 from aiohttp.test_utils import TestServer
 from msgspec.structs import replace
 
-from tests.coordinator.backups import catch_up_from, lead_until_caught_up, restore_into, resume, take_backup
+from tests.coordinator.backups import (
+    catch_up_from,
+    lead_until_caught_up,
+    restore_in_place,
+    restore_into,
+    resume,
+    take_backup,
+)
 from tests.coordinator.rig import until
 from tests.coordinator.test_identity import take_over, until_refused
 from tests.coordinator.test_outbox import REFUSE_FENCE
@@ -173,7 +180,8 @@ async def test_a_backup_that_is_only_looked_at_tells_nobody(site):
         await site.ask(lambda service: service.for_webhooks([1]))
 
 
-async def test_the_history_of_a_gate_that_was_taken_over_is_no_news(site, other, hook):
+async def test_the_older_history_of_a_gate_that_was_taken_over_is_no_news(site, other, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.feed.RETOLD_SECONDS", 0)
     leader = await site.elect()
     await end(site, "A")
     await leader.kill()
@@ -270,7 +278,6 @@ async def test_a_pause_that_is_taken_over_ends_under_the_id_that_was_told(site, 
     assert began["pause"]["id"] == ended["pause"]["id"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the old store says what was delivered")
 async def test_an_ending_that_was_not_delivered_is_sent_after_a_take_over(site, other, hook):
     down, leader = hook(503), await site.elect()
     await end(site, "A")
@@ -309,11 +316,11 @@ async def test_a_refusal_ends_under_an_id_that_the_old_gate_has_not_used(site, o
     assert ended.split("-")[0] not in {each["id"].split("-")[0] for each in before.taken}
 
 
-async def restore_with_the_origin_down(site, backup):
+async def restore_with_the_origin_down(site, backup, restore=restore_into):
     """Returns what brings the origin back."""
     await site.current.kill()
     away = site.host.path.rename(site.folder / "away")
-    await restore_into(site, backup)
+    await restore(site, backup)
     leader = await site.elect()
     await until(lambda: leader.leader.engine.state.announced_pause == "origin")
     return lambda: away.rename(site.host.path)
@@ -337,17 +344,31 @@ async def test_a_pause_after_a_restore_with_the_origin_down_has_a_new_id(site, h
     assert pauses_heard(receiver, "resumed")["origin"]["pause"]["id"] > used
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it may be a copy beside the live gate")
 async def test_a_restored_gate_tells_that_the_origin_is_down(site, hook, monkeypatch):
     monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
     receiver = hook()
     await site.elect()
     await end(site, "A")
-    bring_back = await restore_with_the_origin_down(site, await take_backup(site))
-    try:
-        await asyncio.wait_for(until(lambda: "origin" in pauses_heard(receiver, "paused")), 5)
-    finally:
-        bring_back()
+    bring_back = await restore_with_the_origin_down(site, await take_backup(site), restore_in_place)
+    await until(lambda: "origin" in pauses_heard(receiver, "paused"))
+    told = pauses_heard(receiver, "paused")["origin"]["id"]
+    await site.current.kill()
+    bring_back()
+    await lead_until_caught_up(site)
+    await until(lambda: "origin" in pauses_heard(receiver, "resumed"))
+    ids = {each["id"] for each in receiver.taken if each["pause"] and each["pause"]["kind"] == "origin"}
+    assert ids == {told, told.replace("paused", "resumed")}
+
+
+async def test_but_not_before_an_admin_has_confirmed_it(site, hook, monkeypatch):
+    monkeypatch.setattr("tollgate.coordinator.webhooks.news.LASTING_SECONDS", 0)
+    hook()
+    await site.elect()
+    await end(site, "A")
+    await restore_with_the_origin_down(site, await take_backup(site))
+    await site.current.leader.engine.stored()
+    await (feed := site.current.leader._webhooks._feed)._collect()
+    assert not feed.outage.done()
 
 
 async def test_an_ending_keeps_its_id_when_a_backup_from_before_the_upgrade_is_restored(site, hook):

@@ -150,6 +150,7 @@ LISTED = {
         ("another gate's backup is refused", "not in (None, gate)", "is False"),
     ],
     "coordinator/service/views.py": [
+        ("an uncompared store shows no figures", "if not self._takeover.trusts_store:", "if False:"),
         ("an ending that the origin lacks is hidden", "change.id in self._engine.state.unsaved", "False"),
     ],
     "core/requests.py": [
@@ -178,13 +179,22 @@ LISTED = {
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
     ],
+    "coordinator/landing/held_orders.py": [
+        ("a bare id withdraws nothing", "return bool(order.commit) if", "return True if"),
+        ("a restore begins no held pause", "else not order.is_restored", "else True"),
+    ],
     "coordinator/restore/comparison.py": [
         ("main shows that a store is old", "await self.is_main_ahead()", "False"),
         ("a restore's old pins are no new restore", " if pin.epoch >= fence.mark.epoch", ""),
         ("a store with changes does not take over", "clash = self._lineage.other_gate()", "pass"),
     ],
     "coordinator/restore/standing.py": [
-        ("an old store is noticed", "facts.mark or refs.are_ahead_of(facts.start) or", "facts.mark or"),
+        ("an old store is noticed", " or refs.are_ahead_of(facts.start)", ""),
+        ("an older copy waits for an admin", "if is_older and not _is_confirmed(facts):", "if False:"),
+        ("so does a current one elsewhere", "if not is_older and _has_moved(facts):", "if False:"),
+        ("a take-over names its holder", "refs.holder.copy == mark.may_replace or", "True or"),
+        ("only the holder's store passes on its right", "return was_holder and", "return"),
+        ("and only a current one", " and was_current", ""),
         ("only a restored copy replaces its original", " and (is_replaced or facts.mark is not None)", ""),
     ],
     "coordinator/restore/recovery.py": [

@@ -73,7 +73,7 @@ LISTED = {
         ("a restore ends the backup's term", ".term, ended=True)", ".term)"),
         (
             "a restore leaves its mark",
-            "(layout.archive_key(RESTORED_KEY), contents.mark(dry_run=dry_run)),",
+            "(layout.archive_key(RESTORED_KEY), mark),",
             "",
         ),
     ],

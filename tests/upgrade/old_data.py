@@ -110,7 +110,7 @@ class OldData:
 
     def restore(self, name):
         config = self.gate.folder / "tollgate.toml"
-        tollgate("store", "restore", self.files / name, "--config", config, "--replace")
+        tollgate("store", "restore", self.files / name, "--config", config, "--replace", "--take-over")
 
 
 async def copy_rows(path, config):

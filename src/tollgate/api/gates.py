@@ -11,7 +11,7 @@ class GateState(Struct, kw_only=True):
     leader: str | None = None
     paused: str | None = None
     stalled: str | None = None
-    queued: int = 0
+    queued: int | None = 0
     workers: Workers = field(default_factory=Workers)
     main_health: str = "unknown"
 

@@ -458,8 +458,9 @@ class Status(Struct, kw_only=True):
     pauses: list[PauseView] = []
     # Why the first change of the queue has not moved for three run times, if it has not.
     stalled: str | None = None
-    window: int = 0
-    queued: int = 0
+    # These two are null until the leader has compared its store with the origin. Only `paused` counts then.
+    window: int | None = 0
+    queued: int | None = 0
     # Null while nothing is queued.
     backlog: Backlog | None = None
     workers: Workers

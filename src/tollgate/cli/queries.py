@@ -47,7 +47,7 @@ async def status(gate: Gate, author: str | None, limit: int, ended: bool) -> Non
                     _print_gates((await client.get("/v1/gates"))["gates"])
             raise
         page: dict[str, Any] = {"changes": [], "total": 0}
-        if summary["leader"] and not summary.get("other_gate"):
+        if summary["leader"] and summary["queued"] is not None:
             try:
                 page = await client.get(
                     "/v1/changes", author=author, limit=limit, state="ended" if ended else None
@@ -134,7 +134,7 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
         rows = [("merging", f"STALLED: {summary['stalled']}")]
     rows += map(_pause_row, summary.get("pauses", ()))
     rows.append(("leader", summary["leader"] or "none"))
-    if summary["leader"]:
+    if summary["leader"] and summary["queued"] is not None:
         workers, builds = summary["workers"], summary["builds_running"]
         rows += [
             (summary["branch"], f"{(summary['main'] or '?')[:12]}, health {summary['main_health']}"),

@@ -101,16 +101,25 @@ def backup(
 @click.argument("file", type=click.Path(exists=True, dir_okay=False, path_type=Path))
 @config_option
 @click.option("--replace", is_flag=True, help="Overwrite a store that holds data.")
+@click.option("--take-over", is_flag=True, help="The gate that made the backup is gone: take its branch.")
 @gate_option
 @json_option
-def restore(file: Path, config_file: Path, gate_name: str | None, replace: bool, as_json: bool) -> None:
+def restore(
+    file: Path, config_file: Path, gate_name: str | None, replace: bool, take_over: bool, as_json: bool
+) -> None:
     """Fill the store from the backup FILE. Stop the coordinators first.
 
-    Among several gates, set `stopped = true` for this one instead. The gate then starts paused, and
-    catches up from the origin.
+    Among several gates, set `stopped = true` for this one instead. The gate then catches up from the
+    origin, and pauses. It first waits for `tollgate take-over`, unless you give --take-over, or --replace
+    overwrites the store that held the branch.
     """
     # Not at the top: a member would load all of the coordinator's code.
-    from tollgate.coordinator.restore.own_backup import COMPARED_ROWS, require_own_backup
+    from tollgate.coordinator.restore.own_backup import (
+        COMPARED_ROWS,
+        about_to_overwrite,
+        copy_of,
+        require_own_backup,
+    )
 
     config = _one_gate(config_file, gate_name)
 
@@ -121,12 +130,21 @@ def restore(file: Path, config_file: Path, gate_name: str | None, replace: bool,
             async with _opened(config) as backend:
                 store = FencedStore(backend, config.cluster.lease_seconds)
                 await require_own_backup(contents, store, config.repo.branch)
-                return await backups.restore(backend, contents, replace, report, dry_run=config.repo.dry_run)
+                return await backups.restore(
+                    backend,
+                    contents,
+                    replace,
+                    report,
+                    dry_run=config.repo.dry_run,
+                    overwrote=await about_to_overwrite(store),
+                    may_replace=copy_of(contents) if take_over else None,
+                )
 
     _print_summary(asyncio.run(run()), "Restored", as_json)
     if not as_json:
         what, option = ("gate", f" --gate {config.gate}") if config.tenant else ("coordinators", "")
-        say(f"Start the {what}, read `tollgate status{option}`, then run `tollgate resume{option}`.")
+        say(f"Start the {what}, and read `tollgate status{option}`.")
+        say(f"Run `tollgate take-over{option}` if it asks for that, and then `tollgate resume{option}`.")
 
 
 def _one_gate(config_file: Path, name: str | None) -> Config:

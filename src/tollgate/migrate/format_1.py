@@ -58,10 +58,17 @@ class Format1Upgrade:
         """Format 1 kept none, so a missing pin is the only sign that a change has ended."""
         return self._identity.upgrading
 
-    async def move_refs(self, *, restored: bool, take_over: Callable[[], Awaitable[None]]) -> bool:
+    async def move_refs(
+        self,
+        *,
+        restored: bool,
+        take_over: Callable[[], Awaitable[None]],
+        confirm: Callable[[], Awaitable[None]],
+    ) -> bool:
         """Returns whether the origin had this branch's refs in format 1, which are now moved.
 
-        If they are another gate's, `take_over` is called first, and may refuse by raising.
+        If they are another gate's, `take_over` is called first, and if the store is an older copy,
+        `confirm` is. Either may refuse by raising.
         """
         old = await self._old_fence()
         if not (old and await self._is_for_this_branch(old, restored=restored)):
@@ -69,6 +76,8 @@ class Format1Upgrade:
         if not self._identity.upgrading:
             await take_over()
             await self.begin()
+        elif restored or self._is_ahead(old):
+            await confirm()
         await self._engine.stored()
         await self._move(old)
         return True
@@ -88,9 +97,12 @@ class Format1Upgrade:
                 return read_fence(self._mirror.objects, OLD_FENCE, commit)
         return None
 
+    def _is_ahead(self, old: FenceCommit) -> bool:
+        return old.fence.mark.epoch > self._last_epoch or old.fence.mark.index > self._last_index
+
     async def _is_for_this_branch(self, old: FenceCommit, *, restored: bool) -> bool:
-        mark, upgrading = old.fence.mark, self._identity.upgrading
-        if upgrading and mark.epoch <= self._last_epoch and mark.index <= self._last_index:
+        upgrading = self._identity.upgrading
+        if upgrading and not self._is_ahead(old):
             return True
         if upgrading and restored:
             return await self._may_guard_this_branch(old)

@@ -20,7 +20,7 @@ from tollgate.runtime.tasks import all_of
 from tollgate.store import layout
 from tollgate.store.backend import EVERY_KEY, Backend, Row, Write, batches, just_after, spans_to_delete
 from tollgate.store.disk import sync
-from tollgate.store.interface import RESTORED_KEY, RestoreMark
+from tollgate.store.interface import RESTORED_KEY, Overwritten, RestoreMark, read_mark
 from tollgate.store.layout import HEAD, IDENTITY, LEASE, SERIAL, SNAPSHOT, TERM, decode, encode
 
 FIRST_LINE = b"tollgate store backup, format %d\n" % layout.VERSION
@@ -63,11 +63,16 @@ class Contents:
         except (ValueError, msgspec.DecodeError) as error:
             raise TollgateError(f"{path} is damaged or incomplete: {error}. Use another backup") from None
 
-    def mark(self, *, dry_run: bool) -> bytes:
+    def mark(self, *, dry_run: bool, overwrote: Overwritten | None, may_replace: str | None) -> bytes:
         """If the backup had yet to catch up itself, its last records were never shown under their indexes."""
         epoch = decode(self._rows[TERM], type=layout.TermRow).term.epoch if TERM in self._rows else 0
-        return self.row(RESTORED_KEY) or msgspec.json.encode(
-            RestoreMark(self.summary.last_index, epoch, dry_run=dry_run)
+        last_index = self.summary.last_index
+        mark = read_mark(self.row(RESTORED_KEY), last_index) or RestoreMark(
+            last_index, epoch, dry_run=dry_run
+        )
+        # What an admin confirmed for that store does not hold for its copies.
+        return msgspec.json.encode(
+            msgspec.structs.replace(mark, may_replace=may_replace, overwrote=overwrote)
         )
 
     def row(self, key: str) -> bytes | None:
@@ -133,7 +138,14 @@ async def back_up(backend: Backend, path: Path, progress: Progress) -> Summary:
 
 
 async def restore(
-    backend: Backend, contents: Contents, replace: bool, progress: Progress, *, dry_run: bool = False
+    backend: Backend,
+    contents: Contents,
+    replace: bool,
+    progress: Progress,
+    *,
+    dry_run: bool = False,
+    overwrote: Overwritten | None = None,
+    may_replace: str | None = None,
 ) -> Summary:
     """Until it has finished, coordinators refuse the store. One that is cut short can be run again."""
     marker = await _claim(backend, replace, progress)
@@ -149,8 +161,9 @@ async def restore(
     removing, marker = marker, _identity(restoring=True)
     await _swap(backend, [(IDENTITY, removing)], [(IDENTITY, marker)], [])
     await _write_all(backend, marker, _additions(contents, progress))
+    mark = contents.mark(dry_run=dry_run, overwrote=overwrote, may_replace=may_replace)
     last = [
-        (layout.archive_key(RESTORED_KEY), contents.mark(dry_run=dry_run)),
+        (layout.archive_key(RESTORED_KEY), mark),
         (IDENTITY, _identity(restoring=False)),
     ]
     await _swap(backend, [(IDENTITY, marker)], last, [])

@@ -150,6 +150,9 @@ class FencedStore:
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
         return await _get_all(self._backend, [*map(layout.archive_key, keys)])
 
+    async def has_rows(self, start: str, end: str) -> bool:
+        return bool(await self._backend.scan(layout.archive_key(start), layout.archive_key(end), 1, False))
+
     async def delete(self, term: Term, start: str, end: str) -> None:
         await self._delete(term, layout.archive_key(start), layout.archive_key(end))
 

@@ -65,6 +65,9 @@ class Store(Protocol):
 
     async def get(self, keys: Sequence[str]) -> list[bytes | None]: ...
 
+    async def has_rows(self, start: str, end: str) -> bool:
+        """Whether any archive row has `start <= key < end`. Its cost grows with their number."""
+
     async def delete(self, term: Term, start: str, end: str) -> None:
         """Deletes the archive rows with `start <= key < end`."""
 
@@ -98,8 +101,17 @@ class Store(Protocol):
 RESTORED_KEY = "restored"
 
 
+class Overwritten(msgspec.Struct, frozen=True):
+    """The store that a restore destroyed: whose it was, and the last epoch and event that it had."""
+
+    gate: str
+    copy: str
+    epoch: int
+    index: int
+
+
 class RestoreMark(msgspec.Struct, frozen=True):
-    """The value of that row, in JSON. Before format 4 it was the number 1."""
+    """The value of that row, in JSON."""
 
     # The last record of the old copy, and its last term if that is known.
     last_index: int
@@ -109,3 +121,12 @@ class RestoreMark(msgspec.Struct, frozen=True):
     dry_run: bool = False
     # The copy of the gate that held the branch when an admin said that its holder is gone.
     may_replace: str | None = None
+    # If that store held the branch, the admin who overwrote it has said so already.
+    overwrote: Overwritten | None = None
+
+
+def read_mark(row: bytes | None, last_index: int) -> RestoreMark | None:
+    """Before format 4 the row was the number 1, and the old copy ended where the record does."""
+    if row is None:
+        return None
+    return RestoreMark(last_index) if row == b"1" else msgspec.json.decode(row, type=RestoreMark)

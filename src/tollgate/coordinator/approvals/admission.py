@@ -11,7 +11,6 @@ import msgspec
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.approvals.signatures import SignatureRule
-from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
@@ -115,9 +114,8 @@ class Admission:
         pins: QueuePins,
         lander: Lander,
         signatures: SignatureRule,
-        barred_ids: BarredIds,
     ) -> None:
-        self._engine, self._state, self._barred_ids = engine, engine.state, barred_ids
+        self._engine, self._state = engine, engine.state
         self._archive, self._mirror, self._assembler = archive, mirror, assembler
         self._pins, self._lander, self._signatures = pins, lander, signatures
         self._to_fetch, self._to_admit = _Line(), _Line()
@@ -355,7 +353,7 @@ class Admission:
 
     def _approval(self, applicant: _Applicant, found: Inspected) -> Approval:
         request = applicant.request
-        id = self._barred_ids.first_free(max(self._next_id, self._state.next_change))
+        id = max(self._next_id, self._state.next_change)
         self._next_id = id + 1
         # One that has been approved anew is needed as that change.
         gone = (commit for commit in found.covers if commit in applicant.withdrawn)

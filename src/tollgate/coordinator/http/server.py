@@ -4,7 +4,6 @@ import functools
 
 import msgspec
 from aiohttp import web
-from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from tollgate.api.headers import SEEN_HEADER
@@ -134,7 +133,7 @@ class Api:
     async def _sighting(self, request: web.Request) -> web.Response:
         self._context.tokens.require(request.headers.get("Authorization"), "cluster")
         seen = LastSeen(self._context.folder).read(request.query.get("gate", ""))
-        return json_response(replace(seen, first_origin=self._context.mirror.first_origin))
+        return json_response(seen)
 
     async def _push_trial(self, request: web.Request) -> web.Response:
         term = self._election.other
@@ -171,7 +170,7 @@ class Api:
 
     async def _metrics(self, _: web.Request) -> web.Response:
         leader = self._election.leader
-        readings = leader.condition.readings(self._election.store_trouble) if leader else {}
+        readings = leader.readings(self._election.store_trouble) if leader else {}
         body = self._context.metrics.render(readings, self._context.config.jobs)
         return web.Response(body=body, headers={"Content-Type": CONTENT_TYPE_LATEST})
 

@@ -11,6 +11,7 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
 from tollgate.coordinator.restore.lineage import holder_of
 from tollgate.coordinator.restore.recovery import Trace
+from tollgate.coordinator.restore.standing import Foreign
 from tollgate.coordinator.storage.kept_commits import DryRunCommits
 from tollgate.core.model import Approval, Pause
 from tollgate.core.pauses import MAIN_IN_DOUBT
@@ -130,11 +131,15 @@ class DryRunTakeover(Takeover):
 
     async def _require_own_repository(self) -> None:
         """Or it would show the queue to another's jobs, and vouch for that one when the gate goes live."""
-        was_live = self._state.newest_endings
-        if not self._identity.is_repository_assumed or was_live or await self._comparison.first_origins():
-            self._other_repository = await self._comparison.other_repository(await self._origin.last_fence())
-        if self._other_repository and not self._asked_to_take_over:
-            self._refuse(None)
+        # Data of an earlier release that was never live has neither a repository's name nor a fence.
+        is_unprovable = self._identity.is_repository_assumed and not self._state.newest_endings
+        if is_unprovable and self._state.queue and not self._comparison.is_named:
+            # An admin is asked when it goes live.
+            return
+        if self._state.queue or not is_unprovable:
+            doubt = await self._comparison.other_repository(await self._origin.last_fence())
+            if doubt and not self._asked_to_take_over:
+                self._refuse(Foreign(self._identity.owner, other_repository=doubt))
         await self._identity.move_to(repository_of(self._repo.url))
 
     async def _is_copy_of_live_gate(self) -> bool:

@@ -1,39 +1,37 @@
-"""Withdrawals and pauses that come before the store has been compared with the origin.
+"""Withdrawals and pauses that got 503, because the store had yet to be compared with the origin.
 
-On record in an old copy, they would clash with what the origin knows. So they wait in a row of their own.
+Nothing may land before they are dealt with, so they wait in a row of their own. One is carried out only if it
+can mean nothing else. Otherwise the gate pauses and shows it to an admin.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Iterable
 
 import msgspec
 from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.landing.barred_ids import BarredIds
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
 from tollgate.core.owners import owners_on_record
+from tollgate.core.records import Paused
 from tollgate.core.requests import LandingUnderWay, Requests
-from tollgate.git.origin.pins import Pin
 from tollgate.store.backend import BATCH_BYTES
 from tollgate.store.interface import Store, Term
 
 HELD_ORDERS_KEY = "held-orders"
+MOST_LISTED, MOST_REASON_SHOWN = 50, 80
 
 
 class HeldWithdrawal(Struct, frozen=True, tag="withdrawal"):
     change: int
-    # Empty if the store lacked the change. Who may withdraw it is then checked later, by `known_as`.
+    # Empty if the store lacked the change. That id may then have been given only after the order.
     commit: str
     note: str
     by: str
-    # None for a caller who may withdraw it whoever's it is.
+    # For a change that the store lacked. None for a caller who may withdraw it whoever's it is.
     known_as: frozenset[str] | None = None
-    # Given to an older copy, whose epochs say nothing of which pins came before it.
-    after_restore: bool = False
 
     def applies_to(self, change: Change) -> bool:
         is_allowed = not self.known_as or not self.known_as.isdisjoint(owners_on_record(change))
@@ -46,24 +44,28 @@ class HeldPause(Struct, frozen=True, tag="pause"):
     start: float | None
     until: float | None
     key: str
+    # The store has been restored since, and the lost records may have begun and ended this pause.
+    is_restored: bool = False
 
 
 HeldOrder = HeldWithdrawal | HeldPause
 
 
+class _Entry(Struct, array_like=True):
+    order: HeldOrder
+
+
 class HeldOrders:
     def __init__(self, store: Store, term: Term, engine: Engine) -> None:
         self._store, self._term, self._engine = store, term, engine
-        # Each with the epoch in which it was given.
-        self._orders: dict[HeldOrder, int] = {}
+        self._orders: list[HeldOrder] = []
         self._saved = self._row
         self._saving = asyncio.Lock()
         self._is_loaded = False
-        self.barred_ids = BarredIds(store, term)
 
     @property
     def _row(self) -> bytes:
-        return msgspec.json.encode(list(self._orders.items()))
+        return msgspec.json.encode([_Entry(order) for order in self._orders])
 
     @property
     def takes_more(self) -> bool:
@@ -71,49 +73,48 @@ class HeldOrders:
         return self._is_loaded and len(self._row) <= BATCH_BYTES // 2
 
     async def load(self) -> None:
-        await self.barred_ids.load()
         if row := (await self._store.get([HELD_ORDERS_KEY]))[0]:
             self._saved = row
-            self._orders = dict(msgspec.json.decode(row, type=list[tuple[HeldOrder, int]]))
+            self._orders = [entry.order for entry in msgspec.json.decode(row, type=list[_Entry])]
         self._is_loaded = True
 
-    async def drop_pauses(self, last_epoch: int) -> None:
-        self._orders = {
-            order: epoch
-            for order, epoch in self._orders.items()
-            if isinstance(order, HeldWithdrawal) or epoch > last_epoch
-        }
-        await self.save()
-
-    async def drop_premature(self, pins: Iterable[Pin], last_epoch: int) -> None:
-        """The withdrawals, up to `last_epoch`, of ids that were given only after them."""
-        pinned_in = {pin.approval.id: pin.epoch for pin in pins}
-        for order, epoch in list(self._orders.items()):
-            if isinstance(order, HeldPause) or order.commit or order.after_restore:
-                continue
-            if epoch <= min(last_epoch, pinned_in.get(order.change, 0)):
-                del self._orders[order]
-        await self.save()
-
-    async def keep_through_restore(self) -> None:
-        """Once the store has caught up, no later leader could tell that these epochs are an older copy's."""
-        self._orders = {
-            replace(order, after_restore=True) if isinstance(order, HeldWithdrawal) else order: epoch
-            for order, epoch in self._orders.items()
-        }
+    async def note_restore(self) -> None:
+        self._orders = [
+            replace(order, is_restored=True) if isinstance(order, HeldPause) else order
+            for order in self._orders
+        ]
         await self.save()
 
     def add(self, order: HeldOrder) -> None:
-        self._orders[order] = self._term.epoch
+        if order not in self._orders:
+            self._orders.append(order)
 
-    def carry_out(self, *, knows_all_pins: bool) -> None:
-        """All but the withdrawal of a change whose landing has yet to be settled, or whose pin to be read."""
-        for order in list(self._orders):
-            if isinstance(order, HeldWithdrawal) and not (order.commit or knows_all_pins):
-                continue
+    def carry_out(self) -> None:
+        """Those that are certain, but for the withdrawal of a change whose landing has yet to be settled."""
+        for order in list(filter(_is_certain, self._orders)):
             with contextlib.suppress(LandingUnderWay):
                 self._submit(order)
-                del self._orders[order]
+                self._orders.remove(order)
+
+    def show_the_rest(self) -> None:
+        """Call once the state has all that the origin knows."""
+        wanted = [order for order in self._orders if not _is_certain(order) and self._would_matter(order)]
+        self._orders = list(filter(_is_certain, self._orders))
+        if not wanted:
+            return
+        reason = _listing(wanted)
+        if all(pause.detail != reason for pause in self._engine.state.pauses):
+            self._engine.submit(
+                lambda gate, now: gate.write(Paused(now, reason, restored=True, replaces=False))
+            )
+
+    def _would_matter(self, order: HeldOrder) -> bool:
+        state = self._engine.state
+        if isinstance(order, HeldWithdrawal):
+            return order.change in state.changes and order.applies_to(state.changes[order.change])
+        standing = {(each.detail, each.by, each.key) for each in (*state.pauses, *state.planned_pauses)}
+        is_over = order.until is not None and order.until <= self._engine.now.time_of_day()
+        return not is_over and (order.reason, order.by, order.key) not in standing
 
     def _submit(self, order: HeldOrder) -> None:
         engine = self._engine
@@ -122,19 +123,37 @@ class HeldOrders:
             # It may be over by now.
             with contextlib.suppress(Conflict):
                 engine.request(Requests.pause, *given, key=order.key, time_of_day=engine.now.time_of_day())
-            return
-        change = engine.state.changes.get(order.change)
-        if change and order.applies_to(change):
-            engine.request(Requests.withdraw, change, order.note, order.by)
+        elif self._would_matter(order):
+            engine.request(Requests.withdraw, engine.state.changes[order.change], order.note, order.by)
 
     async def save(self) -> None:
         async with self._saving:
             if (row := self._row) != self._saved:
-                ids = [order.change for order in self._orders if isinstance(order, HeldWithdrawal)]
-                await self.barred_ids.add(ids, self._engine.state.next_change)
                 # An order leaves the row only once it is on record.
                 await self._engine.stored()
                 # A write that fails may have been made.
                 self._saved = b""
                 await self._store.put(self._term, {HELD_ORDERS_KEY: row})
                 self._saved = row
+
+
+def _is_certain(order: HeldOrder) -> bool:
+    """An id with its commit names one approval in every copy of the store, and no withdrawal is undone."""
+    return bool(order.commit) if isinstance(order, HeldWithdrawal) else not order.is_restored
+
+
+def _listing(orders: list[HeldOrder]) -> str:
+    words = list(dict.fromkeys(map(_in_words, orders)))
+    if len(words) > MOST_LISTED:
+        words[MOST_LISTED:] = [f"and {len(words) - MOST_LISTED} more"]
+    return (
+        "these orders came before the store had caught up from the origin, and were not carried out:"
+        f" {'; '.join(words)}. Give again those that still apply, then resume."
+    )
+
+
+def _in_words(order: HeldOrder) -> str:
+    by = f" (by {order.by})" if order.by else ""
+    if isinstance(order, HeldWithdrawal):
+        return f"withdraw change {order.change}{by}"
+    return f'pause for "{order.reason[:MOST_REASON_SHOWN]}"{by}'

@@ -5,7 +5,6 @@ forced main, and the changes are named. If both are gone, the host has lost push
 """
 
 import contextlib
-import itertools
 import time
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -133,14 +132,14 @@ class LostMerges:
     async def _newly_lost(self, main: Main) -> list[Change]:
         """In order of id. The search goes back only to a landing that main has had all along."""
         state, mirror, lost = self._state, self._mirror, list[Change]()
-        ids = itertools.filterfalse(state.off_main.__contains__, range(state.next_change - 1, 0, -1))
-        while len(lost) < MOST_OFF_MAIN and (page := list(itertools.islice(ids, CHANGES_AT_ONCE))):
-            merged = [each for each in await self._archive.changes(page) if each.merged_as]
+        async for page in self._archive.changes_backwards(CHANGES_AT_ONCE):
+            merged = [each for each in page if each.merged_as and each.id not in state.off_main]
             known = {c for each in merged for c in (each.commit, each.merged_as) if c and mirror.has(c)}
             outside = await mirror.ancestry.between(known, [main.history], limit=MOST_LOST) if known else {}
             held = known.difference(outside)
             lost += (each for each in merged if held.isdisjoint((each.commit, each.merged_as)))
-            if any(each.merged_as in held and _landed_in_its_turn(each) for each in merged):
+            has_all_earlier = any(each.merged_as in held and _landed_in_its_turn(each) for each in merged)
+            if has_all_earlier or len(lost) >= MOST_OFF_MAIN:
                 break
         return lost[:MOST_OFF_MAIN][::-1]
 

@@ -19,7 +19,7 @@ from tollgate.coordinator.restore.comparison import WAS_LIVE_KEY, Comparison
 from tollgate.coordinator.restore.lineage import Lineage
 from tollgate.coordinator.restore.recovery import Recovery, Trace
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
-from tollgate.coordinator.restore.standing import Behind, Foreign, Refused, classify
+from tollgate.coordinator.restore.standing import Behind, Foreign, Refused, classify, refusal_in_words
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.identity import Identity
@@ -72,7 +72,6 @@ class Takeover:
         self.lost_merges = LostMerges(engine, archive, mirror, origin)
         self._recovery = Recovery(store, term, engine, archive, mirror, identity, notes)
         self._held = HeldOrders(store, term, engine)
-        self.barred_ids = self._held.barred_ids
         self._comparison = Comparison(
             store,
             term,
@@ -97,25 +96,23 @@ class Takeover:
         self._replacing: Owner | None = None
         # The holder that this leader was last refused for. A take-over replaces no other.
         self._refused_for: Owner | None = None
-        self._looks_current = self._has_adopted = self._lacked_pins = False
-        # Why even a take-over is refused.
-        self._obstacle: str | None = None
-        self._other_repository: str | None = None
+        self._is_unconfirmed = self._looks_current = self._has_adopted = self._lacked_pins = False
+        self._refusal: Foreign | Refused | None = None
 
     @property
     def branch(self) -> BranchState:
         return self._branch
 
     @property
-    def refusal(self) -> str:
+    def refusal(self) -> str | None:
         """What to tell people while the branch is `REFUSED`."""
-        return (self._obstacle or self._other_repository) or (
-            f"another gate holds {self._repo.branch} on this origin. If that gate is gone for good,"
-            " `tollgate take-over` adopts its queue. To try this one beside it, set repo.dry_run"
-        )
+        if self._branch is not BranchState.REFUSED or self._refusal is None:
+            return None
+        return refusal_in_words(self._refusal, self._repo.branch)
 
     @property
-    def _trusts_store(self) -> bool:
+    def trusts_store(self) -> bool:
+        """Whether the store has been compared with the origin, as this process last fetched that."""
         if self._branch is BranchState.COMPARING:
             return self._looks_current
         if self._lacked_pins and not self._has_adopted:
@@ -126,13 +123,12 @@ class Takeover:
     def may_answer(self) -> bool:
         if self._branch in ANSWERING:
             return True
-        return self._trusts_store and bool(self._engine.view.pauses.find("origin"))
+        return self.trusts_store and bool(self._engine.view.pauses.find("origin"))
 
     @property
-    def is_known_to_be_behind(self) -> bool:
-        if self._branch is BranchState.COMPARING:
-            return not self._looks_current and self._comparison.has_seen_more
-        return self._branch not in NOT_IN_DOUBT | ANSWERING
+    def awaits_admin(self) -> bool:
+        """Whether it is known, even without the origin, that the store may not act until an admin says so."""
+        return self._is_unconfirmed or self._was_refused or self._branch is BranchState.REFUSED
 
     @property
     def is_refused_newcomer(self) -> bool:
@@ -141,7 +137,7 @@ class Takeover:
         return bool(holder and holder.gate != self._identity.owner.gate and not self._lineage.has_own_ids)
 
     async def hold(self, order: HeldOrder) -> bool:
-        """For a leader that may not answer yet. Returns whether the order will precede any new landing."""
+        """For a leader that may not answer yet. Returns whether the order holds up all landings."""
         if self._branch is BranchState.REFUSED or not self._held.takes_more:
             return False
         self._held.add(order)
@@ -150,12 +146,19 @@ class Takeover:
 
     async def _release_orders(self) -> None:
         has_caught_up = self._branch is BranchState.CATCHING_UP and self._state.known_below is None
-        if self._trusts_store or has_caught_up:
-            self._held.carry_out(knows_all_pins=self._has_adopted)
+        if self.trusts_store or has_caught_up:
+            self._held.carry_out()
+        if self._has_adopted:
+            self._held.show_the_rest()
         await self._held.save()
 
     async def until_may_answer(self) -> None:
         while not self.may_answer:
+            await self._changed.wait()
+
+    async def until_compared(self) -> None:
+        """Or until that has failed."""
+        while not (self.trusts_store or self.refusal or self._engine.view.pauses.find("origin")):
             await self._changed.wait()
 
     async def until_known_to_be_no_backup(self) -> None:
@@ -181,6 +184,8 @@ class Takeover:
         if not self._identity.repository:
             await self._identity.move_to(repository_of(self._repo.url), is_assumed=self._lineage.has_own_ids)
         self._looks_current = self._agrees_with_last_fetch() and not self._comparison.has_seen_more
+        if mark := await self._comparison.mark():
+            self._is_unconfirmed = mark.may_replace is None and mark.overwrote is None
         await self._held.load()
         self.loaded.set()
 
@@ -208,8 +213,8 @@ class Takeover:
 
     def take_over(self) -> None:
         """An admin says that the gate which holds the branch is gone."""
-        if self._branch is BranchState.REFUSED and self._obstacle:
-            raise Conflict(self._obstacle)
+        if self._branch is BranchState.REFUSED and isinstance(self._refusal, Refused):
+            raise Conflict(self._refusal.obstacle)
         self._asked_to_take_over = self._branch in UNCOMPARED
         if self._branch is BranchState.REFUSED:
             self._move_to(BranchState.BEHIND)
@@ -270,24 +275,23 @@ class Takeover:
         pins, fence = await origin.read_pins(), await origin.read_fence()
         self._refuse_for(await self._lineage.other_branch(fence))
         if not await origin.has_fence() and await self._format_1.move_refs(
-            restored=await self._comparison.is_restored(), take_over=self._succeed_format_1
+            restored=await self._comparison.is_restored(),
+            take_over=self._succeed_format_1,
+            confirm=self._confirm_format_1,
         ):
             pins, fence = await origin.read_pins(), await origin.read_fence()
         facts = await self._comparison.facts(fence, pins, was_refused=self._was_refused)
         standing = classify(facts)
-        self._other_repository = standing.other_repository if isinstance(standing, Foreign) else None
         match standing:
-            case Refused(obstacle):
-                self._refuse(obstacle)
-            case Foreign(holder, adopts_name):
-                await self._succeed(holder)
-                if adopts_name:
-                    await self._identity.become_copy_of(facts.refs.holder.gate)
+            case Refused():
+                self._refuse(standing)
+            case Foreign():
+                await self._succeed(standing)
         self._replacing = facts.refs.holder
         await self._identity.move_to(repository_of(self._repo.url))
         await self._identity.name_as(fence)
         if isinstance(standing, Behind):
-            await self._note_restored()
+            await self._note_restored(replacing=facts.refs.holder)
         await self._unfinished.note_compared()
         if facts.refs.epoch >= self._term.epoch:
             raise EpochTooLow(facts.refs.epoch)
@@ -304,27 +308,36 @@ class Takeover:
 
     def _refuse_for(self, obstacle: str | None) -> None:
         if obstacle:
-            self._refuse(obstacle)
+            self._refuse(Refused(obstacle))
 
-    def _refuse(self, obstacle: str | None) -> NoReturn:
-        self._obstacle, self._asked_to_take_over = obstacle, False
+    def _refuse(self, refusal: Foreign | Refused) -> NoReturn:
+        self._refusal, self._asked_to_take_over = refusal, False
         self._move_to(BranchState.REFUSED)
-        raise Unavailable(self.refusal)
+        raise Unavailable(refusal_in_words(refusal, self._repo.branch))
 
     async def _succeed_format_1(self) -> None:
+        """Its refs name no holder."""
         self._refuse_for(self._lineage.other_gate())
-        await self._succeed(None)
+        await self._succeed(Foreign(self._identity.owner))
 
-    async def _succeed(self, holder: Owner | None) -> None:
-        """To take over from a gate is to become a restored copy of it. Its refs may name no holder."""
-        if holder:
-            self._asked_to_take_over &= self._refused_for in (None, holder)
-            self._refused_for = holder
+    async def _confirm_format_1(self) -> None:
+        mark = await self._comparison.mark()
+        if not mark or mark.may_replace is None:
+            await self._succeed(Foreign(self._identity.owner, is_copy=True, is_older=True))
+
+    async def _succeed(self, foreign: Foreign) -> None:
+        """To take over from a gate is to become a restored copy of it."""
+        if foreign.is_older and not await self._comparison.mark():
+            await self._note_restored()
+        self._asked_to_take_over &= self._refused_for in (None, foreign.holder)
+        self._refused_for = foreign.holder
         if not self._asked_to_take_over:
-            self._refuse(None)
+            self._refuse(foreign)
         await self._engine.stored()
         mark = RestoreMark(self._engine.stored_index, took_over=not self._lineage.has_own_ids)
-        await self._note_restored(mark, replacing=holder)
+        await self._note_restored(mark, replacing=foreign.holder)
+        if foreign.adopts_name:
+            await self._identity.become_copy_of(foreign.holder.gate)
 
     async def _note_restored(
         self, mark: RestoreMark | None = None, *, replacing: Owner | None = None
@@ -342,11 +355,7 @@ class Takeover:
             await self._identity.become_copy_of(
                 self._identity.owner.gate, replaced_epoch=trace.fence.mark.epoch
             )
-            if trace.fence.orders and trace.fence.orders.index > self._state.orders_index:
-                # The backup's held pauses are among those orders, unless they have been ended.
-                await self._held.drop_pauses(min(mark.last_epoch, trace.fence.mark.epoch))
-            await self._held.drop_premature(trace.pins, mark.last_epoch)
-            await self._held.keep_through_restore()
+            await self._held.note_restore()
             self._recovery.skip_ids(trace, mark)
             await self._engine.stored()
             await self._store.delete(self._term, RESTORED_KEY, RESTORED_KEY + "\0")
@@ -417,7 +426,6 @@ class Takeover:
         elif self._branch is BranchState.TAKING:
             # Pinned, but not on record: nobody was told that it failed, and a backup would look the same.
             await self._recovery.approve(self._unrecorded(pins))
-            await self._held.drop_premature(origin.pins, self._term.epoch)
         if self._branch is BranchState.CATCHING_UP:
             await self.lost_merges.follow(await origin.read_main(), may_have_lost=True)
         await self._recovery.add_keys(pins)

@@ -82,7 +82,7 @@ class Leader:
     ) -> None:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
-        feed = Feed(store, term, state, now, self._may_post)
+        feed = Feed(store, term, state, now, self._may_post, self._may_tell_of_outage)
         gate = Gate(
             config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch, Classic
         )
@@ -138,16 +138,7 @@ class Leader:
             self._may_land if config.forge or config.ci else None,
         )
         signatures = SignatureRule(mirror, origin.host, self._assembler.require_main)
-        self._admission = Admission(
-            engine,
-            archive,
-            mirror,
-            self._assembler,
-            pins,
-            self._lander,
-            signatures,
-            self._takeover.barred_ids,
-        )
+        self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
         self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
         self._indexer = Indexer(config, context.folder, store, state)
@@ -279,6 +270,15 @@ class Leader:
             self._webhooks.run(self.service.queries, self.engine.faults),
             *([self.bridge.run()] if self.bridge else []),
         )
+
+    def readings(self, store_trouble: str | None) -> dict[str, float]:
+        """For `metrics.GAUGES`. A store that has not been compared with the origin gives no figures."""
+        if self._takeover.trusts_store:
+            return self.condition.readings(store_trouble)
+        return {"leader": 1, "paused": 1, "store_up": not store_trouble}
+
+    def _may_tell_of_outage(self) -> bool:
+        return not self._takeover.awaits_admin
 
     def _may_post(self) -> bool:
         return self._takeover.may_answer or self._takeover.is_refused_newcomer

@@ -3,8 +3,6 @@
 import contextlib
 from collections.abc import Sequence
 
-import msgspec
-
 from tollgate.base.errors import Unavailable
 from tollgate.base.gates import DEFAULT_GATE, gate_at
 from tollgate.coordinator.restore.last_seen import LastSeen, Sighting
@@ -20,7 +18,7 @@ from tollgate.git.origin.fence import Fence, read_fence
 from tollgate.git.origin.landings import Landings, landings_since
 from tollgate.git.origin.origin import Origin
 from tollgate.git.origin.pins import Pin
-from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term
+from tollgate.store.interface import RESTORED_KEY, RestoreMark, Store, Term, read_mark
 
 # An archive row. Unlike a dry run, the gate has had a fence and pins.
 WAS_LIVE_KEY = "was-live"
@@ -82,7 +80,6 @@ class Comparison:
         later_pins = [pin for pin in pins if pin.epoch >= fence.mark.epoch]
         return Refs(
             holder=holder_of(fence, pins, self._identity.owner),
-            fence_owner=fence.owner,
             fence_epoch=fence.mark.epoch,
             home=fence.home,
             epoch=max([fence.mark.epoch, *(pin.epoch for pin in later_pins)]),
@@ -102,9 +99,7 @@ class Comparison:
         return False
 
     async def mark(self) -> RestoreMark | None:
-        if (row := (await self._store.get([RESTORED_KEY]))[0]) is None:
-            return None
-        return RestoreMark(self.last_index) if row == b"1" else msgspec.json.decode(row, type=RestoreMark)
+        return read_mark((await self._store.get([RESTORED_KEY]))[0], self.last_index)
 
     async def is_restored(self) -> bool:
         """Whether the store lacks records that it has yet to get back from the origin."""
@@ -146,16 +141,16 @@ class Comparison:
         was_live = self._state.last_endings or (await self._store.get([WAS_LIVE_KEY]))[0]
         return bool(was_live) and not {pin.approval.id for pin in pins}.issuperset(self._state.queue)
 
-    async def first_origins(self) -> frozenset[str]:
-        told = {self._mirror.first_origin, *await self._last_seen.peers_first_origins()}
-        return await self._identity.with_first_origins(told - {""})
+    @property
+    def is_named(self) -> bool:
+        """Whether it is one of `[[gates]]`, whose name may have been given to another repository."""
+        return gate_at(self._term.url) != DEFAULT_GATE
 
     async def other_repository(self, fence: Fence) -> str | None:
-        is_named = gate_at(self._term.url) != DEFAULT_GATE
         if not self._identity.is_repository_assumed:
-            return await self._lineage.other_repository(fence, is_named=is_named)
+            return await self._lineage.other_repository(fence, is_named=self.is_named)
         return await self._lineage.unproven_repository(
-            fence, await self.first_origins(), is_named=is_named, is_restored=await self.is_restored()
+            fence, is_named=self.is_named, is_restored=await self.is_restored()
         )
 
     async def first_trace(self, fence: Fence, pins: Sequence[Pin], mark: RestoreMark) -> Trace:

@@ -30,8 +30,6 @@ class Sighting(Struct, frozen=True):
     next_change: int = 0
     last_endings: str = ""
     orders: Orders = Orders(0)
-    # As `Mirror.first_origin`. Only an answer to a peer has it.
-    first_origin: str = ""
 
     def is_beyond(self, state: State, began_at: int) -> bool:
         """For a state that has pushed nothing since the event `began_at`. Standbys follow it too."""
@@ -77,10 +75,6 @@ class LastSeen:
             if sighting.gate == gate:
                 self._write(sighting)
         return all(each and each.index <= self.read(gate).index for each in answers)
-
-    async def peers_first_origins(self) -> set[str]:
-        answers = await self._ask_peers(True, "") if self._ask_peers else []
-        return {each.first_origin for each in answers if each}
 
     async def has_a_peer_seen_more(self, gate: str, state: State, began_at: int) -> bool:
         answers = await self._ask_peers(True, gate) if self._ask_peers else []

@@ -1,7 +1,7 @@
 """Whether the origin's refs continue this store's record. Two records can't be merged: their ids clash."""
 
 from collections import defaultdict
-from collections.abc import Sequence, Set
+from collections.abc import Sequence
 
 from tollgate.base.gates import repository_of
 from tollgate.coordinator.restore.last_seen import Sighting
@@ -79,30 +79,24 @@ class Lineage:
         """Where the origin has none, `fence` is the last that the mirror saw, maybe in another repository."""
         return fence.owner.gate == self._identity.owner.gate and await self._origin.has_fence()
 
-    async def unproven_repository(
-        self, fence: Fence, first_origins: Set[str], *, is_named: bool, is_restored: bool
-    ) -> str | None:
-        """For data that does not name its repository. The coordinators may remember `first_origins`."""
-        now = await self._mirror.present_origin()
-        if now in first_origins:
+    async def unproven_repository(self, fence: Fence, *, is_named: bool, is_restored: bool) -> str | None:
+        """For data that does not name its repository. A mirror of that has the gate's refs too."""
+        # After a restore, nothing lands until an admin has checked the queue anyway.
+        may_land_unasked = bool(self._state.queue) and not is_restored
+        has_fence = await self._has_own_fence(fence)
+        if has_fence and not may_land_unasked:
             return None
-        if first_origins:
-            return await self._moved(min(first_origins), now, fence, is_named=is_named)
-        # After a restore without the refs, an admin must confirm each change anyway.
-        may_land_unasked = self._state.queue and not is_restored
-        if await self._has_own_fence(fence) or not (is_named or may_land_unasked):
+        if not is_named and (has_fence or not may_land_unasked):
             return None
         return (
-            f"this gate has data of an earlier release, and {now} has no refs of it. If that data is another"
-            " repository's, choose a new name or store. Otherwise `tollgate take-over` brings its queue along"
+            "this gate has data of an earlier release, and nothing shows that it is the data of"
+            f" {repository_of(self._mirror.repo.url)}. If it is another repository's, choose a new name or"
+            " store. Otherwise `tollgate take-over` brings its queue along"
         )
 
     async def other_repository(self, fence: Fence, *, is_named: bool) -> str | None:
-        now = repository_of(self._mirror.repo.url)
-        return await self._moved(self._identity.repository, now, fence, is_named=is_named)
-
-    async def _moved(self, was: str, now: str, fence: Fence, *, is_named: bool) -> str | None:
         """The gate's fence vouches for a new address. But a name may be used again, even for a mirror."""
+        was, now = self._identity.repository, repository_of(self._mirror.repo.url)
         if was == now or not self.has_own_ids:
             return None
         has_same_path = was.partition("/")[2] == now.partition("/")[2]

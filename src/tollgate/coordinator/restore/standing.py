@@ -13,8 +13,7 @@ class Refs(Struct, frozen=True, kw_only=True):
 
     # With no refs, the branch is free, and this is the store's own name.
     holder: Owner
-    # Without a fence, that of the last one that this coordinator saw, or else empty and 0.
-    fence_owner: Owner
+    # Without a fence, that of the last one that this coordinator saw, or else 0.
     fence_epoch: int
     home: Home | None
     # How far the holder's record had got.
@@ -52,17 +51,19 @@ class Current(Struct, frozen=True):
 
 
 class Behind(Struct, frozen=True):
-    """It is an older copy, and must catch up from the origin."""
+    """It is an older copy that may catch up from the origin. It then pauses."""
 
 
 class Foreign(Struct, frozen=True):
     """It may act only once an admin has said that the holder is gone. It then catches up."""
 
-    # None if the refs name nobody.
-    holder: Owner | None
+    holder: Owner
     # It must also take on the name of the holder's gate.
     adopts_name: bool = False
     other_repository: str | None = None
+    # It is the holder's own store, restored or copied.
+    is_copy: bool = False
+    is_older: bool = False
 
 
 class Refused(Struct, frozen=True):
@@ -80,14 +81,30 @@ def classify(facts: Facts) -> Standing:
         return Refused(facts.clash)
     if refs.holder != facts.own and not _continues_holder(facts):
         return Foreign(refs.holder, adopts_name=True)
-    if _is_unasked_copy(facts):
-        return Foreign(refs.holder)
+    is_older = facts.mark is not None or refs.are_ahead_of(facts.start) or facts.lacks_records
     if facts.other_repository:
-        holder = refs.fence_owner if refs.fence_epoch else None
-        return Foreign(holder, other_repository=facts.other_repository)
-    if facts.mark or refs.are_ahead_of(facts.start) or facts.lacks_records or facts.lacks_refs:
-        return Behind()
-    return Current()
+        return Foreign(refs.holder, other_repository=facts.other_repository, is_older=is_older)
+    if is_older and not _is_confirmed(facts):
+        return Foreign(refs.holder, is_copy=True, is_older=True)
+    if not is_older and _has_moved(facts):
+        return Foreign(refs.holder, is_copy=True)
+    return Behind() if is_older or facts.lacks_refs else Current()
+
+
+def refusal_in_words(standing: Foreign | Refused, branch: str) -> str:
+    if isinstance(standing, Refused):
+        return standing.obstacle
+    if standing.other_repository:
+        return standing.other_repository
+    if standing.is_copy:
+        return (
+            f"this store was restored or copied, and waits in case another gate holds {branch}. If that gate"
+            " is gone for good, `tollgate take-over` lets this one act. To only look at it, set repo.dry_run"
+        )
+    return (
+        f"another gate holds {branch} on this origin. If that gate is gone for good,"
+        " `tollgate take-over` adopts its queue. To try this one beside it, set repo.dry_run"
+    )
 
 
 def _continues_holder(facts: Facts) -> bool:
@@ -96,14 +113,25 @@ def _continues_holder(facts: Facts) -> bool:
     return facts.refs.holder.gate == facts.own.gate and (is_replaced or facts.mark is not None)
 
 
-def _is_unasked_copy(facts: Facts) -> bool:
+def _is_confirmed(facts: Facts) -> bool:
+    """Whether an admin has said that this very holder is gone, or has restored over the holder's store."""
     refs, mark = facts.refs, facts.mark
-    if mark and mark.may_replace == refs.fence_owner.copy:
+    if mark is None:
         return False
-    if not mark and refs.fence_owner != facts.own:
+    if mark.may_replace is not None and (refs.holder.copy == mark.may_replace or refs.holder == facts.own):
+        return True
+    if (lost := mark.overwrote) is None or lost.gate != facts.own.gate:
         return False
-    is_older = mark is not None or refs.are_ahead_of(facts.start)
+    # It inherits only the right that the overwritten store had. That may itself have been a copy.
+    was_holder = not refs.fence_epoch or refs.holder.copy == lost.copy
+    was_current = not refs.are_ahead_of(Start(lost.epoch, lost.index))
+    return was_holder and was_current and not is_elsewhere(facts.home, refs.home)
+
+
+def _has_moved(facts: Facts) -> bool:
+    """A copy of an idle gate's files has all that the gate has. Only its addresses tell it from a restart."""
+    refs = facts.refs
     # A standby of the leader that moved the fence is no copy, whatever has become of the addresses.
-    if refs.fence_epoch == facts.last_epoch and facts.was_standby and not is_older:
+    if facts.was_standby and refs.fence_epoch == facts.last_epoch:
         return False
-    return is_elsewhere(facts.home, refs.home, is_older=is_older)
+    return refs.holder == facts.own and is_elsewhere(facts.home, refs.home)

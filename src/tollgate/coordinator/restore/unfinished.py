@@ -30,6 +30,12 @@ def is_uncompared(row: bytes | None) -> bool:
     return bool(row and msgspec.json.decode(row, type=_Row).uncompared)
 
 
+def start_of(row: bytes | None, end: Start) -> Start:
+    """For a record that has got to `end`."""
+    found = msgspec.json.decode(row, type=_Row) if row else None
+    return found.uncompared if found and found.uncompared and found.epoch >= end.epoch else end
+
+
 class UnfinishedTakeover:
     def __init__(self, store: Store, term: Term, start: Start) -> None:
         self._store, self._term = store, term
@@ -40,7 +46,7 @@ class UnfinishedTakeover:
         if found := (await self._store.get([UNFINISHED_KEY]))[0]:
             row = msgspec.json.decode(found, type=_Row)
             if row.epoch >= self.start.epoch:
-                self.start, self.pins_from = row.uncompared or self.start, row.pins_from
+                self.start, self.pins_from = start_of(found, self.start), row.pins_from
         await self._save(_Row(self._term.epoch, self.pins_from, self.start))
 
     async def note_compared(self) -> None:

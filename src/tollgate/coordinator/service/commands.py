@@ -10,7 +10,6 @@ from msgspec.structs import replace
 from tollgate.api.headers import BEHIND_A_PUSH
 from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import Conflict, NotFound, Unavailable
-from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
@@ -88,8 +87,7 @@ class Commands:
             return None
         if not change:
             known_as = None if by.right == "admin" else by.known_as
-            after_restore = self._takeover.branch is BranchState.BEHIND
-            return HeldWithdrawal(id, "", note, by.name, known_as, after_restore)
+            return HeldWithdrawal(id, "", note, by.name, known_as)
         with contextlib.suppress(Unavailable):
             if not await self._owners.objection(by, change):
                 return HeldWithdrawal(id, change.commit, note, by.name)

@@ -6,7 +6,6 @@ from collections.abc import AsyncIterator, Iterable
 from dataclasses import dataclass
 
 from tollgate.base.errors import Conflict, Gone, NotFound, TollgateError, Unavailable
-from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.held_orders import HeldOrder
 from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.landing.takeover import Takeover
@@ -17,8 +16,10 @@ from tollgate.core.pause_wording import pause_in_words
 from tollgate.runtime.turns import thin_out
 
 CONFIRM_SECONDS = 5.0
+# After a restart, the status waits this long for the comparison with the origin. Then it gives only a reason.
+COMPARISON_SECONDS = 2.0
 CATCHING_UP = "the new leader is catching up with the origin, and must compare its store with that first"
-HELD = f"{CATCHING_UP}. It will carry out this order before it lands anything: repeat it to confirm that"
+HELD = f"{CATCHING_UP}. Nothing lands until this order is carried out or shown to an admin: repeat it"
 
 
 @dataclass
@@ -55,8 +56,8 @@ class AnswerGuard:
             raise refusal
 
     async def _until_caught_up(self, order: HeldOrder | None) -> None:
-        if self._takeover.branch is BranchState.REFUSED:
-            raise Unavailable(self._takeover.refusal)
+        if refusal := self._takeover.refusal:
+            raise Unavailable(refusal)
         try:
             async with self._promptly(CATCHING_UP):
                 await self._takeover.until_may_answer()
@@ -80,6 +81,11 @@ class AnswerGuard:
     def posting(self) -> contextlib.AbstractAsyncContextManager[None]:
         """For webhooks. What may be a copy of a live gate must not speak in that gate's name."""
         return self.confirmed(caught_up=False) if self._takeover.is_refused_newcomer else self.changing()
+
+    async def briefly_until_compared(self) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(COMPARISON_SECONDS):
+                await self._takeover.until_compared()
 
     async def confirm(self) -> None:
         async with self.confirmed():

@@ -53,6 +53,7 @@ class Queries:
     _queue_text: QueueText = field(default_factory=QueueText)
 
     async def status(self) -> Status:
+        await self._guard.briefly_until_compared()
         async with self._guard.confirmed(caught_up=False):
             return self._views.status()
 

@@ -19,6 +19,7 @@ from tollgate.base.gates import gate_flag
 from tollgate.base.wording import moment
 from tollgate.coordinator.landing.branch_state import BranchState
 from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.service.guard import CATCHING_UP
 from tollgate.coordinator.status.backlog import backlog
 from tollgate.coordinator.status.delays import slow_now
 from tollgate.coordinator.status.describe import (
@@ -92,23 +93,40 @@ class Views:
             for pause in (*state.pauses, *sorted(state.planned_pauses, key=lambda each: each.start or 0))
         ]
 
-    def status(self) -> Status:
-        other_gate = self._takeover.refusal if self._takeover.branch is BranchState.REFUSED else None
-        other_gate = other_gate and other_gate.replace(
-            "take-over`", f"take-over{gate_flag(self._config.name_among_several)}`"
+    def _reason_alone(self) -> Status:
+        """The store may be days old, or another gate's."""
+        config, pauses = self._config, self._engine.view.pauses
+        refusal = self._takeover.refusal
+        refusal = refusal and refusal.replace(
+            "take-over`", f"take-over{gate_flag(config.name_among_several)}`"
         )
-        state, fix = self._engine.state, likely_fix(self._engine.state)
-        running = sum(state.builds[id].state == "running" for id in state.live_builds)
-        # Until a restored gate has caught up, its newest pause is yet to come.
-        pause_ids = [pause.id for pause in state.pauses if self._takeover.may_answer]
-        # A backup's main may be days old.
-        knows_main = not self._takeover.is_known_to_be_behind
+        outage = pauses.find("origin")
         return Status(
             leader=self._term.name,
-            paused=other_gate or pause_reason(self._config, self._engine.view),
+            paused=refusal or (pauses.in_words(outage) if outage else CATCHING_UP),
+            window=None,
+            queued=None,
+            workers=Workers(live=self._pool.live, busy=self._pool.busy),
+            epoch=self._term.epoch,
+            policy=config.queue.policy,
+            branch=config.repo.branch,
+            other_gate=refusal,
+            dry_run=config.repo.dry_run,
+            gate=config.name_among_several,
+            api=config.cluster.coordinators,
+        )
+
+    def status(self) -> Status:
+        if not self._takeover.trusts_store:
+            return self._reason_alone()
+        state, fix = self._engine.state, likely_fix(self._engine.state)
+        running = sum(state.builds[id].state == "running" for id in state.live_builds)
+        return Status(
+            leader=self._term.name,
+            paused=pause_reason(self._config, self._engine.view),
             stalled=(stalled := self._stall()),
             paused_by=pause.by if (pause := self._engine.view.pauses.find("deadly_builds", "admin")) else "",
-            pause_id=pause_ids[-1] if pause_ids else None,
+            pause_id=state.pauses[-1].id if state.pauses else None,
             pauses=self._pauses(),
             window=self._engine.view.policy.window,
             queued=len(state.queue) + len(state.unsaved),
@@ -117,16 +135,15 @@ class Views:
             epoch=self._term.epoch,
             policy=self._config.queue.policy,
             branch=self._config.repo.branch,
-            main=state.main if knows_main and state.main else None,
-            main_health=state.health if knows_main else "unknown",
-            main_failure=main_failure(self._config, state) if knows_main else None,
-            likely_fix=fix.id if knows_main and fix else None,
+            main=state.main or None,
+            main_health=state.health,
+            main_failure=main_failure(self._config, state),
+            likely_fix=fix.id if fix else None,
             builds_running=running,
             builds_waiting=len(state.live_builds) - running,
             run_seconds=state.trend.run_seconds,
             notices=[*self._notices(), *_webhook_notices(webhooks := self._webhooks())],
             webhooks=webhooks,
-            other_gate=other_gate,
             is_backup=self._takeover.branch is BranchState.LOOKING,
             dry_run=self._config.repo.dry_run,
             runs_all_tests=self._config.runs_all_tests,

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence
 from typing import Any, Self, TypeVar
 
 import msgspec
@@ -121,6 +121,22 @@ class Archive:
         rows = await self.packed_changes(id for id in ids if id not in found)
         found |= {change.id: change for change in (unpack(row, ChangeRow).change for row in rows)}
         return [found[id] for id in ids if id in found]
+
+    async def changes_backwards(self, ids_at_once: int) -> AsyncIterator[list[Change]]:
+        """All of them in pages, the newest first. It leaps over the unused ids that a restore leaves."""
+        end = self._state.next_change
+        while end > 1:
+            first = max(1, end - ids_at_once)
+            if page := await self.changes(range(end - 1, first - 1, -1)):
+                yield page
+            end, leap = first, ids_at_once
+            while not page and end > 1 and not await self._has_changes(first := max(1, end - leap), end):
+                end, leap = first, 2 * leap
+
+    async def _has_changes(self, first: int, end: int) -> bool:
+        if any(first <= id < end for id in self._state.changes):
+            return True
+        return await self._store.has_rows(_row("change", first), _row("change", end))
 
     async def by_keys(self, keys: Sequence[str]) -> dict[str, Change]:
         ids = {key: self._state.keys[key] for key in keys if key in self._state.keys}

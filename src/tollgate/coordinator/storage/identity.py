@@ -27,14 +27,16 @@ class _Row(Struct, frozen=True):
     named_since: float = 0.0
     # The store had none, and no fence or admin has vouched for that of the configuration yet.
     is_repository_assumed: bool = False
-    # What the coordinators have told of their `Mirror.first_origin` meanwhile.
-    first_origins: frozenset[str] = frozenset()
 
 
 def read_identity(row: bytes) -> tuple[str, str]:
     """The gate, and its branch if that is known."""
     found = msgspec.json.decode(row, type=_Row)
     return found.owner.gate, found.branch
+
+
+def read_owner(row: bytes) -> Owner:
+    return msgspec.json.decode(row, type=_Row).owner
 
 
 class Identity:
@@ -90,12 +92,6 @@ class Identity:
             await self._save(
                 replace(self._row, repository=repository, named_since=since, is_repository_assumed=is_assumed)
             )
-
-    async def with_first_origins(self, told: set[str]) -> frozenset[str]:
-        """All so far. A coordinator that told of one may be down the next time."""
-        if not told <= self._row.first_origins:
-            await self._save(replace(self._row, first_origins=self._row.first_origins | told))
-        return self._row.first_origins
 
     async def name_as(self, fence: Fence) -> None:
         """A backup of an earlier release does not know when the gate was upgraded."""

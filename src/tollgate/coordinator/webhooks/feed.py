@@ -5,6 +5,7 @@ The record is trimmed within hours at a busy gate. These rows are not, so a rece
 
 import asyncio
 import contextlib
+import copy
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from itertools import groupby
 from typing import NoReturn
@@ -12,6 +13,7 @@ from typing import NoReturn
 import msgspec
 import structlog
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.coordinator.storage.engine import Clock
 from tollgate.coordinator.webhooks.news import NEWSWORTHY, Item, News
@@ -26,6 +28,8 @@ log = structlog.get_logger()
 SAVE_SECONDS = 1.0
 # Without news, the head is saved after so many records, which a new leader must read again.
 RECORDS_AT_ONCE = 2000
+# Nobody knows what a gate that was taken over had delivered. So its last day's endings are posted again.
+RETOLD_SECONDS = 24 * 3600
 _PREFIX, _HEAD = "webhooks/", "webhooks/head"
 
 Numbered = tuple[int, Record]
@@ -40,6 +44,12 @@ def _as_they_happened(records: Iterable[Numbered]) -> Iterator[Numbered]:
 
     for _, run in groupby(records, key=lambda each: isinstance(each[1], Recovered)):
         yield from sorted(run, key=rank)
+
+
+def _is_history(record: Record) -> bool:
+    if not isinstance(record, Recovered):
+        return False
+    return record.at - (record.ending.change.ended_at or record.at) > RETOLD_SECONDS
 
 
 def _row(number: int) -> str:
@@ -59,14 +69,25 @@ class _Head(Struct):
 
 class Feed:
     def __init__(
-        self, store: Store, term: Term, state: State, now: Clock, may_post: Callable[[], bool]
+        self,
+        store: Store,
+        term: Term,
+        state: State,
+        now: Clock,
+        may_post: Callable[[], bool],
+        may_tell_of_outage: Callable[[], bool],
     ) -> None:
         """Call before the term writes any record."""
-        self._may_post = may_post
+        self._may_post, self._may_tell_of_outage = may_post, may_tell_of_outage
+        # Set once the store has been compared with the origin.
+        self.is_open = asyncio.Event()
+        # Until then, the only news is that the origin is down. The feed later repeats it under the same id.
+        self.outage: asyncio.Future[Item] = asyncio.Future()
         self._store, self._term, self._state, self._now = store, term, state, now
         self._head = _Head(state.index, News.after(state))
         self._inherited_index = self._observed_index = state.index
         self._unread: list[Numbered] = []
+        self._has_read_inherited = False
         self._unsaved: dict[str, bytes] = {}
         self._has_news, self._grew = asyncio.Event(), Notifier()
         self._saved = _Head(0, News([], []))
@@ -125,27 +146,43 @@ class Feed:
     async def _collect(self) -> None:
         if not self._may_post():
             # The store may turn out to be a backup, whose new records then get other indexes.
+            if self._may_tell_of_outage() and not self.outage.done():
+                await self._read_inherited()
+                self._look_for_outage()
             return
+        self.is_open.set()
         if self._state.known_below is not None:
             # A restore is still bringing endings back, and they can be put in order only once all are here.
             return
-        head, last, inherited = self._head, self._head.index, list[Numbered]()
-        while (missed := self._inherited_index - last) > 0:
+        await self._read_inherited()
+        for index, record in _as_they_happened(self._unread):
+            self._read(index, record)
+        self._unread, self._head.index = [], self._observed_index
+        self._add(*self._head.news.lasting(self._now()))
+
+    async def _read_inherited(self) -> None:
+        """The news of earlier terms that their leaders had yet to add."""
+        last, inherited = self._head.index, list[Numbered]()
+        while not self._has_read_inherited and (missed := self._inherited_index - last) > 0:
             for index, data in await self._store.read(last, min(missed, RECORDS_AT_ONCE)):
                 last = index
                 if isinstance(record := record_decoder.decode(data), NEWSWORTHY):
                     inherited.append((index, record))
-        for index, record in _as_they_happened([*inherited, *self._unread]):
-            self._read(index, record)
-        self._unread, head.index = [], self._observed_index
-        self._add(*head.news.lasting(self._now()))
+        self._unread, self._has_read_inherited = inherited + self._unread, True
+
+    def _look_for_outage(self) -> None:
+        news = copy.deepcopy(self._head.news)
+        items = [item for index, record in self._unread for item in news.read(index, record)]
+        for item in [*items, *news.lasting(self._now())]:
+            if item.pause and item.pause.kind == "origin" and item.pause in news.pauses:
+                # Its index may yet change.
+                self.outage.set_result(replace(item, pause=replace(item.pause, id=0)))
+                return
 
     def _read(self, index: int, record: Record) -> None:
-        # Another gate's whole history is no news.
-        if not (isinstance(record, Recovered) and self._state.took_over):
-            self._add(
-                *self._head.news.read(self._state.event_index(index), record, took_over=self._state.took_over)
-            )
+        took_over = self._state.took_over
+        if not (took_over and _is_history(record)):
+            self._add(*self._head.news.read(self._state.event_index(index), record, took_over=took_over))
 
     def _add(self, *items: Item) -> None:
         for item in items:
@@ -154,10 +191,7 @@ class Feed:
 
     async def _save(self) -> None:
         head, saved = self._head, self._saved
-        if (
-            head.index - saved.index < RECORDS_AT_ONCE
-            and msgspec.structs.replace(head, index=saved.index) == saved
-        ):
+        if head.index - saved.index < RECORDS_AT_ONCE and replace(head, index=saved.index) == saved:
             return
         if self._unsaved:
             await self._store.put(self._term, self._unsaved)

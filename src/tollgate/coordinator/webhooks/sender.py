@@ -56,6 +56,7 @@ class Sender:
         async with aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar()) as session:
 
             async def serve(receiver: Receiver) -> NoReturn:
+                await race(self._tell_of_outage(session, receiver), self._feed.is_open.wait())
                 while True:
                     try:
                         with faults.contained(f"the webhook to {receiver.settings.host}"):
@@ -64,6 +65,12 @@ class Sender:
                         await asyncio.sleep(RETRY_SECONDS)
 
             await race(self._feed.run(), *map(serve, self._receivers))
+
+    async def _tell_of_outage(self, session: aiohttp.ClientSession, receiver: Receiver) -> None:
+        item = await asyncio.shield(self._feed.outage)
+        if item.event in receiver.settings.events:
+            await receiver.deliver(session, [self._notice(item, None)])
+        await self._feed.is_open.wait()
 
     async def _send_some(self, session: aiohttp.ClientSession, queries: Queries, receiver: Receiver) -> None:
         items, events = await self._feed.next_for(receiver.name, ITEMS_AT_ONCE), receiver.settings.events
@@ -94,9 +101,8 @@ class Sender:
 
     def _notice(self, item: Item, change: ChangeView | None) -> Notice:
         config = self._config
-        subject = f"{item.pause.id}{'-inherited' * item.is_inherited}" if item.pause else item.change
         return Notice(
-            id=f"{self._prefix(item)}-{item.event}-{subject}",
+            id=f"{self._prefix(item)}-{item.event}-{_subject(item)}",
             event=item.event,
             at=item.at,
             gate=config.gate,
@@ -106,3 +112,12 @@ class Sender:
             pause=PauseView.of(item.pause, item.pause.detail, item.event == "paused") if item.pause else None,
             still_paused=item.still_paused if item.event == "resumed" else None,
         )
+
+
+def _subject(item: Item) -> str:
+    if not item.pause:
+        return str(item.change)
+    if item.pause.kind == "origin" and item.is_dated:
+        # It may be told before the pause has its final id.
+        return "origin"
+    return f"{item.pause.id}-inherited" if item.is_inherited else str(item.pause.id)

@@ -112,7 +112,7 @@ async function refresh() {
     const { read = getStatus, load } = page;
     const summary = await read();
     status = summary.status;
-    if (status.leader) draw = await load(status, address().parameters, summary);
+    if (status.leader && status.queued !== null) draw = await load(status, address().parameters, summary);
   } catch (error) {
     trouble = understood(error);
   }

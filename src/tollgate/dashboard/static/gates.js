@@ -27,7 +27,7 @@ function gateRow({ name, branch, repository, queued, workers, share, paused, sta
   return row([
     h("a", { href: `${ROOT}${name === "default" ? "" : `gates/${name}/`}#/` }, name),
     [branch, h("span.dim", { title: repository }, ` of ${repository.split("/").at(-1)}`)],
-    count(queued),
+    queued === null ? "" : count(queued),
     count(workers.busy),
     String(share),
     paused ? `Paused: ${paused}` : stalled ? `Stalled: ${stalled}` : "Yes",

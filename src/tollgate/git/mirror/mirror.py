@@ -20,7 +20,6 @@ from tollgate.git.command import GitFailed, environment, git, is_local_fault, lo
 from tollgate.git.mirror import squash_history as history
 from tollgate.git.mirror.ancestry import Ancestry
 from tollgate.git.mirror.fetcher import Fetcher, Problems
-from tollgate.git.mirror.first_origin import first_origin, spelling_of
 from tollgate.git.mirror.inspection import CommitSpan, Inspected, describe, spans
 from tollgate.git.mirror.maintenance import Maintenance
 from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, OriginDown, Remote
@@ -56,7 +55,6 @@ class Mirror:
         self.has_seen_fence = False
         # Whether a fetch has ever been older than this coordinator's last push.
         self.has_lagged = False
-        self.first_origin = ""
         self.maintenance = maintenance = Maintenance(folder, repo)
         self.git_dir = maintenance.git_dir
         self.scratch = maintenance.scratch
@@ -86,12 +84,7 @@ class Mirror:
         return self.maintenance.generation
 
     async def open(self) -> None:
-        self.first_origin = first_origin(self.git_dir)
         await self.maintenance.open()
-
-    async def present_origin(self) -> str:
-        """To compare with `first_origin`."""
-        return spelling_of(await self._remote.url())
 
     async def close(self) -> None:
         await self.maintenance.close()

@@ -74,11 +74,6 @@ class Remote:
         """
         self._negotiate_until = time.monotonic() + NEGOTIATING_SECONDS
 
-    async def url(self) -> str:
-        """After the account's `insteadOf`. Git does not ask the origin."""
-        said = await self._talk(self._maintenance.fetched, ("ls-remote", "--get-url", _NAME), {})
-        return said.decode(errors="replace").removesuffix("\n")
-
     async def tip(self, branch: str) -> str | None:
         return (await self.tips(branch)).get(branch)
 

@@ -39,8 +39,6 @@ class Home(Struct, frozen=True):
 
     store: str
     coordinators: str
-    # Empty if the store is on several.
-    machine: str
 
 
 class Freeze(Struct, frozen=True, omit_defaults=True):
