@@ -15,6 +15,8 @@ from urllib.parse import parse_qsl, urlsplit
 from verification.tape import Tape, now
 
 NO_ANSWER = 0
+# The request would undo an order, and must say that it came after that.
+UNDATED = 428
 UNSETTLED = (NO_ANSWER, 503)
 RIGHTS = ("viewer", "approver", "admin", "worker")
 
@@ -38,9 +40,13 @@ class Gate:
         headers = {"Authorization": f"Bearer {self._tokens[right]}", "Content-Type": "application/json"}
         request = {"url": url, "method": method, "path": path, "body": body, "expect": expect, "sent": now()}
         try:
-            connection.request(method, path, None if body is None else json.dumps(body), headers)
-            response = connection.getresponse()
-            status, text = response.status, response.read().decode()
+            status = UNDATED
+            while status == UNDATED:
+                connection.request(method, path, None if body is None else json.dumps(body), headers)
+                response = connection.getresponse()
+                status, text = response.status, response.read().decode()
+                if status == UNDATED:
+                    headers["Tollgate-Seen"] = str(json.loads(text)["index"])
             reply = json.loads(text) if "json" in response.getheader("Content-Type", "") else text
         except (OSError, http.client.HTTPException) as error:
             status, reply = NO_ANSWER, repr(error)

@@ -208,3 +208,15 @@ async def test_waiting_ends_at_a_404_only_if_every_coordinator_gives_it(ask):
 async def test_a_time_that_would_be_misread_is_refused(ask, rest, code):
     result = await ask(f"pause --until 2037-12-24{rest}", {"/v1/pause": [(200, {"paused": "why"})]})
     assert result.exit_code == code, result.output
+
+
+@pytest.mark.usefixtures("impatient")
+async def test_an_unconfirmed_pause_is_repeated_from_another_home_by_its_key(
+    ask, posted, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "first"))
+    told = (await ask("pause --reason deploy", {"/v1/pause": [UNSAVED]})).output
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path / "second"))
+    await ask(f"pause --reason deploy {told[told.index('--key') :]}", {"/v1/pause": [UNSAVED]})
+    first, repeat = posted
+    assert repeat == first

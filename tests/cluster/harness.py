@@ -138,10 +138,14 @@ class Api:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
         )
 
-    def send(self, method: str, path: str, body: Any = None, token: str | None = None) -> tuple[int, Any]:
+    def send(
+        self, method: str, path: str, body: Any = None, token: str | None = None, seen: float | None = None
+    ) -> tuple[int, Any]:
         """The first answer from any coordinator. The status is 0 if there is none."""
         data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
         headers = {"Authorization": f"Bearer {self.token if token is None else token}"}
+        if seen is not None:
+            headers["Tollgate-Seen"] = str(seen)
         for url in self.urls:
             try:
                 response = self._opener.open(
@@ -159,8 +163,17 @@ class Api:
         return 0, None
 
     def ask(self, method: str, path: str, body: Any = None, token: str | None = None) -> tuple[int, Any]:
-        """The first definite answer."""
-        return until(lambda: (reply := self.send(method, path, body, token))[0] not in (0, 503) and reply)
+        """The first definite answer. It dates the request only if the gate asks for that."""
+        seen = None
+
+        def attempt() -> tuple[int, Any] | None:
+            nonlocal seen
+            status, answer = self.send(method, path, body, token, seen)
+            if status == 428:
+                seen = answer["index"]
+            return None if status in (0, 428, 503) else (status, answer)
+
+        return until(attempt)
 
     def get(self, path: str) -> Any:
         status, body = self.ask("GET", path)

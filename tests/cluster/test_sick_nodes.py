@@ -7,7 +7,6 @@ import secrets
 import shutil
 import signal
 import socket
-import time
 from http.client import HTTPConnection
 from pathlib import Path
 
@@ -16,7 +15,6 @@ import pytest
 from yarl import URL
 
 from tests.cluster.harness import Api, until
-from tollgate.runtime.lateness import FREEZE_SECONDS
 
 
 def fill_disk(pid: int, *, full: bool = True) -> None:
@@ -233,16 +231,25 @@ def test_a_request_that_waited_in_a_frozen_standby_undoes_no_later_order(gate, p
     head = f"POST {path} HTTP/1.1\r\nHost: gate\r\nAuthorization: Bearer {api.token}\r\n"
 
     gate.cluster.send([standby], signal.SIGSTOP)
-    thaw_at = time.monotonic() + FREEZE_SECONDS
     # As a proxy does, it keeps the connection though the sender has given up.
     with socket.create_connection(("127.0.0.1", URL(standby.url).port)) as connection:
         connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n{body}".encode())
         assert api.ask("POST", "/v1/pause", {"reason": "later"})[0] == 200
         assert api.ask("DELETE", f"/v1/changes/{api.approve(commit)}")[0] == 200
-        until(lambda: time.monotonic() > thaw_at)
         gate.cluster.send([standby], signal.SIGCONT)
-        assert connection.recv(100).split()[1] == b"503"
+        assert connection.recv(100).split()[1] == b"428"
     assert (api.status()["paused"], api.status()["queued"]) == ("later", 0)
+
+
+def test_a_raw_approval_that_a_proxy_held_back_undoes_no_withdrawal(gate):
+    api, commit = gate.up(), gate.project.branch("a")
+    gate.hold()
+    held_back = {"commit": commit, "key": "first-attempt"}
+    gate.cli("withdraw", api.approve(commit, key="second-attempt"))
+    # The proxy delivers it on a new connection, so nothing shows its age.
+    status, refusal = api.send("POST", "/v1/changes", held_back)
+    assert status == 428 and f"`Tollgate-Seen: {refusal['index']}`" in refusal["error"]
+    assert api.send("POST", "/v1/changes", held_back, seen=refusal["index"])[0] == 201
 
 
 def test_an_order_that_changes_nothing_still_outdates_its_opposite(gate):

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
+from tollgate.runtime.lateness import watch_freezes
 
 from tests.coordinator.rig import until
 from tollgate.coordinator.http import forwarding
-from tollgate.runtime.lateness import watch_freezes
 from tollgate.runtime.net import client_session, json_errors, json_response
 from tollgate.runtime.tasks import shared_task
 from tollgate.store.interface import Term

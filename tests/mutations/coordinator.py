@@ -179,6 +179,10 @@ LISTED = {
         ("another gate's branch is refused", "if not self._asked_to_take_over:", "if False:"),
         ("pinned keys are adopted", "await self._recovery.add_keys(pins)", "pass"),
     ],
+    "coordinator/service/late_requests.py": [
+        ("an undated request undoes no order", "if by.is_undated:", "if False:"),
+        ("nor does a late one", "seen < self._last_undone_by(action)", "False"),
+    ],
     "coordinator/landing/held_orders.py": [
         ("a bare id withdraws nothing", "return bool(order.commit) if", "return True if"),
         ("a restore begins no held pause", "else not order.is_restored", "else True"),

@@ -38,19 +38,21 @@ def _unix_time(_: click.Context, __: click.Parameter, text: str | None) -> float
 @click.option("--reason", default="", help="Shown to everyone who asks why nothing merges.")
 @click.option("--from", "start", metavar="TIME", callback=_unix_time, help="When it begins.  [default: now]")
 @click.option("--until", metavar="TIME", callback=_unix_time, help="When it ends by itself.")
+@click.option("--key", help="Runs with the same key, reason, times and token are one pause.")
 @gate_command
-async def pause(gate: Gate, reason: str, start: float | None, until: float | None) -> None:
+async def pause(gate: Gate, reason: str, start: float | None, until: float | None, key: str | None) -> None:
     """Stop landing and failing changes. Approvals are still taken, and builds still run.
 
-    Each run makes a pause of its own, with an id for `resume`, unless it repeats an unconfirmed run with
-    the same home folder. A TIME is in ISO 8601, such as 2030-12-24T18:00Z. Without a zone, it is local time.
+    Each run makes a pause of its own, with an id for `resume`, unless it has the --key of another, or
+    repeats an unconfirmed run with the same home folder. A TIME is in ISO 8601, such as 2030-12-24T18:00Z.
+    Without a zone, it is local time.
     """
     # An earlier release refuses these fields.
     times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}
     async with gate.client() as client:
         body = {"reason": reason, **times}
-        with key_for((sorted(gate.urls), "pause", body)) as key:
-            reply = await client.request("POST", "/v1/pause", body | {"key": key})
+        with contextlib.nullcontext(key) if key else key_for((sorted(gate.urls), "pause", body)) as own_key:
+            reply = await client.request("POST", "/v1/pause", body | {"key": own_key})
         if reply.status == 400 and "`key`" in reply.error:
             # An admin must be able to pause in the middle of an upgrade.
             reply = await client.request("POST", "/v1/pause", body)

@@ -28,9 +28,9 @@ def key_for(request: object) -> Iterator[str]:
         except OSError as error:
             raise TollgateError(
                 f"{doubt}. But another run would be a new request, since its key can't be kept ({error}):"
-                " look at `tollgate status` first"
+                f" repeat it with --key {key}"
             ) from None
-        doubt.args = (f"{doubt}. Only a run on this machine, by this account, counts as a repeat",)
+        doubt.args = (f"{doubt}. To repeat it from another machine or account, add --key {key}",)
         raise
     except (KeyboardInterrupt, asyncio.CancelledError):
         with contextlib.suppress(OSError):

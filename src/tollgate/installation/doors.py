@@ -9,7 +9,6 @@ from aiohttp import web
 from yarl import URL
 
 from tollgate.base.errors import Unavailable
-from tollgate.runtime.lateness import AGE_HEADER, possible_age
 
 _OF_ONE_HOP = ("connection", "keep-alive", "transfer-encoding", "expect")
 # The server has unpacked the body already.
@@ -34,10 +33,7 @@ class Doors:
             reply = await self._session(gate).request(
                 request.method,
                 URL(f"http://gate{path}", encoded=True),
-                headers=[
-                    *passed_on(request.headers, *_OF_THE_BODY, AGE_HEADER.lower()),
-                    (AGE_HEADER, str(possible_age(request))),
-                ],
+                headers=passed_on(request.headers, *_OF_THE_BODY),
                 data=body,
                 allow_redirects=False,
             )

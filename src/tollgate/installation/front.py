@@ -19,7 +19,6 @@ from tollgate.coordinator.http.server import MOST_REPORT_BYTES, MOST_WEBHOOK_BYT
 from tollgate.dashboard.routes import errors_as_pages
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.installation.doors import Doors, passed_on
-from tollgate.runtime.lateness import watch_freezes
 from tollgate.runtime.net import gate_in, json_errors, json_response
 from tollgate.runtime.tokens import Tokens
 
@@ -42,7 +41,6 @@ class Front:
         self.app = web.Application(
             middlewares=[json_errors, errors_as_pages], client_max_size=MOST_WEBHOOK_BYTES
         )
-        watch_freezes(self.app)
         self.app.router.add_post(WEBHOOKS + "/{forge}", self._webhook)
         self.app.router.add_post("/v1/checks", self._report_check)
         self.app.router.add_get(GATE_ROUTE, self._to_dashboard)

@@ -31,6 +31,8 @@ class Caller(NamedTuple):
     right: Right
     # For a person who signed in: the names that only they can have, in lower case. A token has none.
     known_as: frozenset[str] = frozenset()
+    # The request came by HTTP without `Tollgate-Seen`, so it may be of any age.
+    is_undated: bool = False
 
 
 def create_tokens(folder: Path, *, with_ci: bool = False) -> None:

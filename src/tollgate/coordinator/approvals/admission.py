@@ -14,6 +14,7 @@ from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.service.late_requests import Undated
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.limits import MOST_KEYS
@@ -61,6 +62,8 @@ class _Applicant:
     asked_at: float | None
     within: Set[str] | None
     came: _Moment
+    # It may be older than any withdrawal.
+    is_undated: bool
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     # The changes that its `after` and `needs` name, as far as they exist.
@@ -140,6 +143,7 @@ class Admission:
         needs: Sequence[int] = (),
         asked_at: float | None = None,
         within: Set[str] | None = None,
+        is_undated: bool = False,
     ) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it.
 
@@ -148,7 +152,8 @@ class Admission:
         """
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        self._unanswered.add(applicant := _Applicant(request, by, pull, needs, asked_at, within, self._now()))
+        applicant = _Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated)
+        self._unanswered.add(applicant)
         self._to_fetch.join([applicant])
         try:
             answer = await applicant.answer
@@ -278,6 +283,7 @@ class Admission:
         if unanswered and room <= 0:
             raise Unavailable(f"the queue is full, with {MOST_QUEUED} changes: try again later")
         results = await self._assembler.coverage.inspect([each.request.commit for each in unanswered], main)
+        results = await self._refusing_undated(unanswered, results)
         await self._note_withdrawals(unanswered)
         accepted: list[tuple[_Applicant, Approval]] = []
         keys = set(repeats)
@@ -330,6 +336,24 @@ class Admission:
                     raise applicant.obstacle
             except TollgateError as error:
                 applicant.refuse(error)
+
+    async def _refusing_undated(
+        self, batch: list[_Applicant], results: Sequence[Inspected | TollgateError]
+    ) -> list[Inspected | TollgateError]:
+        """With a refusal for each undated request that would bring back a commit that was withdrawn."""
+        brought = [
+            [commit for commit in found.covers if commit not in self._state.holders]
+            if applicant.is_undated and isinstance(found, Inspected)
+            else []
+            for applicant, found in zip(batch, results, strict=True)
+        ]
+        withdrawals = await self._archive.withdrawals({commit for commits in brought for commit in commits})
+        refused = list(results)
+        for number, commits in enumerate(brought):
+            ids = {withdrawals[commit] for commit in commits if commit in withdrawals}
+            if unnamed := ids.difference(_named_by(batch[number])):
+                refused[number] = Undated(f"it would bring back change {max(unnamed)}, which was withdrawn")
+        return refused
 
     async def _note_withdrawals(self, batch: list[_Applicant]) -> None:
         """Returns with none missed: a change that has not been looked at is still queued."""

@@ -102,6 +102,15 @@ class Retry:
         self._earlier = await self._archive.by_keys(list(map(self._key, self._chosen.values())))
         self._bringers |= {change.commit: change.id for change in self._earlier.values()}
 
+    async def unnamed_withdrawals(self) -> list[int]:
+        """After `choose`: the later approvals of those commits that someone has withdrawn."""
+        earlier = self._earlier
+        latest = [
+            await self._latest(each) for each in self._chosen.values() if self._key(each) not in earlier
+        ]
+        withdrawn = (each for each in latest if each.state == "withdrawn" and not fell_with_parent(each))
+        return [each.id for each in withdrawn if each.id not in self._request.changes]
+
     async def approve(self, approve: Approve, *, vetted: bool) -> Retried:
         """They go side by side, except that one waits for the id of the change that it names as `after`.
 

@@ -12,7 +12,6 @@ from tollgate.base.errors import Unavailable
 from tollgate.coordinator.http.reply import Reply
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.leader import Leader
-from tollgate.runtime.lateness import AGE_HEADER, possible_age
 from tollgate.runtime.net import has_hung_up
 from tollgate.runtime.tasks import race
 from tollgate.runtime.turns import thin_out
@@ -29,7 +28,6 @@ _NOT_FORWARDED = {
     *("accept-encoding", "content-encoding", "transfer-encoding"),
     # The first coordinator has checked it against the host that was asked for.
     "origin",
-    AGE_HEADER.lower(),
 }
 
 T = TypeVar("T")
@@ -94,8 +92,7 @@ class Forwarder:
                 request.method,
                 term.url + request.raw_path,
                 data=body,
-                headers=headers
-                | {FORWARDED: "1", AGE_HEADER: str(possible_age(request)), "Accept-Encoding": "identity"},
+                headers=headers | {FORWARDED: "1", "Accept-Encoding": "identity"},
                 allow_redirects=False,
             ) as reply:
                 return Reply(reply.status, await reply.read(), reply.content_type)

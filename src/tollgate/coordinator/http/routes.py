@@ -109,7 +109,7 @@ def route(request: str, rights: tuple[Right, ...], reply: type) -> Callable[[Ans
 @route("POST /v1/changes", APPROVE, views.ChangeView)
 async def approve(service: GateService, _: Parameters, body: views.ApprovalRequest, by: Caller) -> object:
     """Approve a commit. 201 is the acknowledgement; 200 is for a key or a queued commit seen before."""
-    change, created = await service.approvals.approve(body, by)
+    change, created = await service.approvals.approve(body, by, is_undated=by.is_undated)
     return Created(change) if created else change
 
 
@@ -242,12 +242,12 @@ async def resume(service: GateService, _: Parameters, body: views.ResumeRequest,
 
 
 @route("POST /v1/take-over", ADMIN, views.Status)
-async def take_over(service: GateService, _: Parameters, __: None) -> object:
+async def take_over(service: GateService, _: Parameters, __: None, by: Caller) -> object:
     """Take the branch from a gate that is gone, and adopt its queue. It does nothing if no other holds it.
 
     409 if this gate has changes of its own.
     """
-    return await service.commands.take_over()
+    return await service.commands.take_over(by)
 
 
 @route("GET /v1/machines", READ, Machines)

@@ -1,12 +1,12 @@
 """The HTTP side of a coordinator. The leader answers, and a standby forwards to it."""
 
+import contextlib
 import functools
 
 import msgspec
 from aiohttp import web
 from prometheus_client import CONTENT_TYPE_LATEST
 
-from tollgate.api.headers import SEEN_HEADER
 from tollgate.api.schemas import CheckReport
 from tollgate.base.errors import NotFound, TollgateError, Unavailable
 from tollgate.base.validation import explain
@@ -25,11 +25,11 @@ from tollgate.coordinator.leadership.merge_trial import MERGE_TRIAL_PATH, try_me
 from tollgate.coordinator.leadership.push_trial import TRIAL_PATH, try_as_standby
 from tollgate.coordinator.restore.last_seen import LastSeen
 from tollgate.coordinator.restore.peer_sightings import SIGHTING_PATH
+from tollgate.coordinator.service.late_requests import seen_in
 from tollgate.dashboard.routes import add_routes
 from tollgate.forge.interface import WEBHOOKS
 from tollgate.protocol.cell_status import padding_for
 from tollgate.protocol.version import PROTOCOL, PROTOCOL_HEADER, protocol_in, require_protocol
-from tollgate.runtime.lateness import number_in, possible_age, watch_freezes
 from tollgate.runtime.net import has_hung_up, json_errors, json_response
 from tollgate.store.interface import StoreUnavailable
 
@@ -49,7 +49,6 @@ class Api:
         self._forwarder = Forwarder(context.session, election)
         self._readers = Readers(context.config, election, self._forwarder)
         self.app = web.Application(middlewares=[json_errors], client_max_size=MOST_BODY_BYTES)
-        watch_freezes(self.app)
         self._callers = Callers(
             context.config, context.tokens, context.store, lambda: bool(election.leader or election.other)
         )
@@ -93,18 +92,18 @@ class Api:
         except (UnicodeDecodeError, RecursionError):
             raise TollgateError("the body is not plain JSON in UTF-8") from None
 
+        is_read = route.method == "GET"
+        seen = None if is_read else seen_in(request.headers)
+        caller = caller._replace(is_undated=seen is None)
+
         async def answer(leader: Leader) -> Reply:
-            if route.method != "GET":
-                leader.late_requests.require_timely(
-                    route.path, possible_age(request), number_in(request, SEEN_HEADER)
-                )
-                leader.late_requests.note_request(route.path)
-            reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
+            with contextlib.nullcontext() if is_read else leader.late_requests.serving(route.path, seen):
+                reply = await route.answer(leader.service, parameters, body, *[caller] * route.takes_caller)
             status, reply = (201, reply.body) if isinstance(reply, Created) else (200, reply)
             return Reply(status, msgspec.json.encode(reply))
 
         with self._context.metrics.requests.labels(f"{route.method} {route.path}").time():
-            if route.method == "GET":
+            if is_read:
                 return await self._readers.read(route, parameters, request, answer)
             return (await self._forwarder.via_leader(request, answer)).to(request)
 

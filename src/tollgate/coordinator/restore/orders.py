@@ -13,7 +13,7 @@ from tollgate.git.origin.fence import Freeze, Orders, Promotion
 
 
 def orders_of(state: State) -> Orders:
-    promoted = itertools.takewhile(_is_promoted, map(state.changes.__getitem__, state.queue))
+    promoted = itertools.takewhile(is_promoted, map(state.changes.__getitem__, state.queue))
     runs = itertools.groupby(promoted, lambda change: (change.urgent, change.promoted_by))
     freezes = list(_freezes(state))
     oldest = freezes.pop(0) if state.pause_of("admin") else None
@@ -53,7 +53,7 @@ def lack_something(saved: Orders, state: State) -> bool:
     )
 
 
-def _is_promoted(change: Change) -> bool:
+def is_promoted(change: Change) -> bool:
     return change.place != change.id or change.urgent or bool(change.promoted_by)
 
 

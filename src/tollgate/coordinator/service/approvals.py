@@ -13,6 +13,7 @@ from tollgate.coordinator.approvals.retry import Renewal, Retry
 from tollgate.coordinator.approvals.reverts import KEY_PREFIX, Reverts
 from tollgate.coordinator.service.commands import THE_GATE, Commands
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
@@ -45,6 +46,7 @@ class Approvals:
         within: Set[str] | None = None,
         asked_at: float | None = None,
         is_revert: bool = False,
+        is_undated: bool = False,
     ) -> tuple[ChangeView, bool]:
         """An admin's approval is not vetted. It is held to a pull request only if it names one."""
         if request.key.startswith(KEY_PREFIX) and not (is_revert or await self._queries.by_key(request.key)):
@@ -57,7 +59,9 @@ class Approvals:
                 needs = (*needs, *beneath)
             elif not pull:
                 await self.bridge.require_unheld(request.commit)
-        change, created = await self._admit(request, by.name, pull, needs, asked_at if pull else None, within)
+        change, created = await self._admit(
+            request, by.name, pull, needs, asked_at if pull else None, within, is_undated
+        )
         if self.bridge and created:
             self.bridge.adopt(change)
         return change, created
@@ -83,10 +87,11 @@ class Approvals:
         needs: Sequence[int],
         asked_at: float | None,
         within: Set[str] | None = None,
+        is_undated: bool = False,
     ) -> tuple[ChangeView, bool]:
         async with self._guard.changing():
             change, created = await self._admission.submit(
-                request, by, pull, needs=needs, asked_at=asked_at, within=within
+                request, by, pull, needs=needs, asked_at=asked_at, within=within, is_undated=is_undated
             )
             await self._guard.until_saved(change)
             return self._views.change(change), created
@@ -99,6 +104,8 @@ class Approvals:
 
         async def carry_out(retry: Retry) -> Retried:
             await retry.choose(objection)
+            if withdrawn := await retry.unnamed_withdrawals():
+                require_date(by, f"it would bring back change {withdrawn[0]}, which was withdrawn")
             return await retry.approve(renew, vetted=bool(self.bridge) and by.right != "admin")
 
         async def withdraw(id: int) -> None:

@@ -10,16 +10,20 @@ from msgspec.structs import replace
 from tollgate.api.headers import BEHIND_A_PUSH
 from tollgate.api.schemas import Actions, ChangeView, Status
 from tollgate.base.errors import Conflict, NotFound, Unavailable
+from tollgate.coordinator.landing.branch_state import UNCOMPARED
 from tollgate.coordinator.landing.held_orders import HeldPause, HeldWithdrawal
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.landing.takeover import Takeover
+from tollgate.coordinator.restore.orders import is_promoted
 from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import REPLACED_BY_RETRY, Change
 from tollgate.core.requests import LandingUnderWay, Requests, SeveralPauses
+from tollgate.core.urgency import was_named
 from tollgate.pool.executor import Executor
 from tollgate.runtime.tokens import Caller
 
@@ -96,11 +100,23 @@ class Commands:
     async def promote(self, id: int, *, urgent: bool, by: Caller = THE_GATE) -> ChangeView:
         async with self._guard.changing():
             change = await self._guard.settled_change(id)
-            await self._between_landings(
-                lambda: self._engine.request(Requests.promote, change, urgent=urgent, by=by.name)
-            )
+            await self._between_landings(lambda: self._promote(change, urgent, by))
             await self._require_orders()
             return self._views.change(change)
+
+    def _promote(self, change: Change, urgent: bool, by: Caller) -> None:
+        state = self._engine.state
+        if change.state == "queued":
+            moved = {each.id for each in state.with_parents(change)}
+            ahead = (
+                state.changes[id] for id in state.queue[: state.queue.index(change.id)] if id not in moved
+            )
+            if passed := [each.id for each in ahead if is_promoted(each) and (urgent or not each.urgent)]:
+                require_date(by, f"it would pass change {passed[0]}, which was promoted")
+            pauses = [each for each in (*state.pauses, *state.planned_pauses) if each.kind == "admin"]
+            if urgent and pauses and not was_named(change):
+                require_date(by, f"it would let change {change.id} through pause {pauses[0].id}")
+        self._engine.request(Requests.promote, change, urgent=urgent, by=by.name)
 
     async def pause(
         self,
@@ -134,6 +150,10 @@ class Commands:
         self, by: Caller = THE_GATE, pause: int | None = None, *, confirm: str = "", every: bool = False
     ) -> Status:
         async with self._guard.changing():
+            in_force = self._engine.state.pauses
+            # Of several, a bare resume ends none.
+            if pause is None and in_force and (every or confirm or len(in_force) == 1):
+                require_date(by, f"it does not name pause {in_force[-1].id} in `pause`")
             try:
                 self._engine.request(Requests.resume, by.name, pause, confirm=confirm, every=every)
             except SeveralPauses as refusal:
@@ -142,14 +162,12 @@ class Commands:
                 raise
             if confirm:
                 self._pins.sweep_soon()
-            if pause:
-                await self._require_orders()
-            elif not self._engine.view.pauses.find("origin"):
-                # No 503, since a repeat could end a later pause. Losing it in a restore lands nothing.
-                await self._pins.outbox.until_orders_saved()
+            await self._require_orders()
             return self._views.status()
 
-    async def take_over(self) -> Status:
+    async def take_over(self, by: Caller = THE_GATE) -> Status:
+        if self._takeover.branch in UNCOMPARED:
+            require_date(by, "it would replace whichever gate has taken the branch since")
         self._takeover.take_over()
         self._lander.read_main()
         async with self._guard.changing():
@@ -161,6 +179,8 @@ class Commands:
                 if not self._pool.knows_all_machines:
                     raise Unavailable(f"the leader has yet to hear from {machine!r}: try again")
                 raise NotFound(f"no machine is named {machine!r}")
+            if not drained and machine in self._engine.state.drained:
+                require_date(by, f"it would end the drain of {machine!r}")
             self._engine.request(Requests.drain, machine, drained=drained, by=by.name)
             await self._until_all_know_drains()
             await self._require_orders()

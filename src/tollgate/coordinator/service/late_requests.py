@@ -1,12 +1,19 @@
-"""Turns a request away if it may be older than an order that it could undo. A sender who waits repeats it."""
+"""Turns a request away if it may be older than an order that it could undo. A sender who waits repeats it.
 
+A request is dated by its `Tollgate-Seen`. Nothing else tells its age, since a proxy may have held it back.
+So one without that header may undo only an order that it names.
+"""
+
+import contextlib
 import math
-import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator, Mapping
+
+import msgspec
 
 from tollgate.api.headers import SEEN_HEADER, UNDATED
-from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.errors import TollgateError
 from tollgate.core import records as r
+from tollgate.runtime.tokens import Caller
 
 # By the end of a request's path, the records that it could undo. A withdrawal undoes only what it names.
 _COULD_UNDO: dict[str, tuple[type[r.Fact], ...]] = {
@@ -33,37 +40,57 @@ class Undated(TollgateError):
     status = UNDATED
 
 
+def require_date(by: Caller, undoing: str) -> None:
+    """For a request that is about to undo an order which it does not name."""
+    if by.is_undated:
+        raise Undated(undoing)
+
+
+def seen_in(headers: Mapping[str, str]) -> float | None:
+    try:
+        seen = msgspec.convert(headers[SEEN_HEADER], float, strict=False) if SEEN_HEADER in headers else None
+    except msgspec.ValidationError:
+        seen = math.nan
+    if seen is not None and not math.isfinite(seen):
+        raise TollgateError(f"the header {SEEN_HEADER} must be a number")
+    return seen
+
+
 class LateRequests:
     def __init__(self, index: int) -> None:
-        # By kind of record, an event and a time that are no earlier than the last. Any may precede the term.
-        self._last: dict[type[r.Fact], tuple[float, float]] = {
-            kind: (index, time.monotonic()) for kinds in _COULD_UNDO.values() for kind in kinds
+        # By kind of record, an event that is no earlier than the last. Any may precede the term.
+        self._last: dict[type[r.Fact], float] = {
+            kind: index for kinds in _COULD_UNDO.values() for kind in kinds
         }
         self._index: float = index
 
     def observe(self, records: Iterable[r.Record], index: int) -> None:
         self._index = max(self._index, index)
         for kind in self._last.keys() & set(map(type, records)):
-            self._last[kind] = self._index, time.monotonic()
+            self._last[kind] = self._index
 
-    def note_request(self, path: str) -> None:
-        """An order may write no record, so it is dated between the last event and the next."""
-        if kind := _ORDERS.get(path.rpartition("/")[2]):
-            self._index = math.nextafter(self._index, math.inf)
-            self._last[kind] = self._index, time.monotonic()
-
-    def require_timely(self, path: str, possible_age: float, seen: float | None) -> None:
+    @contextlib.contextmanager
+    def serving(self, path: str, seen: float | None) -> Iterator[None]:
         """`seen` is an event that the sender knew of."""
-        if not (kinds := _COULD_UNDO.get(path.rpartition("/")[2])):
-            return
-        index, at = max(map(self._last.__getitem__, kinds))
-        if seen is not None and seen < index:
-            refusal = Undated(
-                f"this request may be older than an order: repeat it with `{SEEN_HEADER}: {index}`"
-            )
-            refusal.facts = {"index": index}
-            raise refusal
-        if seen is None and possible_age > time.monotonic() - at:
-            raise Unavailable(
-                "this request was held up, and may be older than an order that it would undo: send it again"
-            )
+        action = path.rpartition("/")[2]
+        if seen is not None and action in _COULD_UNDO and seen < self._last_undone_by(action):
+            raise self._refusal(action, "it could undo one")
+        if kind := _ORDERS.get(action):
+            # An order may write no record, so it is dated between the last event and the next.
+            self._last[kind] = self._index = math.nextafter(self._index, math.inf)
+        try:
+            yield
+        except Undated as undoing:
+            raise self._refusal(action, str(undoing)) from None
+
+    def _last_undone_by(self, action: str) -> float:
+        return max(self._last[kind] for kind in _COULD_UNDO[action])
+
+    def _refusal(self, action: str, undoing: str) -> Undated:
+        index = self._last_undone_by(action)
+        refusal = Undated(
+            f"this request may be older than an order, and {undoing}: if you still mean it, send it again"
+            f" with the header `{SEEN_HEADER}: {index}`"
+        )
+        refusal.facts = {"index": index}
+        return refusal

@@ -3,7 +3,7 @@
 import hashlib
 import math
 import zlib
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Iterable, Sequence, Set
 from typing import Any, Self, TypeVar
 
 import msgspec
@@ -75,6 +75,10 @@ def _passes_row(commit: str) -> str:
     return f"passes/{commit}"
 
 
+def _withdrawal_row(commit: str) -> str:
+    return f"withdrawn/{commit}"
+
+
 def _row(kind: str, id: int) -> str:
     return f"{kind}/{id:012}"
 
@@ -91,6 +95,8 @@ def change_rows(change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
     if change.handed_on.passes:
         rows[_passes_row(change.commit)] = msgspec.json.encode(change.handed_on)
+    if change.state == "withdrawn":
+        rows[_withdrawal_row(change.commit)] = b"%d" % change.id
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
     rows[_row("change", change.id)] = pack(
@@ -137,6 +143,18 @@ class Archive:
         if any(first <= id < end for id in self._state.changes):
             return True
         return await self._store.has_rows(_row("change", first), _row("change", end))
+
+    async def withdrawals(self, commits: Set[str]) -> dict[str, int]:
+        """For each of these that has been withdrawn, the last change as which it was."""
+        if not commits:
+            return {}
+        recent = [each for each in self._state.changes.values() if each.state == "withdrawn"]
+        rows = await self._store.get([_withdrawal_row(commit) for commit in commits])
+        found = {commit: int(row) for commit, row in zip(commits, rows, strict=True) if row}
+        for change in recent:
+            if change.commit in commits:
+                found[change.commit] = max(change.id, found.get(change.commit, 0))
+        return found
 
     async def by_keys(self, keys: Sequence[str]) -> dict[str, Change]:
         ids = {key: self._state.keys[key] for key in keys if key in self._state.keys}
