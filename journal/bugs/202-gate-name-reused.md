@@ -25,3 +25,5 @@ With no such address, the default gate too needs its fence or a `take-over`, if 
 **Their cost.** The first term on older data waits up to a second for a peer that is down or not yet upgraded. A dry run whose url changes needs a `take-over`, and so does one that ends at the upgrade with changes queued.
 
 **What has no fix.** Releases up to 0.5.0 delete `FETCH_HEAD` when they start. If no running coordinator has one, a mirror gives the leader the same store, folders, refs and commits as an ordinary upgrade does (`test_it_is_refused_in_a_mirror`). Any rule that refuses the one stops the other until an admin comes. Likewise a live gate's older store in which no change has ended looks like a dry run's, which never had a fence.
+
+Release 0.7.0 replaced the guesses in this fix by [an admin's confirmation](../confirmed-restores.md).

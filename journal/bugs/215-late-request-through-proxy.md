@@ -17,3 +17,5 @@
 **What no server can tell.** If a proxy itself holds a request that has no `Tollgate-Seen`, it looks exactly like a new one. It is harmless if its key was used since, or if it names its pause.
 The only rule that stops it is to demand that header. That would refuse every program that follows the manual of 0.5.0 when it pauses, drains, or approves a withdrawn commit again.
 `test_a_raw_approval_that_a_proxy_held_back_undoes_no_withdrawal` and `test_an_undated_resume_that_a_proxy_held_back_undoes_no_later_pause` are the expected failures.
+
+Release 0.7.0 replaced the guesses in this fix by [a rule that needs no age](../undated-requests.md).

@@ -17,3 +17,5 @@
 **It caused a bug,** which an independent, model-run tester found. A gate refused itself once one of its machines had a new address, since whole lists were compared. [One member of the store](new-copy-passes-for-live-gate.md) in common now suffices, whatever its scheme. Nor is a standby of the fence's own leader ever a copy (`tests/coordinator/test_new_addresses.py`).
 
 **Still open, with nothing left to try.** A copy still replaces a live gate of an earlier release, which names no place, or one that has its addresses, as in another container network. An idle gate writes nothing to the origin. So the copy reads just what a restore in place would read after that gate's death. Only a `take-over` after every restore would stop it, and that would break each restore and roll-back that follows the manual of 0.5.0.
+
+Release 0.7.0 replaced the guesses in this fix by [an admin's confirmation](../confirmed-restores.md).

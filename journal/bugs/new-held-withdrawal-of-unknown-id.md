@@ -17,3 +17,5 @@ In the same window, a read of the acknowledged change could get 404. A leader th
 **A restored store.** The later change was still withdrawn if the order was given to a store that had just been restored, whose epochs say nothing of the pins'. The gate now never gives an id that a held withdrawal has named (`coordinator/landing/barred_ids.py`). That costs a gap in the ids, and one more read at the start of a term.
 
 **Still open.** That store may be backed up and given up, while another copy gives the id (`test_also_if_another_copy_of_the_store_gave_that_id`). The other copy can't know of the order. The backup and the origin are then the same as if the approval had come first and the withdrawal was meant, but for the times on two machines. To go by those would land a withdrawn change whenever a clock is wrong, so the withdrawal stands. Asking an admin where the times disagree has not been tried.
+
+Release 0.7.0 replaced the guesses in this fix by [showing such an order to an admin](../confirmed-restores.md).

@@ -57,7 +57,7 @@ LISTED = {
         ("a new leader reads what the last one missed", "self._inherited_index - last", "0"),
         ("a restore's endings are told in order", "sorted(run, key=rank)", "run"),
         ("a restore's endings wait for each other", "self._state.known_below is not None", "False"),
-        ("another gate's history is not told", " and self._state.took_over", " and False"),
+        ("another gate's older history is not told", "took_over and _is_history(record)", "False"),
     ],
     ("coordinator/webhooks/receiver.py", WEBHOOKS): [("only 2xx counts", "status < 300", "status < 400")],
     ("coordinator/webhooks/slack.py", WEBHOOKS): [("users' text stays text", "map(_escaped,", "map(str,")],

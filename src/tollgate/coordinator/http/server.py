@@ -5,6 +5,7 @@ import functools
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST
 
 from tollgate.api.schemas import CheckReport
