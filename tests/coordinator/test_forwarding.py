@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 from aiohttp import web
 from aiohttp.test_utils import TestServer
-from tollgate.runtime.lateness import watch_freezes
 
 from tests.coordinator.rig import until
 from tollgate.coordinator.http import forwarding
@@ -30,7 +29,6 @@ async def test_a_read_waits_behind_no_write_and_a_write_whose_caller_left_is_dro
         return (await asyncio.shield(shared_task(forwarder.via_leader(request, None)))).to(request)
 
     leader_app, standby_app = web.Application(), web.Application(middlewares=[json_errors])
-    watch_freezes(standby_app)
     leader_app.router.add_route("*", "/{name}", lead)
     standby_app.router.add_route("*", "/{name}", stand_by)
     async with (

@@ -9,8 +9,8 @@ from tests.coordinator.test_cut_off import one_queued
 from tollgate.api.client import Client
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.config import Security
-from tollgate.base.errors import TollgateError, Unavailable
-from tollgate.coordinator.service.late_requests import Undated, seen_in
+from tollgate.base.errors import TollgateError, Unavailable, Undated
+from tollgate.coordinator.service.late_requests import seen_in
 from tollgate.coordinator.storage.archive import Archive, change_rows
 from tollgate.core.state import State
 from tollgate.local.ports import reserve_url

@@ -2,7 +2,8 @@
 
 import pytest
 
-from tollgate.coordinator.service.late_requests import LateRequests, Undated
+from tollgate.base.errors import Undated
+from tollgate.coordinator.service.late_requests import LateRequests
 
 
 def test_a_take_over_from_before_this_term_is_turned_away():

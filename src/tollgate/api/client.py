@@ -9,8 +9,8 @@ from typing import Any, NamedTuple, Self
 import aiohttp
 import msgspec
 
-from tollgate.api.headers import BEHIND_A_PUSH, SEEN_HEADER, UNDATED
-from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.api.headers import BEHIND_A_PUSH, SEEN_HEADER
+from tollgate.base.errors import TollgateError, Unavailable, Undated
 from tollgate.runtime.net import client_session
 
 # A request that is this late makes us ask whether its coordinator is alive at all.
@@ -141,7 +141,7 @@ class Client:
         while True:
             sent_with = self._headers.get(SEEN_HEADER)
             reply = await self._attempt(url, method, path, body, query)
-            if reply.status == UNDATED and self._learns_from(reply, sent_with):
+            if reply.status == Undated.status and self._learns_from(reply, sent_with):
                 continue
             on_attempt(reply)
             if reply.definite:

@@ -35,3 +35,9 @@ class Unavailable(TollgateError):
     """No safe answer can be given now. The same request may be sent again."""
 
     status = 503
+
+
+class Undated(TollgateError):
+    """The request would undo an order, and does not show that it came after that."""
+
+    status = 428

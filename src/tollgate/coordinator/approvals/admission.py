@@ -9,12 +9,11 @@ from dataclasses import dataclass, field
 import msgspec
 
 from tollgate.api.schemas import ApprovalRequest
-from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.errors import Conflict, TollgateError, Unavailable, Undated
 from tollgate.coordinator.approvals.signatures import SignatureRule
 from tollgate.coordinator.landing.lander import Lander
 from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.coordinator.service.late_requests import Undated
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.limits import MOST_KEYS

@@ -10,8 +10,8 @@ from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
-from tollgate.api.headers import SEEN_HEADER, UNDATED
-from tollgate.base.errors import TollgateError
+from tollgate.api.headers import SEEN_HEADER
+from tollgate.base.errors import TollgateError, Undated
 from tollgate.core import records as r
 from tollgate.runtime.tokens import Caller
 
@@ -34,10 +34,6 @@ _ORDERS: dict[str, type[r.Fact]] = {
     "resume": r.Resumed,
     "drain": r.Drained,
 }
-
-
-class Undated(TollgateError):
-    status = UNDATED
 
 
 def require_date(by: Caller, undoing: str) -> None:
