@@ -53,9 +53,9 @@ LISTED = {
     "core/verdicts/order.py": [
         ("a control follows the first failure", " if begins_after(control, each)", ""),
         ("the deciding build follows the control", " and begins_after(each, control)", ""),
-        ("the last control ends after it", "control.ended_index > failed.ended_index", "True"),
+        ("the last control ends after it", "control.ended_index < failed.ended_index", "False"),
         ("so does its job", " and has_outlasted", ""),
-        ("by one leader's clock", " and is_one_clock", ""),
+        ("by one leader's clock", "control.planned_in == failed.ended_in and ", ""),
         ("a control runs the tests that failed", " if self.state.selects_all_of(control, each)", ""),
         ("so does the last", " if self.state.selects_all_of(each, deciding)", ""),
     ],

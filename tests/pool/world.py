@@ -9,7 +9,7 @@ from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core.effects import Dispatch
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.scheduler import Scheduler
-from tollgate.protocol.messages import Ending, Limit, Report, Start
+from tollgate.protocol.messages import Ending, Greet, Limit, Report, Start
 
 LEASE = 10
 TREE = "a" * 40
@@ -56,6 +56,8 @@ class World:
             if isinstance(order, Start):
                 self.starts.append(order)
                 self.report(name, cell, held=held or order.held)
+            elif held and held.build == order.build and isinstance(order, Greet):
+                self.report(name, cell, held=replace(held, greeted_by=order.epoch))
             elif held and held.build == order.build:
                 self.report(
                     name, cell, held=replace(held, limit=order.limit) if isinstance(order, Limit) else None

@@ -134,10 +134,7 @@ def test_a_last_control_must_have_run_past_the_failure_however_late_its_report(g
     assert is_in_order(gate, "AB") == counts
 
 
-TWO_CLOCKS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares two leaders' clocks")
-
-
-@pytest.mark.parametrize("ahead", [0, pytest.param(60, marks=TWO_CLOCKS)])
+@pytest.mark.parametrize("ahead", [0, 60])
 def test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast(gate, ahead):
     ends(gate, start(gate, "AB"), "failed")
     ends(gate, control(gate, "AB"))
@@ -154,6 +151,21 @@ def test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast(
     for shard in run.unfinished:
         world.report_result(run, run.end(shard, "passed", 1, None))
     assert not is_in_order(gate, "AB")
+
+
+@pytest.mark.parametrize("outlives_the_term", [True, False])
+def test_across_a_failover_a_last_control_counts_if_a_later_leader_found_it_running(gate, outlives_the_term):
+    ends(gate, start(gate, "AB"), "failed")
+    ends(gate, control(gate, "AB"))
+    deciding, last = start(gate, "AB"), control(gate, "AB")
+    gate.fail_over()
+    ends(gate, deciding, "failed")
+    if outlives_the_term:
+        gate.fail_over()
+    gate.wait(10)
+    ends(gate, last)
+    gate.fail_over()
+    assert is_in_order(gate, "AB") == outlives_the_term
 
 
 def test_it_takes_eight_failures(gate):

@@ -141,7 +141,6 @@ def test_any_policy_gets_its_verdict_though_leaders_keep_changing(policy, worker
     gate.the_end()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small pool's proof takes six timeouts")
 def test_a_change_that_always_hangs_ends_within_three_hangs_in_a_pool_of_one_build(begin):
     gate, hangs = begin(workers=2, machines=2), 0
     gate.approve("A")

@@ -40,10 +40,35 @@ def test_a_good_change_does_not_wait_for_controls_that_an_outage_left_hanging(po
     gate.until(lambda: gate.change("A").state == "merged", runs=2 * HUNG_AT / RUN + 6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hung control holds the only workers")
+class LimitedStory(HangingStory):
+    """Each job that hangs is stopped at the limit of its own order."""
+
+    def _go_on(self, job: Job, build: Build, age: float) -> None:
+        if build.id not in self.outage or age >= HUNG_AT * job.order.patience:
+            super()._go_on(job, build, age)
+
+
+def in_an_outage() -> LimitedStory:
+    gate = LimitedStory("classic", workers=SHARDS)
+    gate.outage = range(1_000_000)
+    gate.approve("A")
+    gate.until(lambda: gate.world.state.doubt.failing)
+    return gate
+
+
 def test_nor_does_it_wait_in_a_pool_of_one_build():
-    gate = after_an_outage("classic", 1, is_red=False)
-    gate.until(lambda: gate.change("A").state == "merged")
+    gate = in_an_outage()
+    gate.goes_on(4 * HUNG_AT)
+    gate.outage = range(gate.world.state.next_build)
+    gate.until(lambda: gate.change("A").state == "merged", runs=HUNG_AT / RUN + 4)
+
+
+def test_main_still_gets_ever_longer_limits_between_the_usual_ones():
+    gate, limits = in_an_outage(), {}
+    gate.each_tick = lambda: limits.update({job.run.build: job.order.patience for job in gate.workers.jobs})
+    gate.until(lambda: 64 in limits.values(), runs=100 * HUNG_AT / RUN)
+    assert [each for each in limits.values() if each > 4] == [16, 64]
+    assert gate.paused and [*limits.values()].count(1) >= 20
 
 
 @pytest.mark.parametrize("builds", range(4, 9))

@@ -13,7 +13,7 @@ from tollgate.base.config import Job
 from tollgate.core.model import MAX_SYMPTOMS
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
-from tollgate.protocol.messages import Held, Limit, Start, Stop
+from tollgate.protocol.messages import Greet, Held, Limit, Start, Stop
 from tollgate.worker import shard
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.node import Node
@@ -142,6 +142,16 @@ async def test_a_silent_job_shows_a_symptom_and_times_out_by_a_limit_that_came_w
     (symptom,) = node.report().held.symptoms
     assert symptom.test is None and 0.1 <= symptom.seconds < ending.seconds
     assert ending.outcome == "timeout" and ending.silence >= 1 and "as hung" in ending.excerpt
+
+
+async def test_a_new_leaders_greeting_counts_only_while_the_job_runs(node):
+    node.obey(start(1))
+    await until(lambda: node.ran, 10)
+    node.obey(Greet(build=1, epoch=5))
+    node.may_end.set()
+    await until(lambda: node.report().held.ending, 10)
+    node.obey(Greet(build=1, epoch=6))
+    assert node.report().held.greeted_by == 5
 
 
 async def test_a_job_that_is_past_only_the_learnt_limit_shows_a_symptom_and_passes(node):

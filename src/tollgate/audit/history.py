@@ -140,6 +140,9 @@ class History:
         self.shared_sentries: list[Build] = []
         # By the candidate ahead of each suspect, and its change.
         self.controls: dict[tuple[int | None, int | None], list[Build]] = {}
+        # Each has its index and its epoch. Only since format 7 does a verdict go by them.
+        self.elections: list[tuple[int, int]] = []
+        self.knows_terms = False
         self._laddered: dict[tuple[int | None, int | None], Candidate] = {}
         self.merges: list[Merge] = []
         # Landings that were intended, and have no outcome yet.
@@ -216,6 +219,8 @@ class History:
         if min(self._format, format) < 5:
             self.format_5_since = event["index"] if format >= 5 else math.inf
         self.epoch, self._format = event["epoch"], format
+        self.elections.append((event["index"], event["epoch"]))
+        self.knows_terms = format >= 7
         self.whole_results = event.get("thresholds", {}).get("whole_results", False)
 
     def _on_configured(self, event: Event) -> None:

@@ -6,7 +6,7 @@ from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import HUNG, Build, Candidate, History, Ladder
 
-FAILURES, TIMEOUTS, PASSES = 8, 6, 6
+FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES = 8, 6, 3, 6
 RUNGS, MORE_PER_FAILED_SENTRY = 12, 4
 
 
@@ -34,7 +34,9 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
     require(
         in_turn and _ended(deciding) < _ended(last), "not after a failure and a pass, and before another pass"
     )
-    require(_has_outlasted(last, deciding), "its last control's job may have ended before that failure")
+    require(
+        _has_outlasted(history, last, deciding), "its last control's job may have ended before that failure"
+    )
     if verdict["second_failure"]:
         ladder = suspect.ladder
         stands = ladder and ladder.proved_index and ladder.opened["index"] < _started(control)
@@ -65,18 +67,33 @@ def _is_passed_control(build: Build, suspect: Candidate) -> bool:
     return whose == ["main", suspect.parent, suspect.change] and _is_whole_pass(build)
 
 
-def _has_outlasted(control: Build, failed: Build) -> bool:
-    seconds = max((each["result"]["seconds"] for each in control.results), default=0)
+def _has_outlasted(history: History, control: Build, failed: Build) -> bool:
+    results = [each["result"] for each in control.results]
+    seconds = max((each["seconds"] for each in results), default=0)
     ran_past = all(control.planned["at"] + seconds >= each["at"] for each in failed.endings[:1])
-    return ran_past or _started(control) > _ended(failed)
+    has_two_clocks = any(control.planned["index"] < index < _ended(failed) for index, _ in history.elections)
+    later_epochs = {epoch for index, epoch in history.elections if index > _ended(failed)}
+    if _started(control) > _ended(failed) or any(each.get("greeted_by") in later_epochs for each in results):
+        return True
+    return ran_past and not (has_two_clocks and history.knows_terms)
 
 
 def _is_beyond_chance(history: History, suspect: Candidate) -> bool:
     failures = {each for each in suspect.failures if _has_failed(each)}
     hangs = 2 * sum(each.endings[0]["reason"] == "timeout" for each in failures) > TIMEOUTS
     controls = history.controls.get((suspect.parent, suspect.change), ())
-    passes = sum(_is_passed_control(each, suspect) for each in controls)
-    return len(failures) >= (TIMEOUTS if hangs else FAILURES) and passes >= PASSES
+    passes = [each for each in controls if _is_passed_control(each, suspect)]
+    is_often = len(failures) >= (TIMEOUTS if hangs else FAILURES) or _has_hung_in_turn(failures, passes)
+    return is_often and len(passes) >= PASSES
+
+
+def _has_hung_in_turn(failures: set[Build], passes: list[Build]) -> bool:
+    timeouts, after = [each for each in failures if each.endings[0]["reason"] == "timeout"], 0
+    for builds in ([timeouts, passes] * TIMEOUTS_IN_TURN)[:-1]:
+        if not (ends := [_ended(each) for each in builds if _started(each) > after]):
+            return False
+        after = min(ends)
+    return True
 
 
 def _check_ladder(findings: Findings, ladder: Ladder, what: str) -> None:

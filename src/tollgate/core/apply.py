@@ -523,6 +523,7 @@ def _plan(state: State, record: r.Planned) -> None:
         is_uncached=record.is_uncached,
         subject=record.subject,
         planned_at=record.at,
+        planned_in=state.epoch,
     )
     state.indexes.add(build, candidate.tree)
     state.builds[build.id] = build
@@ -599,6 +600,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     if (build.kind, build.state) == ("chain", "passed"):
         state.indexes.passed_on_top.clear()
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
+    build.ended_in = state.epoch
     state.live_builds.discard(build.id)
     state.indexes.upset_builds.discard(build.id)
     if build.purpose == "rebuild":

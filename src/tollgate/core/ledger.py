@@ -266,7 +266,7 @@ class Ledger:
         each_try = state.thresholds.retry_timeout_factor
         factor: int
         if build.kind == "main":
-            factor = each_try ** (1 + max(state.doubt.failing.values(), default=0))
+            factor = controls.patience_of_main(state)
         else:
             factor = candidate.patience * each_try ** controls.limits_outgrown(state, candidate)
         return min(factor, state.thresholds.most_timeout_factor)

@@ -292,6 +292,8 @@ class ShardResult(Struct, frozen=True, kw_only=True, omit_defaults=True, gc=Fals
     confirmed: tuple[str, ...] = ()
     # Of a timeout, since format 6: all shards of its job, any of which may run the quiet test on main.
     job_shards: tuple[int, ...] = ()
+    # The epoch of the last leader that found its job still running, if that was not the one that started it.
+    greeted_by: int = 0
 
     @property
     def cause(self) -> str:
@@ -366,6 +368,9 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     silent_index: int = 0
     ended_at: float | None = None
     ended_index: int = 0
+    # The epochs of the leaders by whose clocks it was planned and ended. 0 if that is not known.
+    planned_in: int = 0
+    ended_in: int = 0
     reason: Reason | None = None
     # Why it was cancelled or lost, or could not be assembled.
     note: str = ""

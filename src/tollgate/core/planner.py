@@ -29,6 +29,8 @@ RECORDS_PER_PASS = 1000
 HURRY_FROM = 16
 # It also starts spare builds, while more than one in so many workers is free.
 SPARES_FROM = 10
+# In a pool of fewer builds, three hangs in turn end sooner than six side by side.
+SIDE_BY_SIDE_FROM = 3
 
 
 class Planner:
@@ -236,7 +238,10 @@ class Planner:
             in_a_hurry = self.controls.holds_up(suspect) > HURRY_FROM
             trial = Trial(Order(state, suspect), failed, self.now)
             has_room = self.room > self.capacity // SPARES_FROM
-            return trial.needs(in_a_hurry=in_a_hurry, has_ladder=False, has_room=has_room)
+            is_cramped = self.capacity < SIDE_BY_SIDE_FROM
+            return trial.needs(
+                in_a_hurry=in_a_hurry, has_ladder=False, has_room=has_room, is_cramped=is_cramped
+            )
         if not ladders.serves(suspect):
             order = Order(state, suspect)
             # A second try at a hang would cost a whole limit.

@@ -12,7 +12,7 @@ from tollgate.packs.ticket import Ticket
 from tollgate.pool.placement import Request
 from tollgate.pool.precautions import Precautions
 from tollgate.pool.sharing import Labels
-from tollgate.protocol.messages import Held, Limit, Start
+from tollgate.protocol.messages import Greet, Held, Limit, Start
 
 
 def _ticket_for(job: Job, request: Request) -> Ticket:
@@ -75,6 +75,11 @@ class Orders:
         if held.limit is None or held.ending or held.limit == limit or held.limit.is_close(limit):
             return None
         return Limit(build=held.build, limit=limit, gate=held.gate)
+
+    def greeting(self, held: Held) -> Greet | None:
+        if held.ending or held.error is not None or held.greeted_by >= self._epoch:
+            return None
+        return Greet(build=held.build, epoch=self._epoch, gate=held.gate)
 
     def relearn_limits(self, shard: int) -> set[int]:
         """The shards whose limits this one's result has changed."""

@@ -46,6 +46,7 @@ class WorkerReconciler:
         self._offers = count(1)
         self._to_compare: deque[str] = deque()
         self._results: list[Assignment] = []
+        self._adopted_controls: set[int] = set()
         self._excused: deque[str | None] = deque(maxlen=REMEMBERED_NOTICES)
         # Deadlines. An absent worker's comes with whether its machine is to blame.
         self._unseen_until: dict[Placement, float] = {}
@@ -56,6 +57,8 @@ class WorkerReconciler:
     def adopt(self, builds: Iterable[Build]) -> None:
         for build in builds:
             if build.state == "running":
+                if build.purpose == "control":
+                    self._adopted_controls.add(build.id)
                 seats = dict(zip(build.shard_numbers, build.seats, strict=True))
                 ended = {result.shard for result in build.results}
                 preparing = {shard for shard, at in build.began.items() if at is None}
@@ -160,6 +163,8 @@ class WorkerReconciler:
         if cell and wanted and held and (held.build, held.shard) == (wanted[0].build, wanted[1]):
             if order := self.orders.new_limit(held):
                 self._send(cell, name, order)
+            if held.build in self._adopted_controls and (greeting := self.orders.greeting(held)):
+                self._send(cell, name, greeting)
             self._follow(wanted[0], held)
         elif cell:
             if held and not self.handover.spares(name, held, self._now):
@@ -235,7 +240,7 @@ class WorkerReconciler:
         elif held.error is not None:
             self._shard_broke(placement, seat, held.error, held)
         elif held.ending:
-            self._shard_ended(placement, shard, held.ending)
+            self._shard_ended(placement, shard, held.ending, held.greeted_by)
 
     def _shard_broke(self, placement: Placement, seat: Seat, error: str, held: Held) -> None:
         self._health.failed(placement.build, seat.machine, held.fault, error)
@@ -246,7 +251,7 @@ class WorkerReconciler:
         else:
             self._lose(placement, why, by_error=not held.server_at_fault)
 
-    def _shard_ended(self, placement: Placement, shard: int, ending: Ending) -> None:
+    def _shard_ended(self, placement: Placement, shard: int, ending: Ending, greeted_by: int) -> None:
         build, seat = placement.build, placement.seats[shard]
         placement.ended.add(shard)
         self._results.append((placement, shard))
@@ -266,6 +271,7 @@ class WorkerReconciler:
             excerpt=ending.excerpt,
             silence=ending.silence,
             confirmed=ending.confirmed,
+            greeted_by=greeted_by,
         )
         self._listener.shard_ended(build, result)
         if changed := self.orders.relearn_limits(shard):

@@ -71,6 +71,8 @@ class Held(Message, frozen=True, kw_only=True):
     # Which of that leader's offers it is part of.
     offer: int = 0
     limit: HangLimit | None = None
+    # Of the last `Greet` that came before its job's end.
+    greeted_by: int = 0
     # It has waited over `PREPARING_SECONDS` for its checkout or its turn, and its job has yet to begin.
     preparing: bool = False
     # All so far, oldest first.
@@ -167,7 +169,15 @@ class Limit(Message, frozen=True, kw_only=True):
     gate: str = DEFAULT_GATE
 
 
-Order = Start | Stop | Limit
+class Greet(Message, frozen=True, kw_only=True):
+    """From a new leader to a running control. Its result then shows, with no clock, that it ended later."""
+
+    build: int
+    epoch: int
+    gate: str = DEFAULT_GATE
+
+
+Order = Start | Stop | Limit | Greet
 
 
 class Need(Message, frozen=True, kw_only=True):

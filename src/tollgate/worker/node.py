@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
-from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Ending, Greet, Held, Limit, Order, Report, Start
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.quarters import Quarters
 from tollgate.worker.run_log import RunLog
@@ -106,6 +106,10 @@ class Node:
         elif self._held and (self._held.gate, self._held.build) == (order.gate, order.build):
             if isinstance(order, Limit):
                 self._set_limit(order.limit)
+                return
+            if isinstance(order, Greet):
+                if self._shard and not self._shard.has_ended:
+                    self._report_news(greeted_by=max(order.epoch, self._held.greeted_by))
                 return
             self._stopped = True
             if self._work:

@@ -91,7 +91,7 @@ class Shard:
         self._report = report
         self._symptoms = Symptoms(order.held.shard)
         self._runner: Runner | None = None
-        self._ended = self._preparing = False
+        self.has_ended = self._preparing = False
         # Of the present checkout, the time spent waiting for the cell.
         self._fetch_seconds = 0.0
         # The checkout's deadline, if that time does not count towards it.
@@ -133,7 +133,7 @@ class Shard:
             raise
         finally:
             seconds = self.watchdog.seconds
-            self._ended = True
+            self.has_ended = True
             self.log.close()
             self._history.note("end", **facts, outcome=logged, seconds=seconds)
         if outcome == "passed":
@@ -159,7 +159,7 @@ class Shard:
             self._report(preparing=preparing)
 
     def _note_symptom(self, test: str | None) -> None:
-        if not self._ended and self._symptoms.add(self.watchdog.seconds, self._mask.name(test)):
+        if not self.has_ended and self._symptoms.add(self.watchdog.seconds, self._mask.name(test)):
             self._report(symptoms=self._symptoms.seen)
 
     def _note_long_test(self, seconds: float) -> None:

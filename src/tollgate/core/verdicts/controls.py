@@ -6,6 +6,8 @@ selects them. See `diffs`.
 `order` says which of them a verdict needs, `trial` when they start, and `rules` demands them.
 """
 
+from itertools import islice
+
 from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 
@@ -64,6 +66,19 @@ def was_only_slow(state: State, build: Build) -> bool:
     ]
     silences += [state.passes[each].longest_silence for each in shards if each in state.passes]
     return failure.silence <= state.thresholds.excused_silence_factor * max(silences, default=0.0)
+
+
+def patience_of_main(state: State) -> int:
+    """Main may have grown slower, or an outage may have left a call hanging. See journal/hung-main.md.
+
+    So each longer limit that it hangs at is followed by as much time in tries at the usual one.
+    """
+    failures, growth = max(state.doubt.failing.values(), default=0), state.thresholds.retry_timeout_factor
+    factor = growth
+    while failures > factor:
+        failures, factor = failures - factor - 1, factor * growth
+    failed = (each for each in reversed(of_main(state)) if failures and each.state == "failed")
+    return 1 if any(each.reason == "timeout" for each in islice(failed, 1)) else factor
 
 
 def limits_outgrown(state: State, candidate: Candidate) -> int:

@@ -53,7 +53,7 @@ def _watch(state: State, planner: Planner, pauses: Pauses) -> float | None:
 
 
 def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
-    """Main's limit grows with each failure, so a call that hung in an outage may stay hung for days.
+    """Main's longer limits keep growing, so a call that hung in an outage may stay hung for days.
 
     Those builds go on, as the suite may only be slower. One fresh test at a time runs beside them.
     """

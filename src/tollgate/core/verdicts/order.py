@@ -48,6 +48,10 @@ class Order:
         earlier = (each for each in self.failures if begins_after(control, each))
         return next((each for each in earlier if self.state.selects_all_of(control, each)), None)
 
+    def passed_after(self, failed: Build) -> list[Build]:
+        """The controls that began after its end, and passed."""
+        return [each for each in self.passed_controls if failed.ended_index and begins_after(each, failed)]
+
     def repeats(self, failed: Iterable[Build]) -> Iterator[Repeat]:
         """For those of these builds that failed after a failure and a control's pass."""
         counted = {each.id for each in self.failures}
@@ -65,17 +69,21 @@ class Order:
         return failed_alike(failed, own) or repeated or failed * (len(failed) >= TRIES_FOR_ITS_TEST)
 
     def last_control(self, deciding: Build) -> Build | None:
-        later = (each for each in self.passed_controls if self._ended_after(each, deciding))
+        later = (each for each in self.passed_controls if _ended_after(each, deciding))
         return next((each for each in later if self.state.selects_all_of(each, deciding)), None)
 
-    def _ended_after(self, control: Build, failed: Build) -> bool:
-        """A pass may be reported late. But its job began after it was planned, and says how long it ran."""
-        if begins_after(control, failed):
-            return True
-        is_one_clock = not control.started_index < self.state.trend.elected_index < failed.ended_index
-        # A CI's run is timed to its report.
-        has_outlasted = not control.ci and control.planned_at + control.seconds >= (failed.ended_at or 0)
-        return control.ended_index > failed.ended_index and is_one_clock and has_outlasted
+
+def _ended_after(control: Build, failed: Build) -> bool:
+    """A pass may be reported late, and two leaders' clocks may differ. See journal/two-clocks.md."""
+    if begins_after(control, failed):
+        return True
+    # A CI's run is timed to its report.
+    if control.ci or control.ended_index < failed.ended_index or not failed.ended_in:
+        return False
+    # Its job began after it was planned, and says how long it ran.
+    has_outlasted = control.planned_at + control.seconds >= (failed.ended_at or 0)
+    outlived_that_term = any(each.greeted_by > failed.ended_in for each in control.results)
+    return outlived_that_term or (control.planned_in == failed.ended_in and has_outlasted)
 
 
 def passes_and_fails(state: State, suspect: Candidate) -> bool:

@@ -50,7 +50,9 @@ class Trial:
         self._live = unstuck(order.tries, order.state.builds_of(order.suspect))
         self._controls = order.controls
 
-    def needs(self, *, in_a_hurry: bool, has_ladder: bool, has_room: bool = False) -> Needs:
+    def needs(
+        self, *, in_a_hurry: bool, has_ladder: bool, has_room: bool = False, is_cramped: bool = False
+    ) -> Needs:
         """In a hurry, more builds start before the first control has shown that the prefix is sound."""
         order, state = self._order, self._state
         if not order.failures:
@@ -61,6 +63,8 @@ class Trial:
             needs = self._after(control, has_ladder=has_ladder)
         else:
             needs = self._first_control(between, has_ladder=has_ladder)
+        if control and is_cramped and proof.hangs_in_turn(order):
+            return self._next_turn()
         is_likely = control or (
             in_a_hurry and len(order.failures) >= PROMPT_TRIES and not self._is_in_doubt()
         )
@@ -109,6 +113,15 @@ class Trial:
         just_in_time = deciding_starts_at + fails_after - run
         serving = self._serving(min(just_in_time, self._now))
         return Needs(0, serving, 1, just_in_time + MARGIN * max(run, fails_after))
+
+    def _next_turn(self) -> Needs:
+        """Of a hang, one build at a time: any more would each cost a whole limit."""
+        failures, passes = proof.lacking(self._order)
+        if any(each.live for each in self._order.tries):
+            return Needs()
+        if not self._order.passed_after(self._order.failures[-1]) or (passes and not failures):
+            return self._one_control()
+        return Needs(int(failures > 0))
 
     def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
         """Adds what the plain proof lacks, if its next round is due."""

@@ -136,6 +136,10 @@ class Attempt:
     ended: int = 0
     planned_at: float = 0.0
     ended_at: float = 0.0
+    # The epochs of those two records, and the highest whose leader found one of its jobs running.
+    planned_in: int = 0
+    ended_in: int = 0
+    greeted_by: int = 0
     # The tests that it has named as failed, and whether it has shown any sign of trouble.
     named: set[str] = field(default_factory=set)
     is_troubled: bool = False

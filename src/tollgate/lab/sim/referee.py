@@ -19,7 +19,7 @@ from tollgate.lab.sim.origin import Content, Origin
 from tollgate.lab.sim.workers import Run, Workers
 
 # What the plain proof takes at least.
-FAILURES, TIMEOUTS, PASSES, AFTER_A_LADDER = 8, 6, 6, 12
+FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES, AFTER_A_LADDER = 8, 6, 3, 6, 12
 
 
 @dataclass
@@ -83,7 +83,7 @@ class Referee:
         # What the jobs declare. One that declares nothing must be shown every file.
         self._selects_tests = self._shows_every_file = False
         self._movable_shards: list[int] = []
-        self._records = 0
+        self._records = self._epoch = 0
         self._prospects = Prospects()
         self._intent: Json | None = None
         self._pushed: dict[str, tuple[str, ...]] = {}
@@ -105,6 +105,8 @@ class Referee:
         record = json.decode(data)
         self.seen[record["type"]] += 1
         self._records += 1
+        if record["type"] == "elected":
+            self._epoch = record["epoch"]
         if self._confirmed and record["type"] not in ("elected", "explained", "landed"):
             self._check_confirmed(record)
         elif check := self._checks.get(record["type"]):
@@ -302,7 +304,7 @@ class Referee:
             record["purpose"],
             not record.get("only"),
         )
-        build.planned, build.planned_at = self._records, record["at"]
+        build.planned, build.planned_at, build.planned_in = self._records, record["at"], self._epoch
         if focus := record.get("focus"):
             promise(4, build.kind == "scout", f"build {id} may not name tests")
             build.focus, build.is_whole = tuple(focus["tests"]), False
@@ -389,6 +391,7 @@ class Referee:
         promise(4, real, f"build {build.id} took a result that is not its own")
         build.outcomes.add((result["shard"], result["outcome"]))
         build.seconds = max(build.seconds, result["seconds"])
+        build.greeted_by = max(build.greeted_by, result.get("greeted_by", 0))
         if confirmed := tuple(result.get("confirmed", ())):
             ran = {test for run in self._workers.history[build.id] for test in run.confirmed}
             promise(4, ran.issuperset(confirmed), f"build {build.id} confirms a test that did not pass")
@@ -407,7 +410,7 @@ class Referee:
             and record["state"] == "failed"
         )
         build.state, build.reason, build.ended = record["state"], record["reason"], self._records
-        build.ended_at = record["at"]
+        build.ended_at, build.ended_in = record["at"], self._epoch
         self._luck.ended(build, self.queue)
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
@@ -562,7 +565,8 @@ class Referee:
         promise(3, is_own, f"build {first.id} is no whole failure of the tree of build {build.id}")
         in_turn = first.ended < control.started and control.ended < build.started
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
-        has_outlasted = last.started > build.ended or last.planned_at + last.seconds >= build.ended_at
+        by_one_clock = last.planned_in == build.ended_in and last.planned_at + last.seconds >= build.ended_at
+        has_outlasted = last.started > build.ended or last.greeted_by > build.ended_in or by_one_clock
         is_last = last.ended > build.ended and has_outlasted
         promise(3, is_last, f"an outage may be going on since build {last.id}")
         self._check_pass_without(change, control, first)
@@ -580,10 +584,22 @@ class Referee:
         ]
         ahead = (each for each in self._builds_of[control.path] if each.subject == change and each.is_whole)
         to_fail, to_pass = (TIMEOUTS if 2 * failures.count("timeout") > TIMEOUTS else FAILURES), PASSES
+        if self._hangs_in_turn(change, build, control) >= TIMEOUTS_IN_TURN:
+            to_fail = TIMEOUTS_IN_TURN
         if build.candidate in self._ladders.tries:
             to_fail = to_pass = AFTER_A_LADDER
         is_enough = len(failures) >= to_fail and sum(each.state == "passed" for each in ahead) >= to_pass
         promise(3, is_enough, f"chance may have failed change {change}")
+
+    def _hangs_in_turn(self, change: int, deciding: Attempt, control: Attempt) -> int:
+        """How many of its timeouts follow one another with a whole control's pass between each two."""
+        own = (each for each in self._builds_of[deciding.path] if each.kind == "chain")
+        hangs = [each for each in own if each.reason == "timeout"]
+        ahead = (each for each in self._builds_of[control.path] if each.subject == change and each.is_whole)
+        passes, turns, after = [each for each in ahead if each.state == "passed"], 0, 0
+        while ends := [each.ended for each in (passes if turns % 2 else hangs) if each.started > after]:
+            turns, after = turns + 1, min(ends)
+        return (turns + 1) // 2
 
     def _check_pass_without(self, change: int, passed: Attempt, failed: Attempt) -> None:
         same_tests = passed.subject == change and self._holds_diff_of(passed, failed)

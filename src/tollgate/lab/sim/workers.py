@@ -10,7 +10,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
-from tollgate.protocol.messages import Ending, Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Ending, Greet, Held, Limit, Order, Report, Start
 
 
 @dataclass(eq=False, slots=True)
@@ -136,6 +136,8 @@ class Workers:
             elif node.attached and node.held and node.held.build == order.build:
                 if isinstance(order, Limit):
                     self._set_limit(node, node.held, order)
+                elif isinstance(order, Greet):
+                    self._greet(node, node.held, order)
                 else:
                     self._hold(node, None)
 
@@ -163,6 +165,11 @@ class Workers:
         node.held, self.unheard[node.seat.worker] = replace(held, limit=order.limit), node
         if node.job:
             self.on_limit(node.job)
+
+    def _greet(self, node: Node, held: Held, order: Greet) -> None:
+        if node.job:
+            node.held = replace(held, greeted_by=max(order.epoch, held.greeted_by))
+            self.unheard[node.seat.worker] = node
 
     def _hold(self, node: Node, held: Held | None) -> None:
         """Its job is over."""
