@@ -3,6 +3,7 @@
 import pickle
 
 import pytest
+from msgspec.structs import replace
 
 from tollgate.base.config import load_config
 from tollgate.base.errors import TollgateError
@@ -57,7 +58,12 @@ def test_a_gate_inherits_what_it_leaves_out_and_has_addresses_of_its_own(load):
 
 
 def test_another_gate_changes_nothing_that_this_one_runs_on(load):
-    assert load(RELEASE).every_gate == load(RELEASE + TOOLS).every_gate[:2]
+    another = RELEASE.replace("rel", "next")
+    assert load(RELEASE).every_gate == load(RELEASE + another).every_gate[:2]
+    assert load(TOOLS).every_gate == load(TOOLS + TOOLS.replace("tools", "site")).every_gate[:2]
+    # But for this, when the first gate of another repository comes.
+    before = [replace(each, repo=replace(each.repo, may_read=())) for each in load(RELEASE).every_gate]
+    assert before == load(RELEASE + TOOLS).every_gate[:2]
 
 
 @pytest.mark.parametrize("keys", ["", 'name = "test"\nhang_after_seconds = 3600.0'])
@@ -146,3 +152,21 @@ def test_they_divide_it_by_their_shares(tmp_path, more, parts):
     ci = '[ci]\nchecks = ["test"]\nmax_builds = 18\n'
     (tmp_path / "file").write_text(BASE.partition("[[jobs]]")[0] + ci + RELEASE + more)
     assert [each.ci.max_builds for each in load_config(tmp_path / "file").every_gate] == parts
+
+
+def test_with_several_repositories_each_gate_reads_only_what_is_listed_for_it(load, tmp_path):
+    def may_read(config):
+        return [each.repo.may_read for each in config.every_gate]
+
+    assert may_read(load(RELEASE)) == [None, None]
+    assert may_read(load(RELEASE + TOOLS)) == [(), (), ()]
+    team, lib = "https://git.example.com/team/*", "ssh://git@git.example.com/lib.git"
+    (tmp_path / "file").write_text(BASE.replace("share = 8", f'may_read = ["{team}"]') + RELEASE + TOOLS)
+    assert may_read(load_config(tmp_path / "file")) == [(team,), (team,), ()]
+    assert may_read(load(f'{TOOLS}may_read = ["{lib}"]')) == [(), (lib,)]
+
+
+@pytest.mark.parametrize("url", ["https://git.example.com", "https://a:pw@git.example.com/lib", "lib"])
+def test_a_repository_to_read_needs_a_path_and_no_password(load, url):
+    with pytest.raises(TollgateError, match="a URL with a path and no password"):
+        load(f'{TOOLS}may_read = ["{url}"]')

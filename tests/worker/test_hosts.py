@@ -334,3 +334,42 @@ async def test_a_host_that_confirms_a_commit_and_never_delivers_it_is_at_fault(
     monkeypatch.setattr(Clone, "confirm", AsyncMock())
     stranger.failing = 503
     assert await blamed_after(machine, supply, clock) == 10
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("line", ["SITE", "SITE/*", "SITE/lib.git"])
+async def test_a_gate_with_its_own_list_borrows_no_login_that_is_there_for_another(
+    machine, stranger, tmp_path, clock, kind, line
+):
+    site = stranger.url.replace("://", "://reader:read@")
+    (tmp_path / "git-credentials").write_text(line.replace("SITE", site))
+    stranger.logins = {"reader:read"}
+    change = naming(kind, machine, stranger)
+    await machine.network.elect(may_read=(f"{stranger.url}/other.git",))
+    supply = await machine.supply(change)
+    assert await blamed_after(machine, supply, clock) == 1
+    with pytest.raises(Unbuildable, match=f"{stranger.url}/lib.git to this gate's may_read"):
+        await machine.check_out(supply)
+    assert not stranger.signed_in
+    await machine.network.elect(may_read=(f"{stranger.url}/lib.git",))
+    await machine.build(change)
+
+
+async def test_nor_does_it_read_a_neighbour_of_its_local_origin_until_main_names_that(machine, tmp_path):
+    lib = Host(tmp_path / "lib.git")
+    await machine.network.elect(may_read=())
+    with pytest.raises(Unbuildable, match="local_folders"):
+        await machine.build(main := with_submodule(machine.host, "../lib.git", lib.first))
+    machine.host.set_main(main)
+    await machine.network.elect(may_read=())
+    await machine.build(with_submodule(machine.host, str(lib.path), lib.first, parent=main))
+    assert (machine.workdir / "lib/README").exists()
+
+
+async def test_an_lfs_address_on_main_opens_no_submodule(machine, server, tmp_path, clock):
+    (tmp_path / "git-credentials").unlink()
+    host = machine.host
+    host.set_main(host.commit(host.first, {".lfsconfig": f"[lfs]\nurl = {server.url}/lib.git/info/lfs\n"}))
+    supply = await machine.supply(naming("submodule", machine, server, parent=host.main))
+    assert await blamed_after(machine, supply, clock) == 1
+    assert not [path for path in server.signed_in if "lib.git" in path]

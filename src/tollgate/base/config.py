@@ -48,6 +48,15 @@ class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=T
     pass
 
 
+Readable = Annotated[
+    str,
+    form(
+        r"^(https?|ssh)://([^/:@\s]+@)?[^/@\s]+/\S+\Z",
+        "a URL with a path and no password, such as https://HOST/team/*",
+    ),
+]
+
+
 class Repo(Section, frozen=True, kw_only=True):
     url: Origin
     branch: Branch = "main"
@@ -70,6 +79,9 @@ class Repo(Section, frozen=True, kw_only=True):
     signing_key: (
         Annotated[str, form(r"^(?!.*-----BEGIN)[^\n\x00]+\Z", "the path of an SSH private key")] | None
     ) = None
+    # The private repositories that a change may name as a submodule or LFS server, besides those that main
+    # does. If it is unset, git-credentials lists them, unless the gates serve several repositories.
+    may_read: tuple[Readable, ...] | None = None
 
     def __post_init__(self) -> None:
         # Git would take the user for the host and the password for a port, and quote both in its complaint.
@@ -340,6 +352,8 @@ class OtherGate(Section, frozen=True, kw_only=True):
     stopped: bool = False
     merge_method: Literal["merge", "squash"] | None = None
     dry_run: bool | None = None
+    # A gate of another repository does not inherit this.
+    may_read: tuple[Readable, ...] | None = None
     jobs: tuple[Job, ...] = ()
     ci: Ci | None = None
     checkout: Checkout | None = None
@@ -445,7 +459,10 @@ class Config(Section, frozen=True, kw_only=True):
                 raise ValueError(f"gate {gate.name}: {error}") from None
 
     def for_gate(self, name: str) -> "Config":
-        """What one gate runs on. Adding or removing another changes only its secrets and its part of a CI."""
+        """What one gate runs on.
+
+        Adding or removing another changes only its secrets, its part of a CI and the default of `may_read`.
+        """
         if name not in self.gate_names:
             raise TollgateError(f"there is no gate named {name}, only {', '.join(self.gate_names)}")
         if not self.gates:
@@ -468,6 +485,7 @@ class Config(Section, frozen=True, kw_only=True):
             link = tables[kind] and (tables[kind].dashboard_url or (self.forge and self.forge.dashboard_url))
             if link:
                 tables[kind] = replace(tables[kind], dashboard_url=link.rstrip("/") + path)
+        given["may_read"] = self._may_read(gate)
         tables["repo"] = replace(self.repo, **{key: given[key] for key in given.keys() & asdict(self.repo)})
         tables["cluster"] = replace(
             self.cluster,
@@ -476,6 +494,14 @@ class Config(Section, frozen=True, kw_only=True):
         )
         tenant = self._tenant(self._repository_of(gate))
         return _OneOfSeveral(**tables, gate=name, tenant=tenant, default_branch=self.repo.branch)
+
+    def _may_read(self, gate: OtherGate) -> tuple[str, ...] | None:
+        """All gates have the same logins, so with several repositories each lists what it uses them for."""
+        usual = repository_of(self.repo.url)
+        if gate.may_read is not None or self._repository_of(gate) != usual:
+            return gate.may_read or ()
+        is_alone = all(self._repository_of(each) == usual for each in self.gates)
+        return self.repo.may_read if is_alone else self.repo.may_read or ()
 
     def _part_of(self, ci: Ci, gate: OtherGate) -> Ci:
         """The gates that inherit `[ci]` divide its builds, since more would time out in the CI's queue."""

@@ -21,7 +21,7 @@ from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.http import HttpSettings
 from tollgate.packs.requests import Via
 from tollgate.runtime.git_auth import sign_in
-from tollgate.runtime.logins import HOST, SCHEMES, parse_url, read_logins, site_of
+from tollgate.runtime.logins import CREDENTIALS_FILE, HOST, SCHEMES, parse_url, read_logins, site_of
 from tollgate.runtime.private_paths import private_paths
 from tollgate.runtime.tokens import Tokens
 
@@ -39,8 +39,8 @@ class Address(Struct, frozen=True):
     # None for a repository on this machine.
     url: URL | None
     trusted: bool
-    # The gate has a login for its host, and does not use it for this repository.
-    unlisted: bool = False
+    # Set if the gate has a login for its host, and does not use it for this repository: where to list that.
+    unlisted: str = ""
 
     def __str__(self) -> str:
         return redact(self.text)
@@ -49,6 +49,10 @@ class Address(Struct, frozen=True):
     def repository(self) -> tuple[str, ...] | None:
         """Its host and path, alike for git and LFS. None if a server might read the path another way."""
         return _repository(self.url) if self.url else None
+
+    def is_same(self, other: "Address") -> bool:
+        """Whether both are surely one repository."""
+        return bool(self.repository and self.repository == other.repository) if self.url else self == other
 
     async def environment(self, git_dir: Path) -> dict[str, str]:
         """For a git that knows this address as the remote `REMOTE`."""
@@ -84,8 +88,9 @@ class Addresses:
         tokens: Tokens,
         local_folders: Sequence[str],
         origin_login: tuple[str, str] | None = None,
+        may_read: Sequence[str] | None = None,
     ) -> None:
-        """`origin_login` replaces the one in the origin's URL."""
+        """`origin_login` replaces the one in the origin's URL. `may_read` replaces the file's listing."""
         access = sign_in(origin, origin_login)
         self._origin = access.url
         self._local = list(map(_path, local_folders))
@@ -93,6 +98,8 @@ class Addresses:
         self._lines = read_logins(tokens).urls
         self._listed = list(self._lines)
         self._signs_in = True
+        self._has_own_list = may_read is not None
+        self._for_changes = self._lines if may_read is None else list(filter(None, map(_parse, may_read)))
         if url := _parse(access.url):
             has_login = access.user is not None
             self._listed.append(
@@ -101,19 +108,22 @@ class Addresses:
         self._beside_origin = [] if url else [_path(origin).parent]
 
     def anonymous(self) -> "Addresses":
-        """The same places, with no login for any."""
+        """The same places, with no login for any, and without the neighbours of a local origin."""
         other = copy.copy(self)
-        other._signs_in = False
+        other._signs_in, other._beside_origin = False, []
         return other
 
     def is_listed(self, address: Address) -> bool:
         """Whether a line of the operator's has its path, or that of a folder above it."""
-        return any(_covers(line, address.url) for line in self._lines if address.url and _has_path(line))
+        if not address.url:
+            # The neighbours of a local origin may be other gates' repositories.
+            return not self._has_own_list
+        return any(_covers(line, address.url) for line in self._for_changes if _has_path(line))
 
     def lists_its_host(self, address: Address) -> bool:
         return any(
             site_of(line) == site_of(address.url)
-            for line in self._lines
+            for line in self._for_changes
             if address.url and not _has_path(line)
         )
 
@@ -140,7 +150,9 @@ class Addresses:
         if url.scheme not in SCHEMES or not HOST.fullmatch(url.raw_host or "") or text.startswith("-"):
             raise Unbuildable(f"the gate does not fetch from {redact(text)}: use an https or ssh URL")
         known = self._known(url) if self._signs_in else None
-        unlisted = not self._signs_in and bool(self._known(url))
+        unlisted = ""
+        if not self._signs_in and self._known(url):
+            unlisted = "this gate's may_read" if self._has_own_list else CREDENTIALS_FILE
         if url.scheme == "ssh":
             return (
                 Address(text, url, trusted=True)

@@ -27,7 +27,7 @@ from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.wording import duration
 from tollgate.packs.faults import Unbuildable
 from tollgate.packs.publish.addresses import Address
-from tollgate.runtime.logins import CREDENTIALS_FILE, host_of, read_logins
+from tollgate.runtime.logins import host_of, read_logins
 from tollgate.runtime.tokens import Tokens
 
 REFUSAL_SECONDS = 60.0
@@ -294,7 +294,7 @@ def _explained(address: Address, error: Down | Refused) -> Down | Refused:
     why = f"{address} refuses access" if isinstance(error, Denied) else str(error)
     return (Down if isinstance(error, Down) else NoRepository)(
         f"the gate signs in only where main or its operator says. If this repository is private, an operator"
-        f" must add the line {line} to {CREDENTIALS_FILE}. Without a login, {why}"
+        f" must add the line {line} to {address.unlisted}. Without a login, {why}"
     )
 
 

@@ -96,13 +96,14 @@ class Supplier:
 
     async def _addresses(self) -> Addresses:
         login = await self._credentials() if self._credentials else None
-        return Addresses(self._mirror.repo.url, self._tokens, self._checkout.local_folders, login)
+        repo = self._mirror.repo
+        return Addresses(repo.url, self._tokens, self._checkout.local_folders, login, repo.may_read)
 
     async def _addresses_for(self, via: Via, url: str | None = None) -> Addresses:
         """They hold logins only if main or the operator names this repository, and not just a change."""
         addresses = await self._addresses()
         address = _resolve(addresses, via, url)
-        if not (via or url) or not address.url or addresses.is_listed(address):
+        if not (via or url) or addresses.is_listed(address):
             return addresses
         # A login for a host that main does not use can only be meant for what changes will name.
         is_for_changes = addresses.lists_its_host(address)
@@ -112,12 +113,12 @@ class Supplier:
                     # Spelt as main spells it, which spares resolving a thousand addresses for each of them.
                     if not url and any(via == (*source.via, each) for each, _ in source.declared.submodules):
                         return addresses
-                    named = list(_named_in(source, addresses))
-                    if address.repository and address.repository in {each.repository for each in named}:
+                    # Any author can land an LFS address that no file uses, so that opens no submodule.
+                    if any(map(address.is_same, _named_in(source, addresses, with_lfs=bool(url)))):
                         return addresses
-                    is_for_changes &= not any(
-                        each.url and host_of(each.url) == host_of(address.url) for each in named
-                    )
+                    named = (each.url for each in _named_in(source, addresses, with_lfs=True) if each.url)
+                    if address.url and host_of(address.url) in map(host_of, named):
+                        is_for_changes = False
         except Unavailable:
             # The change may be the one that mends main's submodule.
             is_for_changes = False
@@ -268,10 +269,11 @@ def _resolve(addresses: Addresses, via: Via, url: str | None) -> Address:
     return addresses.at(url) if url else addresses.repository(via)
 
 
-def _named_in(source: Source, addresses: Addresses) -> Iterator[Address]:
+def _named_in(source: Source, addresses: Addresses, *, with_lfs: bool) -> Iterator[Address]:
     """Itself, its LFS server and its submodules."""
     submodules = [((*source.via, url), None) for url, _ in source.declared.submodules]
-    for via, url in ((source.via, None), (source.via, source.declared.lfs_url), *submodules):
+    lfs = [(source.via, source.declared.lfs_url)] if with_lfs else []
+    for via, url in ((source.via, None), *lfs, *submodules):
         with contextlib.suppress(Unbuildable):
             yield _resolve(addresses, via, url)
 
