@@ -15,13 +15,14 @@ from tollgate.forge.gitea import wire
 from tollgate.forge.gitea.api import GiteaApi
 from tollgate.forge.gitea.run_ids import RunIds
 from tollgate.forge.gitea.workflows import Workflows
-from tollgate.forge.interface import ForgeRefused
+from tollgate.forge.interface import ForgeError, ForgeRefused
 
 UNTOLD = "no webhook of Gitea told this leader of its jobs, and several may have that name"
 NO_JOB = "no job of a run that the gate's push began has that name"
 REMEMBERED_RUNS = 50_000
 # A runner may take a job before Gitea has written its first status.
 EARLY_TASK_SECONDS = 60
+READINGS_OF_JOBS = 5
 
 
 class Job(Struct):
@@ -32,6 +33,7 @@ class Job(Struct):
     run_id: int = 0
     head_sha: str = ""
     html_url: str = ""
+    id: int = 0
 
 
 class _Run(Struct):
@@ -63,6 +65,7 @@ class _Task(Struct):
 
 
 class _Jobs(Struct):
+    total_count: int
     jobs: list[Job] | None = None
 
 
@@ -162,8 +165,19 @@ class ActionRuns:
             return None
 
     async def _jobs(self, run: int) -> list[Job]:
-        path = f"{self._api.repo}/actions/runs/{run}/jobs"
-        return [job async for job in self._api.paged(path, _Jobs, lambda page: page.jobs)]
+        """Gitea lists them in no order, so a job that ends between two pages can push another out of both."""
+        path, totals = f"{self._api.repo}/actions/runs/{run}/jobs", list[int]()
+
+        def jobs_on(page: _Jobs) -> list[Job] | None:
+            totals.append(page.total_count)
+            return page.jobs
+
+        for _ in range(READINGS_OF_JOBS):
+            totals.clear()
+            by_id = {job.id: job async for job in self._api.paged(path, _Jobs, jobs_on)}
+            if len(by_id) >= max(totals):
+                return [*by_id.values()]
+        raise ForgeError(f"Gitea's pages keep leaving out some jobs of run {run}")
 
     async def _begun(self, numbers: set[str], since: float) -> dict[str, list[Job]]:
         """The jobs that have got a runner, of runs whose ids are unknown. The newest task comes first."""
