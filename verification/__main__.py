@@ -58,6 +58,7 @@ def parser() -> argparse.ArgumentParser:
     load.add_argument("--duration", type=float, default=300, help="seconds of new changes")
     load.add_argument("--drain", type=float, default=600, help="the most seconds to wait after that")
     load.add_argument("--sequels", type=int, default=2, help="how often each story of sequels.py plays")
+    load.add_argument("--refused", type=int, default=0, help="how many changes the host refuses for good")
     load.add_argument("--without", nargs="+", default=[], metavar="STORY", help="stories to leave out")
 
     sub = command("trial", try_and_check, "start a gate here, load it, break it and check it", job, load)

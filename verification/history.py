@@ -113,6 +113,11 @@ def is_unbuildable(tree: Tree) -> bool:
     return any("/missing" in path for path, blob in tree.items() if blob)
 
 
+def forbidden(tree: Tree) -> list[str]:
+    """The files that the host keeps off main."""
+    return [path for path, blob in tree.items() if blob and "/forbidden-" in path]
+
+
 def folders(paths) -> set[str]:
     return {path.partition("/")[0] for path in paths}
 

@@ -16,11 +16,12 @@ SIGN_OFF = "Signed-off-by: {0} <{0}@example.com>"
 HOOKS = {
     # While `refuse-BRANCH` exists, refuses each push to that branch, and notes a landing's first commit.
     # A leader's check of the host is none. While `read-only` exists, refuses every push.
-    # `still-BRANCH` keeps that branch as it is, and notes nothing.
+    # `still-BRANCH` keeps that branch as it is, and notes nothing. `picky-BRANCH` keeps some files off it.
     "pre-receive": f"""#!/bin/sh
 [ -e read-only ] && echo "the host is read-only" >&2 && exit 1
 while read -r old new ref; do
     branch=${{ref#refs/heads/}}
+    [ -e "picky-$branch" ] && git diff --name-only $old $new | grep /forbidden- && exit 1
     [ -e "refuse-$branch" ] || [ ! -e "still-$branch" ] || exit 1
     [ -e "refuse-$branch" ] || continue
     first=$(git rev-list --first-parent "$old..$new" | tail -n 1)
@@ -178,6 +179,10 @@ class Origin:
             finally:
                 self.push_past_the_gate({}, [])
                 still.unlink()
+
+    def forbid_files(self) -> None:
+        """From now on it refuses a push that brings main a forbidden file, and names that file."""
+        (self.repo / f"picky-{self.branch}").touch()
 
     def refuse_pushes(self, patience: float, wait: Callable[[], None]) -> None:
         """Refuses every push to main, and goes on during `wait` once it has refused a landing."""

@@ -32,6 +32,7 @@ def schedule(options) -> list:
     if options.selective:
         plan += [(dice.uniform(0, options.duration), stories.rename) for _ in range(RENAMES)]
     plan += [(dice.uniform(0, options.duration), story) for story in SEQUELS * options.sequels]
+    plan += [(dice.uniform(0, options.duration), stories.forbidden_file) for _ in range(options.refused)]
     plan = [(second, story) for second, story in plan if story.__name__ not in options.without]
     return sorted(plan, key=lambda entry: entry[0])
 

@@ -159,6 +159,13 @@ def bad_requests(client: Client) -> None:
     client.gate.settle("PUT", "/v1/machines/any/drain", right="approver", expect=DENIED)
 
 
+def forbidden_file(client: Client) -> None:
+    """The host refuses it. It can fail only once a later change lands, so one follows."""
+    client.origin.forbid_files()
+    client.approve(client.commit(client.marker("forbidden")))
+    good(client)
+
+
 def refusal(client: Client) -> None:
     def while_it_has_a_leader() -> None:
         """Without one, status rightly gives that as the reason for its pause."""

@@ -100,3 +100,35 @@ def test_all_of_a_push_takes_effect(push):
 def test_nothing_comes_between_its_endings(push):
     later = push.story.approve()
     assert "intent" in push.tell(meanwhile=lambda: push.story.record("withdrawn", change=later, note=""))
+
+
+def refused(story: Story, change: int, *, has_passed: bool = True) -> dict:
+    passed = story.build(change) if has_passed else story.plan(change)
+    candidate = story.builds[passed][0]
+    story.record("refused", candidate=candidate, note="no keys on main")
+    planned = {name: value for name, value in story.last("planned").items() if name not in ("type", "index")}
+    story.record("planned", **planned | {"build": 900})
+    story.record("build_ended", build=900, state="failed", reason="refused")
+    return {"change": change, "build": 900}
+
+
+@pytest.mark.parametrize("has_passed", [True, False])
+def test_a_refused_change_has_passed_and_fails_in_the_push_of_the_next(tmp_path, has_passed):
+    story = Story(tmp_path)
+    first, second = story.approve({"key": "secret"}), story.approve()
+    rejection, passed = refused(story, first, has_passed=has_passed), story.build(second)
+    sequel = {"rejections": [rejection]}
+    story.record(
+        "landing_intended", landing={"id": "1.0", "base": story.main, "steps": [], "sequels": [sequel]}
+    )
+    story.record("landed", landing="1.0", commits=[])
+    story.reject(**rejection)
+    story.land(passed, second)
+    sequel["steps"] = story.last("landing_intended")["landing"]["steps"]
+    assert [breach.check for breach in story.audit().breaches] == ["refused"] * (not has_passed)
+
+
+def test_it_does_not_fail_without_such_a_push(tmp_path):
+    story = Story(tmp_path)
+    story.reject(**refused(story, story.approve({"key": "secret"})))
+    assert [breach.check for breach in story.audit().breaches] == ["refused"]

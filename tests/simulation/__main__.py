@@ -9,6 +9,7 @@ import click
 
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
+from tests.simulation.refusing_host import RefusingHost
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.simulation.slow_origin import SlowOrigin
 
@@ -30,6 +31,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--large", is_flag=True, help="In pools that fail changes by ladders.")
 @click.option("--slow-origin", is_flag=True, help="Instead: with pushes that each end many changes.")
 @click.option("--moves", is_flag=True, help="Instead: with lost shards that run again alone.")
+@click.option("--refusals", is_flag=True, help="Instead: on a host that refuses some changes for good.")
 def main(
     seeds: int,
     first: int,
@@ -38,10 +40,12 @@ def main(
     large: bool,
     slow_origin: bool,
     moves: bool,
+    refusals: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
+    kind = RefusingHost if refusals else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

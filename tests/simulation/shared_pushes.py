@@ -22,7 +22,10 @@ def check_one_by_one(before: State, intent: r.LandingIntended, gate: Gate) -> No
             apply(state, r.LandingIntended(at, Landing("alone", state.main, (part,))))
             apply(state, r.Landed(at, "alone", (f"commit of {build.id}",)))
         else:
-            rules.check_rejection(state, build, machines)
+            if build.reason == "refused":
+                assert state.refused_front is state.candidates[build.candidate]
+            else:
+                rules.check_rejection(state, build, machines)
             assert rules.verdict_by(state, build, machines, capacity), f"{part} would not stand by itself"
             apply(state, r.Rejected(at=at, main=state.main, **asdict(part)))
 

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
+from tests.simulation.refusing_host import RefusingHost
 from tests.simulation.schedule import POLICY_NAMES, Simulation, simulate
 from tests.stories.story import Story
 
@@ -55,6 +56,11 @@ def test_they_hold_in_the_smallest_pool_that_has_ladders(policy, seed):
 @pytest.mark.parametrize("policy", ["scouted", "hostile"])
 def test_they_hold_when_lost_shards_run_again_alone(policy):
     assert play(policy, 0, MovedShards, "--moves")["shard_moved"] > SEEDS_PER_TEST / 5
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_they_hold_and_the_queue_drains_on_a_host_that_refuses_some_changes(policy):
+    assert play(policy, 0, RefusingHost, "--refusals")["rejected for refused"] > SEEDS_PER_TEST / 2
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

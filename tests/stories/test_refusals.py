@@ -47,16 +47,19 @@ def test_the_queue_goes_on_behind_a_change_that_the_host_refuses(begin, policy, 
 
 
 @pytest.mark.parametrize("window", [{}, {"window_start": 1, "window_floor": 1, "window_ceiling": 1}])
-def test_children_broken_changes_and_other_refused_ones_fail_in_the_same_push(begin, policy, window):
+@pytest.mark.parametrize(("effect", "reason"), [("breaks", "tests"), ("aborts", "unbuildable")])
+def test_children_broken_changes_and_other_refused_ones_fail_in_the_same_push(
+    begin, policy, window, effect, reason
+):
     gate = begin(policy, **window)
     gate.origin.refuses = {"A", "D"}
     gate.approve("A")
     gate.approve("B", on="A")
-    gate.approve("C", effect="breaks")
+    gate.approve("C", effect=effect)
     gate.approve(*"DE")
     goes_on(gate, 80)
     gate.expect(merged="E", failed="ABCD")
-    assert [gate.change(name).reason for name in "ABCD"] == ["refused", "parent", "tests", "refused"]
+    assert [gate.change(name).reason for name in "ABCD"] == ["refused", "parent", reason, "refused"]
     assert gate.commits == ["E"]
 
 

@@ -61,6 +61,12 @@ def test_retries_reverts_and_undoings_under_squash_bring_only_what_was_asked_for
     assert "retried changes: {'" in report and "reverts made: {'" in report
 
 
+def test_changes_that_the_host_refuses_fail_and_the_rest_land_through_lost_replies(tmp_path):
+    others = [story.__name__ for story, *_ in stories.RARE]
+    load = "--coordinators", 2, "--rate", 1, "--duration", 10, "--refused", 2, "--without", *others
+    assert "'refused': 2" in sound_trial(tmp_path, *load, "--faults", "lost_replies")
+
+
 def test_a_gate_without_isolation_whose_job_hides_its_failures_is_caught(tmp_path):
     sabotage = """[ "$1" = up ] && sed -i 's/exit 1/exit 0/g' "$5" && set -- "$@" --no-isolation"""
     left_out = "refusal", "freeze", "red_main", "missing_lfs", "missing_submodule", *LONG_STORIES

@@ -5,7 +5,7 @@ from math import inf
 from typing import NamedTuple
 
 from verification.evidence import FAILURES, Run
-from verification.history import is_broken, is_unbuildable
+from verification.history import forbidden, is_broken, is_unbuildable
 
 # The gate's `hang_after_seconds`. No learnt limit is shorter either.
 SHORTEST_HANG_SECONDS = 30
@@ -79,6 +79,11 @@ def justified(run: Run):
         elif reason == "parent":
             if all(parent["state"] == "merged" for parent in run.parents(change)):
                 yield f"change {number} was failed for a parent, and has none that did not land"
+        elif reason == "refused":
+            if not any(path in change["verdict"] for path in forbidden(run.files(change["commit"]))):
+                yield f"change {number} was failed as refused, without the host's word on a file of its own"
+            if run.passed_over_at(change) == inf:
+                yield f"change {number} was failed as refused, though no landing passed it"
         elif reason != "unbuildable" or not is_unbuildable(run.files(change["commit"])):
             yield f"change {number} was failed for {reason}, which the job gives no cause for"
 

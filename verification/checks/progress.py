@@ -8,7 +8,7 @@ from statistics import median
 
 from verification.checks.failures import SHORTEST_HANG_SECONDS
 from verification.evidence import Run, grouped, target
-from verification.history import is_broken
+from verification.history import forbidden, is_broken
 from verification.wire import UNSETTLED
 
 # Without an answer to `status` for this long, a pause may have gone unseen.
@@ -89,6 +89,8 @@ def _run_seconds(run: Run) -> float:
 def _causes_of_pauses(run: Run) -> list[tuple[float, float]]:
     """When a fault struck, the host refused, an admin had paused, or main was red with no fix promoted."""
     spans = [(each["from"], each["to"]) for each in run.entries["outage"] + run.entries["refusing"]]
+    refused = (each for each in run.changes.values() if forbidden(run.files(each["commit"])))
+    spans += [(run.acknowledged_at(each["id"]), run.ending(each["id"])[1]) for each in refused]
     resumes = run.calls("POST", "/v1/resume", 200)
     for pause in run.calls("POST", "/v1/pause", 200, *UNSETTLED):
         spans.append((pause["sent"], min((c["at"] for c in resumes if c["sent"] > pause["at"]), default=inf)))

@@ -95,6 +95,8 @@ class _Checker:
                 self._move(event)
             case "build_ended" if event["state"] == "passed":
                 self._pass(event["build"])
+            case "refused":
+                self._refusal(event["candidate"])
             case "landing_intended":
                 self._intent(event["landing"])
                 self._last_intent = event
@@ -182,6 +184,16 @@ class _Checker:
         missing = set(_shards(build)) - passed
         missing |= {result["shard"] for result in results if result["outcome"] != "passed"}
         self._require("shards", not missing, f"build {id} passed without its shards {sorted(missing)}")
+
+    def _refusal(self, id: int) -> None:
+        """The gate shows the host no tree that has not passed."""
+        history = self._history
+        own = (each for each in history.builds.values() if each.planned["candidate"] == id)
+        has_passed = any((each.planned["kind"], each.state) == ("chain", "passed") for each in own)
+        if history.trimmed and not has_passed:
+            self._skip(TRIMMED)
+        else:
+            self._require("refused", has_passed, f"candidate {id} counts as refused, and never passed")
 
     def _move(self, event: Event) -> None:
         if not (build := self._build(event["build"])):

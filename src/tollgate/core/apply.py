@@ -82,6 +82,8 @@ def apply(state: State, record: r.Record) -> None:
             candidate = state.candidates[record.candidate]
             candidate.broken, candidate.note = "refused", record.note
             _void(state, candidate.children.values(), f"the host refuses change {candidate.change}")
+        case r.Awaited():
+            state.awaited_instead = record.change
         case r.Voided():
             _void(state, [record.candidate], record.why)
         case r.Approved():

@@ -549,8 +549,8 @@ class Gate:
             wakes += [ledger.dispatch_due(), pauses.retry_at if pauses.retry_at > now else None]
         self._policy_error = error
         pauses.end("content_host", "cant_build")
-        if why := self._why_front_cant_build():
-            pauses.begin(Pause("cant_build", why, state.queue[0]))
+        if (why := self._why_front_cant_build()) and (awaited := state.awaited):
+            pauses.begin(Pause("cant_build", why, awaited.id))
         # Changes that need nothing new from that server go on merging.
         if self._content_outage and stalls.front_is_losing_builds(state):
             pauses.begin(Pause("content_host", self._content_outage))
@@ -562,7 +562,7 @@ class Gate:
         return ready
 
     def _why_front_cant_build(self) -> str | None:
-        if self._front_trouble and self._front_trouble[0] in self.state.queue[:1]:
+        if self._front_trouble and self.state.is_awaited(self._front_trouble[0]):
             return self._front_trouble[1]
         return stalls.refusal_at_front(self.state) if self._config.ci else None
 
@@ -631,6 +631,7 @@ class Gate:
         planner.ladders.step()
         if not self.pauses.may_build:
             return []
+        planner.refusals.follow_verdicts(planner.capacity)
         main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
             wake_at = self.policy.plan(planner)
@@ -638,6 +639,7 @@ class Gate:
         self._ledger.cancel_needless_controls()
         # The policy may have ended the head, or cancelled a build that its verdict needs.
         if state.index > watched:
+            planner.refusals.follow_verdicts(planner.capacity)
             main_due = main_health.watch_main(state, planner, self.pauses)
         return [
             wake_at,

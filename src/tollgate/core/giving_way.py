@@ -55,7 +55,9 @@ class RightOfWay:
             return due
         for build in waiting:
             self._planner.prioritize(build, FIRST)
-        behind = [each for each in state.live() if each.started_at is not None and _distance(state, each)[0]]
+        place = state.position(state.changes[front.change or 0])
+        started = (each for each in state.live() if each.started_at is not None)
+        behind = [each for each in started if _distance(state, each)[0] > place]
         overdue = [each for each in behind if now - (each.started_at or 0) >= FRONT_WAITS * run]
         if last := max(overdue, key=partial(_distance, state), default=None):
             self._planner.cancel(last, "the first change needs its workers")

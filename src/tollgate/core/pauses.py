@@ -11,7 +11,7 @@ from tollgate.base.config import Config
 from tollgate.base.gates import gate_flag
 from tollgate.core.id_lists import listed
 from tollgate.core.limits import MAX_PARTS_PER_PUSH
-from tollgate.core.model import LabelLimit, Landing, Pause, PauseKind, Step
+from tollgate.core.model import Candidate, LabelLimit, Landing, Pause, PauseKind, Step
 from tollgate.core.pause_wording import (
     SET_ASIDE,
     UNTRACED,
@@ -174,10 +174,17 @@ class Pauses:
         # The clock may have gone back.
         self.retry_at = min(self.retry_at, now + MAX_BACKOFF_SECONDS)
         refused = state.candidates.get(self._refused_candidate)
-        if not (refused and not refused.void and state.passed(refused) and refusal.change in state.queue[:1]):
+        if not (refused and self._can_still_land(refused) and refusal.change in state.queue[:1]):
             self.end("push_refused")
             self._refusals, self.retry_at, self._refused_step = 0, 0.0, None
             self._goes_one_by_one = self._is_host_well = False
+
+    def _can_still_land(self, refused: Candidate) -> bool:
+        """A change that it carries may have failed too often since, and must then get its verdict."""
+        state = self._state
+        passed = None if refused.void else state.passed(refused)
+        carried = state.lineage(refused, state.root.depth)
+        return passed is not None and all(state.can_land(passed, each) for each in carried)
 
     def _holding(self) -> dict[PauseKind, Pause]:
         """The oldest of each kind."""

@@ -295,6 +295,12 @@ class Refused(Fact, frozen=True):
     note: str
 
 
+class Awaited(Fact, frozen=True):
+    """The first change is refused, and the others before this one will fail too. So this counts as first."""
+
+    change: int | None
+
+
 class Voided(Fact, frozen=True):
     """The candidate must be merged and built again, and so must those on top of it."""
 
@@ -551,6 +557,7 @@ Record = (
     | Assembled
     | Conflicted
     | Refused
+    | Awaited
     | Voided
     | Planned
     | Prioritized

@@ -13,6 +13,7 @@ a new leader repeats step 4. Whenever a trial shows that the host would take X, 
 from msgspec import Struct
 
 from tollgate.core import records as r
+from tollgate.core import rules
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Candidate, Landing, Step
 from tollgate.core.pauses import Pauses
@@ -64,6 +65,17 @@ class Refusals:
         if (front := state.refused_front) and (builds := state.chain_builds(front)):
             return HostTrial(state.main, (self._step_of(builds[-1].id),))
         return None
+
+    def follow_verdicts(self, capacity: int) -> None:
+        """Some proofs are completed only for the first change. Those behind a refused one need that too."""
+        state, machines, awaited = self._state, self._pauses.machines, None
+        for id in state.queue if state.refused_front else ():
+            candidate = state.child(state.root, id)
+            if not (candidate and rules.verdict(state, candidate, machines, None, capacity)):
+                awaited = id
+                break
+        if awaited != state.awaited_instead:
+            self._ledger.write(r.Awaited(self._ledger.now, awaited))
 
     def holds_back(self, landing: Landing) -> bool:
         """Whether it would fail changes as refused, and lacks the trial for that."""

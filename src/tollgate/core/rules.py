@@ -118,7 +118,7 @@ def landing_parts(
             if build.reason == "refused" and onto is not state.root:
                 break
             found = verdict_by(state, build, machines, capacity)
-            if not found or _may_be_excused(state, found, flakes):
+            if not found or (onto is not state.root and _may_be_excused(state, found, flakes)):
                 break
             parts.append(found.rejection)
         else:

@@ -78,6 +78,8 @@ class State(Struct, kw_only=True, dict=True):
     selects_tests: bool = False
     shows_every_file: bool = False
     landing: Landing | None = None
+    # Of the last `Awaited`.
+    awaited_instead: int | None = None
     # Until each of those sequels has its own records.
     confirmed: Confirmed | None = None
 
@@ -181,13 +183,23 @@ class State(Struct, kw_only=True, dict=True):
 
     @property
     def front(self) -> Candidate | None:
-        """The first change on main. A gate that takes over has its queue before it has read main."""
-        return self.child(self.root, self.queue[0]) if self.queue and self.root_id else None
+        """The `awaited` change on main. A gate that takes over has its queue before it has read main."""
+        return self.child(self.root, change.id) if self.root_id and (change := self.awaited) else None
 
     @property
     def refused_front(self) -> Candidate | None:
-        """The same, if it has been set aside because the host refuses it."""
-        return front if (front := self.front) and front.broken == "refused" else None
+        """The first change on main, if it has been set aside because the host refuses it."""
+        first = self.child(self.root, self.queue[0]) if self.queue and self.root_id else None
+        return first if first and first.broken == "refused" else None
+
+    @property
+    def awaited(self) -> Change | None:
+        """The one that all wait for: the first, or behind a refused one the first that has no verdict yet."""
+        later = self.changes.get(self.awaited_instead or 0)
+        return later if later and later.state == "queued" and self.refused_front else self.head
+
+    def is_awaited(self, change: int | None) -> bool:
+        return (awaited := self.awaited) is not None and awaited.id == change
 
     @property
     def head(self) -> Change | None:

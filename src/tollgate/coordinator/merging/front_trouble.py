@@ -44,8 +44,8 @@ class FrontTrouble:
         """The first change, and what keeps failing."""
         awaited = self._awaited()
         for (id, _), failures in self._failures.items():
-            if id in awaited and failures.in_a_row >= LASTING_FAILURES:
-                return self._state.queue[0], failures.last
+            if id in awaited and failures.in_a_row >= LASTING_FAILURES and (first := self._state.awaited):
+                return first.id, failures.last
         return None
 
     async def keep_reporting(self) -> NoReturn:

@@ -59,8 +59,8 @@ class JobBases:
         if subject := state.changes.get(build.subject or 0):
             return subject.commit
         # On a CI, a build of bare main is the control for a run that the first change has lost.
-        if build.kind == "main" and state.head and ci_losses.has_lost_a_run(state, state.head):
-            return state.head.commit
+        if build.kind == "main" and state.awaited and ci_losses.has_lost_a_run(state, state.awaited):
+            return state.awaited.commit
         return None
 
     async def _showing(self, build: Build, tree: str, suspect: str) -> Diff:

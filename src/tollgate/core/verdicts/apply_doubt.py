@@ -40,7 +40,7 @@ def _is_of_interest(state: State, build: Build) -> bool:
     if controls.has_passed_copy(state, build):
         return False
     # The tests of any other change hold nobody up until it is first.
-    return build.subject in (None, *state.queue[:1], *state.doubt.failing)
+    return build.subject in (None, *state.doubt.failing) or state.is_awaited(build.subject)
 
 
 def _failed(state: State, build: Build) -> None:

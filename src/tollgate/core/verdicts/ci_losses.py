@@ -113,7 +113,7 @@ def may_be_last_try(state: State, build: Build) -> bool:
 def pause_if_ignored(state: State, build: Build, now: float) -> Paused | None:
     """The pause that is due after that loss, if the CI keeps leaving the first change's builds out."""
     candidate = state.candidates[build.candidate]
-    if not (state.queue and candidate is state.child(state.root, state.queue[0])):
+    if candidate is not state.front:
         return None
     tries = (each for each in _tries(state, candidate) if each.ended_index > state.resumed_index)
     if not _is_no_outage(state, candidate, [each for each in tries if not _was_tried(each)]):

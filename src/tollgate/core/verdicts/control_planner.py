@@ -34,7 +34,7 @@ class ControlPlanner:
         state, now = self._state, self._ledger.now
         own = controls.of(state, suspect)
         failed = [each for each in own if each.state == "failed"]
-        if suspect.change != state.queue[0]:
+        if not state.is_awaited(suspect.change):
             # A pass shows that the prefix is sound, so what failed until then had only flaked.
             passed_at = max((each.planned_at for each in own if each.state == "passed"), default=-math.inf)
             rounds = {each.planned_at for each in failed if each.planned_at > passed_at}
@@ -44,7 +44,7 @@ class ControlPlanner:
             rest = min(REST_PER_ROUND * len(rounds), 1) * state.trend.median_run_seconds
             is_affordable = rest and self._pauses.workers // self._shards >= rules.LADDERS_FROM
             return min(max(each.ended_at or 0 for each in failed), now) + rest if is_affordable else None
-        if not (failures := state.doubt.failing.get(state.queue[0])):
+        if not (failures := state.doubt.failing.get(suspect.change or 0)):
             return now
         if state.health == "red" or (failures > 1 and any(each.live for each in own)):
             return None
@@ -63,7 +63,7 @@ class ControlPlanner:
         state = self._state
         ahead, change = state.candidates[suspect.parent or 0], state.changes[suspect.change or 0]
         ended = [each for each in controls.of(state, suspect) if each.state in ("passed", "failed")]
-        is_in_doubt = change is state.head and change.id in state.doubt.failing
+        is_in_doubt = change is state.awaited and change.id in state.doubt.failing
         if is_in_doubt or (ended and all(each.state == "failed" for each in ended)):
             copies = COPIES_IN_DOUBT
         why, base = f"runs the tests of change {change.id} without it", diffs.base_for(state, suspect)

@@ -54,7 +54,7 @@ class LadderPlanner:
 
     def may_open(self, suspect: Candidate) -> bool:
         state, before = self._state, self._state.ladders.get(suspect.id)
-        if suspect.parent == state.root_id and suspect.change == state.queue[0]:
+        if suspect.parent == state.root_id and state.is_awaited(suspect.change):
             return True
         rest = (
             min(REST_PER_TRY * before.tries, LONGEST_REST) * state.trend.median_run_seconds if before else 0

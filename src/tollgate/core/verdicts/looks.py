@@ -54,5 +54,5 @@ class Looks:
 
     def _circumstances(self, suspect: Candidate, copies: int | None) -> Hashable:
         state = self._state
-        is_first = (suspect.parent == state.root_id, suspect.change == state.queue[0])
+        is_first = (suspect.parent == state.root_id, state.is_awaited(suspect.change))
         return copies, is_first, state.excused, state.blame_from

@@ -60,7 +60,7 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
     if not state.doubt.failing:
         return None
     live = [each for each in _retests(state) if each.live]
-    ended = (*_tests_of_main(state), *(state.builds_of(state.head) if state.head else ()))
+    ended = (*_tests_of_main(state), *(state.builds_of(state.awaited) if state.awaited else ()))
     limit = min((each.seconds for each in ended if each.reason == "timeout"), default=0)
     if not (limit and live) or any(each.began_at is None for each in live):
         return None
@@ -103,7 +103,7 @@ def _why_test_main(state: State, planner: Planner, head: Candidate | None, machi
 def _whose_tests(state: State) -> Change | None:
     """Only a pass of tests that have failed ends the doubt. Any change's tests can replace main's own."""
     is_aborted = state.front and lost_builds.last_abort(state, state.front)
-    return controls.first_failing(state) or (state.head if state.doubt.failing or is_aborted else None)
+    return controls.first_failing(state) or (state.awaited if state.doubt.failing or is_aborted else None)
 
 
 def _retest_red_main(state: State, planner: Planner) -> float | None:

@@ -66,6 +66,7 @@ function nextStep({ id, state, reason, note, because_of: others, passes_alone: p
     return ["It depends on withdrawn work. To land that too, run ", h("code", {}, `tollgate retry ${withdrawn.join(" ")} ${id}${GATE_FLAG}`), ". Otherwise, approve a commit without it."];
   }
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
+  if (reason === "refused") return ["Approve a commit that the git host accepts. If its rule has changed since, run ", retry, "."];
   if (reason === "conflict" || others.length) return `Merge ${branch} into it or rebase it, mend what clashes, and approve the new commit.`;
   if (passesAlone) return [`Merge ${branch} into it or rebase it, and run the tests. If they fail, mend what clashes and approve the new commit. If they pass, run `, retry, "."];
   return ["Approve a commit that fixes it. If the fault was not its own, run ", retry, "."];
