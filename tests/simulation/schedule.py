@@ -445,12 +445,25 @@ class Simulation:
             self._paused_seconds += CALM_ROUND_SECONDS
         else:
             waited -= self._paused_seconds
-        if head and (run := world.state.trend.run_seconds) and waited > max(4 * run, 60):
+        if head and (run := world.state.trend.run_seconds) and waited > (limit := max(4 * run, 60)):
+            if waited < 51 * max(run, 30) and self._is_being_proved(head.id, since=world.now - limit):
+                return
             if f"change {head.id} " not in (world.gate.stall(world.now) or ""):
                 raise AssertionError(
                     f"change {head.id} has been first for long, and the gate does not say so"
                 )
             world.referee.seen["stalled"] += 1
+
+    def _is_being_proved(self, change: int, since: float) -> bool:
+        """It has failed, nothing is paused, and a build of it or of main has had a result since then."""
+        builds = [each for each in self.world.state.builds.values() if each.state in ("passed", "failed")]
+        own = [each for each in builds if (each.kind, each.change) == ("chain", change)]
+        controls = [each for each in builds if each.kind == "main"]
+        return (
+            not self.world.gate.pauses.reason
+            and any(each.state == "failed" for each in own)
+            and any(each.ended_at > since for each in own + controls)
+        )
 
     def _act_as_admin(self) -> None:
         """Does only what the gate's pauses ask for."""

@@ -17,12 +17,14 @@ from tollgate.core.thresholds import Thresholds
 # Ids, and the sizes of what is stored or charted. To alter one takes a new format.
 OF_THE_FORMAT = {
     "BUILD_ID_GAP": 1_000_000,
+    "LEAST_PAST_PAUSE_SECONDS": 1.0,
     "LONGEST_PERIOD_SECONDS": 512,
     "LONG_RUN_SHARE": 0.98,
     "MAIN": 0,
     "MOST_FORCED_OFF": 300,
     "MOST_OFF_MAIN": 5000,
     "MOST_PASSES": 7,
+    "MOST_PAST_PAUSES": 50,
     "MOST_PERIODS": 200,
 }
 WITHOUT_EFFECT = {"inf"}
