@@ -13,6 +13,7 @@ import asyncio
 import itertools
 import json
 import math
+import os
 import shutil
 import subprocess
 import sys
@@ -130,6 +131,7 @@ async def play(folder: Path, endings: dict[str, str], options: list[str], speed:
     async with await asyncio.start_server(service.answer, "127.0.0.1") as server:
         port = server.sockets[0].getsockname()[1]
         job = f"{sys.executable} {shutil.copy(HERE / 'package_job.py', folder)} {port} {speed}"
+        os.environ["TOLLGATE_SHOW"] = str(folder / "package_job.py")
         up = [*TOLLGATE, "up", *where, "--repo", str(folder / "origin.git"), "--job", job, *options]
         await asyncio.to_thread(subprocess.run, up, check=True, stdout=subprocess.DEVNULL)
         try:

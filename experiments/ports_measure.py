@@ -4,9 +4,9 @@ import socket
 import time
 
 import pytest
-from tests.cluster.test_ports import PYTHON, SERVER_AND_CLIENT
 
 from tests.cluster.conftest import *  # noqa: F403
+from tests.cluster.test_ports import PYTHON, SERVER_AND_CLIENT
 from tollgate.local.ports import reserve_ports
 
 SUITE = f"{PYTHON} -c 'import socket, time; held = socket.%s; time.sleep(1.5)' && test ! -e broken"

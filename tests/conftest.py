@@ -81,7 +81,7 @@ def shares_a_fixture(item):
 @pytest.fixture(autouse=True, scope="session")
 def own_temporary_folder(tmp_path_factory):
     """Gates list their private files there, and every job would have to hide those of other runners."""
-    tmp_path_factory.getbasetemp()
+    shared = tmp_path_factory.getbasetemp()
     with (
         tempfile.TemporaryDirectory(prefix="t", ignore_cleanup_errors=True) as folder,
         pytest.MonkeyPatch.context() as patch,
@@ -93,6 +93,8 @@ def own_temporary_folder(tmp_path_factory):
             Path(folder, PORT_CURSOR.name).hardlink_to(PORT_CURSOR)
         patch.setenv("TMPDIR", folder)
         patch.setenv(HOST_LOCK_VARIABLE, folder)
+        # Tests talk to their jobs through files.
+        patch.setenv("TOLLGATE_SHOW", str(shared))
         patch.setattr(tempfile, "tempdir", folder)
         yield
 

@@ -141,3 +141,13 @@ def test_a_shared_checkout_is_refused_with_its_remedy(table):
     parse_config(text + "false", "the file")
     with pytest.raises(TollgateError, match="delete `shared`"):
         parse_config(text + "true", "the file")
+
+
+@pytest.mark.parametrize("key", ["locks_in_home", "unseen_ports"])
+@pytest.mark.parametrize(
+    "table", ["", '[[gates]]\nname = "b"\nbranch = "b"\n[[gates.jobs]]\ncommand = "x"\n']
+)
+def test_a_key_for_jobs_that_took_turns_is_refused_with_its_remedy(key, table):
+    text = f'[repo]\nurl = "x"\n[[jobs]]\ncommand = "true"\n{table}{key} = false'
+    with pytest.raises(TollgateError, match=f"delete `{key}`.*`sealed = true`"):
+        parse_config(text, "the file")

@@ -45,7 +45,7 @@ def run(
     command: list, cwd: Path | None = None, status: int | None = 0, **env: str
 ) -> subprocess.CompletedProcess:
     # This runner's own, which is made after the import. Jobs take turns through a file there.
-    env = {"TMPDIR": tempfile.gettempdir()} | env
+    env = {"TMPDIR": tempfile.gettempdir(), "TOLLGATE_SHOW": os.environ["TOLLGATE_SHOW"]} | env
     done = subprocess.run(
         list(map(str, command)), cwd=cwd, env=ENVIRONMENT | env, capture_output=True, text=True, timeout=280
     )

@@ -35,8 +35,8 @@ LISTED = {
         QUARTERS,
         (
             "each repository has its own home caches",
-            "swap_caches(mounts, caches, self._own_caches, self.user)",
-            "pass",
+            "self.user, self._own_caches)",
+            "self.user, None)",
         ),
         ("and its own secrets", " or is_anothers(name, value, self._tenant)", ""),
     ),

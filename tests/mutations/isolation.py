@@ -6,6 +6,8 @@ SANDBOX, SHELL = "tests/worker/test_sandbox.py", "tests/worker/test_shell.py"
 LIKE_A_SHELL, CREDENTIALS = "tests/worker/test_like_a_shell.py", "tests/worker/test_credentials.py"
 CLUSTER, MASKING = "tests/cluster/test_isolation.py", "tests/worker/test_masking.py"
 NEIGHBOURS, LARGE_TREES = "tests/worker/test_host_lock.py", "tests/worker/test_large_trees.py"
+NETWORK, TEMPORARY = "tests/worker/test_sealed_network.py", "tests/worker/test_temporary.py"
+CACHES = "tests/worker/test_tool_caches.py"
 
 # For each file: the tests that answer for it, and its checks as (name, code, what stands there without it).
 LISTED = {
@@ -44,7 +46,7 @@ LISTED = {
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),
     ),
     "worker/sandbox/sandbox.py": (
-        (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS),
+        (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS, NETWORK, CACHES),
         (
             "an idle checkout is closed",
             "close_to_others(checkout.parent, self.user)",
@@ -56,7 +58,7 @@ LISTED = {
         ("nor another gate's", ", *token_folders()}", "}"),
         ("other checkouts are hidden", "{dir, tokens_dir,", "{tokens_dir,"),
         ("the configuration's files are hidden", "*gate_paths(config_file, config), ", ""),
-        ("other gates are hidden", " | private_paths()", ""),
+        ("other gates are hidden", "*private_paths(), ", ""),
         ("credentials are hidden", "*credentials.paths(), ", ""),
         ("also from another account", "credentials.paths_kept_from(home_of(self.user))", "[]"),
         ("a rewritten store stays hidden", "mounts.freeze_entries(store.resolve().parent)", "pass"),
@@ -69,6 +71,10 @@ LISTED = {
         ("control groups are read-only", 'Path("/sys/fs/cgroup"), ', ""),
         ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
         ("other slots are hidden", "mounts.allow(Access.HIDDEN, slot.others)", "pass"),
+        ("a sealed job has its own network", "own_network=bool(pasta)", "own_network=False"),
+        ("a service's socket stays in reach", "for path in socket_files() if", "for path in () if"),
+        ("but not an engine's", "has_own_root and path.name in ENGINE_SOCKETS", "False"),
+        ("a registry's login is hidden", "in settings_without_logins():", "in ():"),
         ("changed settings are read again", "credentials.refresh()", "pass"),
     ),
     "worker/sandbox/isolation.py": (
@@ -76,6 +82,49 @@ LISTED = {
         ("a job has its own processes", '"--unshare-pid", ', ""),
         ("a job can't unmount", '"--cap-drop", "ALL"', '"--cap-add", "ALL"'),
         ("a job can't signal bubblewrap", ', "setsid", "--wait"]', "]"),
+    ),
+    "worker/sandbox/own_root.py": (
+        (TEMPORARY,),
+        (
+            "a job has its own temporary folders",
+            "mounts.temporary(Access.FRESH, temporary)",
+            "mounts.allow(Access.WRITE, temporary)",
+        ),
+        (
+            "and shared memory",
+            'mounts.temporary(Access.SCRATCH, [Path("/dev/shm")])',
+            'mounts.allow(Access.WRITE, [Path("/dev/shm")])',
+        ),
+        ("and writes nothing else for good", "Access.COPY if is_root else Access.READ", "Access.WRITE"),
+    ),
+    "worker/sandbox/services.py": (
+        (NETWORK,),
+        ("a neighbour's pasta is no service", "if not may_be_pastas:", "if True:"),
+        ("a socket that was linked into place is found", "if not os.path.lexists(name))", "if False)"),
+    ),
+    "worker/sandbox/sealing.py": (
+        (NETWORK,),
+        (
+            "a container engine breaks the seal",
+            "if engine := engine_in_reach(isolation):",
+            "if engine := None:",
+        ),
+    ),
+    "worker/sandbox/caches.py": (
+        (CACHES, SANDBOX),
+        ("a lent cache is weeded", "cache.weed(files)", "pass"),
+        ("and lent to one job", "fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)\n", "pass\n"),
+        ("a cache behind a job's link is not the machine's", "for link in links_to(path)", "for link in ()"),
+    ),
+    "worker/sandbox/weeding.py": (
+        (CACHES,),
+        ("what Maven installed goes", " and all(origins.values())", ""),
+        ("and pip's wheel of a checkout", ' or b"file:" in origin', ""),
+        (
+            "weeding stays in the cache",
+            "return path.resolve() == cache.resolve() / path.relative_to(cache)",
+            "return True",
+        ),
     ),
     "worker/sandbox/credentials.py": (
         (SANDBOX, CREDENTIALS),
@@ -98,7 +147,7 @@ LISTED = {
     ),
     "worker/sandbox/mounts.py": (
         (SANDBOX,),
-        ("a hidden path's folders can't be renamed", ", *self._pins(access, links)]", "]"),
+        ("a hidden path's folders can't be renamed", "steps += self._pins(access, fixed)", "pass"),
     ),
     "worker/sandbox/namespaces.py": (
         (LIKE_A_SHELL,),
@@ -154,8 +203,13 @@ LISTED = {
         ),
     ),
     "worker/shell/reaper.py": (
-        (SANDBOX,),
-        ("a failed sandbox is no verdict", "return NOT_STARTED", "return FAILED"),
+        (SANDBOX, NETWORK),
+        ("nor is a job that lost its network", "CUT_OFF if network.has_failed else ending", "ending"),
+        (
+            "a failed sandbox is no verdict",
+            "greeter(line)):\n                    return NOT_STARTED",
+            "greeter(line)):\n                    return FAILED",
+        ),
     ),
     "local/git_server.py": (
         (CLUSTER,),

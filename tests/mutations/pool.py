@@ -260,8 +260,8 @@ LISTED = {
         "tests/worker/test_shell.py",
         (
             "an interrupted job has no verdict",
-            "ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set()",
-            "ending or stop.is_set()",
+            "ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped",
+            "ending or was_stopped",
         ),
         (
             "a dead reaper's job is killed",

@@ -107,7 +107,7 @@ async def test_a_usual_file_of_logins_is_hidden_in_another_place(tmp_path, home,
         monkeypatch.setenv("NETRC", str(login))
     else:
         write(home / ".config/git/config", "").with_name("credentials").symlink_to(login)
-    assert await output_of(tmp_path, "cat ~/keys/login") == ""
+    assert await output_of(tmp_path, "cat ~/keys/login 2>&- || echo absent") == "absent\n"
 
 
 CLOUD_LOGINS = [
@@ -130,7 +130,7 @@ async def test_cloud_logins_are_hidden_unless_the_operator_shows_them(tmp_path, 
 async def test_so_are_those_that_a_link_or_a_variable_moves(tmp_path, home, monkeypatch):  # noqa: F811
     write(home / ".aws/config", "").with_name("credentials").symlink_to(write(home / "keys/aws"))
     monkeypatch.setenv("KUBECONFIG", f"{write(home / 'keys/one')}:{write(home / 'keys/two')}")
-    assert await output_of(tmp_path, "cat ~/keys/*") == ""
+    assert await output_of(tmp_path, "ls ~/keys") == ""
 
 
 async def test_a_key_that_is_named_after_the_worker_started_is_hidden(tmp_path, home):  # noqa: F811
@@ -178,7 +178,7 @@ async def test_a_job_of_another_account_gets_its_own_credentials_and_not_the_wor
         monkeypatch.setenv("FORGE_PASSWORD", SECRET)
         command = "cd $OUTSIDE; cat ours/.ssh/id ours/.netrc ours/.gitconfig login ~/.netrc common 2>&-"
         output = await output_of(
-            folder, f"{command}; echo $FORGE_PASSWORD", isolation=Isolation(user="nobody")
+            folder, f"{command}; echo $FORGE_PASSWORD", isolation=Isolation(user="nobody", show=(folder,))
         )
     assert output == "its own\n[user]\nname = shared\n\n"
 
@@ -225,6 +225,6 @@ async def test_a_job_cannot_replace_that_folder_in_a_shared_home_that_is_not_ref
     (cache := shared_home / ".cache").mkdir()
     shutil.chown(cache, "nobody")
     command = "mv ~/.cache/git ~/.cache/moved; mkdir -p ~/.cache/git/credential; touch ~/.cache/new"
-    await output_of(shared_home.parent, command, isolation=Isolation(user="nobody"))
+    await output_of(shared_home.parent, command, isolation=Isolation(user="nobody"), sealed=False)
     assert (cache / "new").exists()
     assert (cache / "git/credential").stat().st_uid == 0

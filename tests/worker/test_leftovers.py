@@ -200,7 +200,7 @@ async def test_a_job_that_a_neighbour_left_no_room_runs_again_alone(machine, tmp
 async def test_a_job_that_runs_out_of_room_alone_has_not_failed_its_tests(machine, tmp_path, monkeypatch):
     with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
         with pytest.raises(TreeFault, match="disk full"):
-            await small.run("cat /dev/zero > scratch; rm scratch; exit 1")
+            await small.run("head -c 64M /dev/zero > scratch; rm scratch; exit 1")
         assert (await small.run("exit 1"))[0] == Verdict(False)
 
 
@@ -223,14 +223,14 @@ async def test_a_disk_that_others_have_mostly_taken_counts_against_a_job_only_in
         shell("fallocate -l 6M old", disk)
         command = f"head -c 3M /dev/zero > {disk}/new; rm {disk}/new; exit 1"
         with pytest.raises(fault, match="disk full"):
-            await Machine(machine.network, tmp_path / "other").run(command, attempt=attempt)
+            await Machine(machine.network, tmp_path / "other").run(command, attempt=attempt, sealed=False)
 
 
 @needs_root
 async def test_a_full_disk_is_freed_though_the_log_is_on_it(machine, tmp_path, monkeypatch):
     with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
         await small.build()
-        shell("! cat /dev/zero > big 2>&-", small.workdir)
+        shell("! head -c 64M /dev/zero > big 2>&-", small.workdir)
         write = partial((small.workdir.parent / "log").write_text, "x" * 2**16)
         monkeypatch.setattr(workspace, "log", SimpleNamespace(warning=lambda *_, **__: write()))
         assert await small.workspace.make_room()
@@ -242,7 +242,7 @@ async def test_a_restarted_worker_frees_what_its_last_job_filled(machine, tmp_pa
     with machine_on_small_disk(machine, tmp_path, monkeypatch, "8m") as small:
         await small.build()
         (slot := Slot(small.workdir, None)).enter()
-        shell("! cat /dev/zero > big 2>&-", slot.checkout)
+        shell("! head -c 64M /dev/zero > big 2>&-", slot.checkout)
         # As at the worker's death.
         os.close(slot._lock)
         small.restart()
@@ -279,7 +279,7 @@ async def test_a_full_cache_disk_fails_no_job_that_needs_it_and_hides_no_other_f
 ):
     monkeypatch.setenv("HOME", str(tmp_path / "home"))
     with small_disk(tmp_path / "home" / name) as disk:
-        shell("! cat /dev/zero > old 2>&-", disk)
+        shell("! head -c 64M /dev/zero > old 2>&-", disk)
         other = Machine(machine.network, tmp_path / "other")
         # As the machine's own, so that a job's copy of the home does not stand in for it.
         isolation = Isolation(show=(disk,))
@@ -294,7 +294,7 @@ async def test_a_full_cache_disk_fails_no_job_that_needs_it_and_hides_no_other_f
     [
         (0, "exit 1"),
         (512, "echo 'database or disk is full'; exit 1"),
-        (512, "cat /dev/zero > $DISK/scratch 2>&-; exit 1"),
+        (512, "head -c 64M /dev/zero > $DISK/scratch 2>&-; exit 1"),
     ],
 )
 async def test_a_temporary_folder_that_was_short_before_a_job_fails_no_change(
@@ -304,7 +304,17 @@ async def test_a_temporary_folder_that_was_short_before_a_job_fails_no_change(
         monkeypatch.setattr(tempfile, "tempdir", str(disk))
         shell(f"fallocate -l {8192 - left - 32}k old", disk)
         with pytest.raises(DiskFull, match=f"{disk} is full"):
-            await Machine(machine.network, tmp_path / "other").run(f"DISK={disk}; {command}")
+            await Machine(machine.network, tmp_path / "other").run(f"DISK={disk}; {command}", sealed=False)
+
+
+@needs_root
+async def test_the_machines_full_temporary_folder_is_nothing_to_a_sealed_job(machine, tmp_path, monkeypatch):
+    with small_disk(tmp_path / "tmp") as disk:
+        monkeypatch.setattr(tempfile, "tempdir", str(disk))
+        shell(f"fallocate -l {8192 - 32}k old", disk)
+        other = Machine(machine.network, tmp_path / "other")
+        assert await other.run(f"head -c 1M /dev/zero > {disk}/new") == (Verdict(True), "")
+        assert await other.run("false") == (Verdict(False), "")
 
 
 @needs_root

@@ -16,21 +16,20 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import run_to_the_end, shell_runner, start
 from tests.worker.test_leftovers import small_disk
-from tollgate.protocol.messages import ALL_THE_ROOM
 from tollgate.worker.checkout.slots import Slot
-from tollgate.worker.runner import Disturbed, Verdict
+from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.isolation import Isolation
 
 MOVE = f"{sys.executable} -c 'import os, sys; os.replace(*sys.argv[1:])'"
 JOBS = {
     "a temporary file is renamed into the checkout": f"{MOVE} $(mktemp) made; ls made",
-    "a folder is renamed out of it": f"mkdir out; {MOVE} out $OUTSIDE/out; {MOVE} $OUTSIDE/out $PWD/back",
-    "a cache is linked into it": "echo x > $OUTSIDE/cached; ln $OUTSIDE/cached linked; cat linked",
+    "a folder is renamed out of it": f"mkdir out; t=$(mktemp -d); {MOVE} out $t/out; {MOVE} $t/out $PWD/back",
+    "a temporary file is linked into it": "t=$(mktemp); echo x > $t; ln $t linked; cat linked",
     "a download is renamed into a cache": f"mkdir -p ~/.cache; {MOVE} $(mktemp -p ~/.cache) ~/.cache/file",
     "a file in the home is edited and deleted": "sed -i s/Mine/x/ ~/.bashrc; cat ~/.bashrc; rm ~/.bashrc",
     "a folder in the home is made anew": "mv ~/venv/lib ~/venv/old; rm -r ~/venv; mkdir ~/venv; ls ~/venv",
     "the shell's history is switched off": "echo x > /dev/null; cat /dev/null; test -c /dev/null",
-    "git links a local clone": "git init -q; git commit -qm x --allow-empty; git clone -ql . $OUTSIDE/clone",
+    "git links a local clone": "git init -q; git commit -qm x --allow-empty; git clone -ql . $(mktemp -d)",
     "a build folder beside the checkout": "mkdir ../build; cd ../build; touch made; ls",
     "the checkout's path is real": 'test "$TOLLGATE_CHECKOUT" = "$(pwd -P)"; test "$PWD" = "$(realpath .)"',
     "ssh learns a host": "mkdir -p ~/.ssh; chmod 700 ~/.ssh; echo host >> ~/.ssh/known_hosts; cat ~/.ssh/k*",
@@ -81,8 +80,6 @@ def make_home(folder, monkeypatch):
 async def test_a_job_does_the_same_with_and_without_isolation(tmp_path, monkeypatch, command):
     if missing := [tool for word, tool in NEEDS.items() if f"{word} " in command and not shutil.which(tool)]:
         pytest.skip(f"needs {missing[0]}")
-    # What a slow job makes and deletes in its home looks like a lock, so other tests must be no neighbours.
-    monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
     outputs = []
     for enabled in (False, True):
         with monkeypatch.context() as patch:
@@ -101,14 +98,19 @@ async def test_jobs_that_run_together_have_different_process_ids(tmp_path):
 
 async def test_a_job_cannot_see_the_checkout_of_one_that_starts_later(tmp_path):
     look = "touch $OUTSIDE/began; until [ -s $OUTSIDE/path ]; do sleep 0.02; done; ! ls $(cat $OUTSIDE/path)"
+    look += " && ! ls $(cat $OUTSIDE/real)"
     first, output = start(tmp_path, look)
     await until((tmp_path / "began").exists)
-    second, _ = start(tmp_path / "other", "pwd > $OUTSIDE/../path; sleep 600")
+    # As the workers of one gate do, the two hide each other's folders.
+    second, its_path = start(tmp_path / "worker/other", "pwd; sleep 600")
+    await until(lambda: its_path)
+    (tmp_path / "real").write_text(str(real := (tmp_path / "worker/other/worker/checkout").resolve()))
+    (tmp_path / "path").write_bytes(its_path)
     assert await first == Verdict(True), output
-    assert Path((tmp_path / "path").read_text().strip()).is_dir()
+    assert real.is_dir()
     second.cancel()
     await asyncio.wait([second])
-    assert (tmp_path / "other/worker/checkout").is_dir()
+    assert (tmp_path / "worker/other/worker/checkout").is_dir()
 
 
 async def test_a_worker_keeps_one_path_and_nothing_that_a_job_put_beside_its_checkout(tmp_path):
@@ -142,11 +144,12 @@ async def test_a_job_of_another_account_opens_its_output_and_gets_its_own_folder
         assert (await job, output) == (Verdict(True), b"x\nx\n")
 
 
-def passes_in_user_namespace(id, folder, command, *shown):
+def passes_in_user_namespace(id, folder, command, *shown, sealed=True):
     script = (
         "import asyncio, pathlib, sys; from tests.worker.jobs import Isolation, run, shell_runner\n"
         "isolation = Isolation(show=tuple(map(pathlib.Path, sys.argv[3:])))\n"
-        "print(asyncio.run(run(shell_runner(pathlib.Path(sys.argv[1]), sys.argv[2], isolation), len)).passed)"
+        f"runner = shell_runner(pathlib.Path(sys.argv[1]), sys.argv[2], isolation, sealed={sealed})\n"
+        "print(asyncio.run(run(runner, sys.stderr.buffer.write)).passed)"
     )
     worker = ["unshare", f"--map-user={id}", f"--map-group={id}", sys.executable, "-c", script]
     return (
@@ -188,10 +191,10 @@ async def test_it_does_so_on_disk_where_memory_has_no_attributes(tmp_path):
     for name in ("stage", "disk", "tools/old/inner"):
         (tmp_path / name).mkdir(parents=True)
     script = """import os, subprocess, sys
-from tollgate.worker.sandbox.namespaces import _Mounter
+from tollgate.worker.sandbox.mounter import Mounter
 subprocess.run(["mount", "-t", "ramfs", "ramfs", sys.argv[1] + "/stage"], check=True)
 os.chdir(sys.argv[1] + "/stage")
-_Mounter([("use_disk", sys.argv[1] + "/disk", ""), ("copy", sys.argv[1] + "/tools", "")]).run()
+Mounter([("use_disk", sys.argv[1] + "/disk", ""), ("copy", sys.argv[1] + "/tools", "")]).run()
 subprocess.run("rm -r old && mkdir old", shell=True, cwd=sys.argv[1] + "/tools", check=True)"""
     worker = await asyncio.create_subprocess_exec("unshare", "-Urm", sys.executable, "-c", script, tmp_path)
     assert await worker.wait() == 0
@@ -210,35 +213,34 @@ SWITCHES = {
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
-@pytest.mark.parametrize("is_alone", [False, True])
+@pytest.mark.parametrize("sealed", [True, False])
 @pytest.mark.parametrize("switch", SWITCHES.values(), ids=SWITCHES)
 async def test_other_accounts_reach_a_checkout_only_from_inside_its_job(
-    tmp_path, monkeypatch, switch, is_alone
+    tmp_path, monkeypatch, switch, sealed
 ):
     monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
     command = f"umask 22; echo source > file; {switch} && mkdir ../build && pwd > $OUTSIDE/new &&"
     command += " mv $OUTSIDE/new $OUTSIDE/path && until [ -e $OUTSIDE/done ]; do sleep 0.02; done"
-    runner = shell_runner(tmp_path, command)
+    runner = shell_runner(tmp_path, command, sealed=sealed)
     runner.workspace.checkout.chmod(0o755)
-    runner._precautions.update([ALL_THE_ROOM] * is_alone)
     job = asyncio.create_task(run_to_the_end(runner))
     await until(lambda: job.done() or (tmp_path / "path").exists())
     assert not job.done(), job.result()
-    file = Path((tmp_path / "path").read_text().strip(), "file")
+    file = runner.workspace.checkout.resolve() / "file"
     outsider = await asyncio.create_subprocess_shell(f"{AS_NOBODY} test -r {file}")
     assert (await outsider.wait(), file.exists()) == (1, True)
     (tmp_path / "done").touch()
-    verdict, output = await job
-    assert (verdict, output.rpartition("starts again]")[2]) == (Verdict(True), "source\n")
+    assert await job == (Verdict(True), "source\n")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
-@pytest.mark.parametrize("has_slot", [False, True])
-async def test_nor_in_the_workers_own_folder(monkeypatch, has_slot):
+@pytest.mark.parametrize(("sealed", "has_slot"), [(True, True), (False, True), (False, False)])
+async def test_nor_in_the_workers_own_folder(monkeypatch, sealed, has_slot):
     if not has_slot:
         monkeypatch.setattr(Slot, "enter", lambda _: None)
     with tempfile.TemporaryDirectory(dir="/tmp") as name:
-        runner = shell_runner(Path(name), f'umask 22; echo source > file; {AS_NOBODY} cat "$PWD/file"')
+        command = f'umask 22; echo source > file; {AS_NOBODY} cat "$PWD/file"'
+        runner = shell_runner(Path(name), command, sealed=sealed)
         for folder in (Path(name), runner.workspace.folder, checkout := runner.workspace.checkout):
             folder.chmod(0o755)
         assert (await run_to_the_end(runner))[0] == Verdict(True)
@@ -254,26 +256,20 @@ async def test_their_git_runs_though_the_systems_settings_are_hidden(tmp_path, m
         Path(settings.name).chmod(0o644)
         monkeypatch.setenv("GIT_CONFIG_SYSTEM", settings.name)
         command = f"cd /; GIT_CONFIG_SYSTEM={settings.name} {AS_NOBODY} git config --system --list"
-        verdict, output = await run_to_the_end(shell_runner(tmp_path, command))
+        verdict, output = await run_to_the_end(shell_runner(tmp_path, command, sealed=False))
     assert verdict == Verdict(True) and "hidden" not in output, output
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can switch accounts")
-@pytest.mark.parametrize("is_cancelled", [False, True], ids=["started again", "cancelled"])
-async def test_a_stopped_job_may_clear_up_as_another_account_and_over_the_network(
-    tmp_path, monkeypatch, is_cancelled
-):
-    monkeypatch.setattr(tempfile, "tempdir", tempfile.mkdtemp(dir=tmp_path))
+async def test_a_stopped_job_may_clear_up_as_another_account_and_over_the_network(tmp_path):
     with socket.socket(type=socket.SOCK_DGRAM) as service:
         service.bind(("127.0.0.1", 0))
         service.setblocking(False)
         unlock = f"{AS_NOBODY} bash -c 'echo unlock >/dev/udp/127.0.0.1/{service.getsockname()[1]}'"
-        then = "touch $OUTSIDE/started; sleep 600" if is_cancelled else f"{AS_NOBODY} true"
-        job, _ = start(tmp_path, f'trap "{unlock}; exit" TERM; {then}')
-        if is_cancelled:
-            await until((tmp_path / "started").exists)
-            job.cancel()
-        with pytest.raises(asyncio.CancelledError if is_cancelled else Disturbed):
+        job, _ = start(tmp_path, f'trap "{unlock}; exit" TERM; touch $OUTSIDE/started; sleep 600')
+        await until((tmp_path / "started").exists)
+        job.cancel()
+        with pytest.raises(asyncio.CancelledError):
             await job
         assert service.recv(100) == b"unlock\n"
 
@@ -284,22 +280,14 @@ async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeyp
     assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == Verdict(True)
 
 
-async def test_a_lock_in_the_cache_keeps_another_job_out(tmp_path, monkeypatch):
-    make_home(tmp_path, monkeypatch)
-    hold = "touch $OUTSIDE/held; until [ -e $OUTSIDE/done ]; do sleep 0.02; done"
-    holder, _ = start(tmp_path, f"flock ~/.cache/db.lock sh -c '{hold}'")
-    await until((tmp_path / "held").exists)
-    other = await start(tmp_path / "other", "flock --nonblock ~/.cache/db.lock true")[0]
-    (tmp_path / "done").touch()
-    assert (await holder, other) == (Verdict(True), Verdict(False))
-
-
-async def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
+def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
+    """By a job that is not sealed, and can't switch accounts."""
     make_home(tmp_path, monkeypatch)
     (tmp_path / "cache").mkdir()
     (tmp_path / "home/.cache").symlink_to(tmp_path / "cache")
-    job, output = start(tmp_path, f"{MOVE} $(mktemp) ~/.cache/file && ln ~/.cache/file linked")
-    assert await job == Verdict(True), output
+    monkeypatch.delenv("TOLLGATE_SHOW")
+    command = f"{MOVE} $(mktemp) ~/.cache/file && ln ~/.cache/file linked"
+    assert passes_in_user_namespace(1000, tmp_path, command, sealed=False)
     assert (tmp_path / "cache/file").exists()
 
 
@@ -309,14 +297,15 @@ async def test_a_job_of_another_account_has_its_own_home_too(monkeypatch, has_mo
     with tempfile.TemporaryDirectory(dir="/tmp") as name, contextlib.ExitStack() as stack:
         (folder := Path(name)).chmod(0o755)
         (folder / "home/.local").mkdir(parents=True)
+        (folder / "home/.ccache").mkdir()
         (folder / "home/.profile").touch()
         subprocess.run(["chown", "-R", "nobody", folder / "home"], check=True)  # noqa: ASYNC221
         if has_mount:
             stack.enter_context(small_disk(folder / "home/.npm"))
         account = pwd.struct_passwd((*pwd.getpwnam("nobody")[:5], f"{folder}/home", "/bin/sh"))
         monkeypatch.setattr(pwd, "getpwnam", lambda _: account)
-        command = "cd; for file in new .local/new .profile .cache/kept; do echo x >> $file || exit; done"
+        command = "cd; for file in new .local/new .profile .ccache/kept; do echo x >> $file || exit; done"
         job, output = start(folder, command, Isolation(user="nobody"))
         assert await job == Verdict(True), output
         written = [path for path in (folder / "home").rglob("*") if path.is_file() and path.read_text()]
-        assert written == [folder / "home/.cache/kept"]
+        assert written == [folder / "home/.ccache/kept"]

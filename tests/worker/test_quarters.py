@@ -61,10 +61,9 @@ async def test_the_homes_caches_last_for_each_repository_apart(quarters, tmp_pat
         (tmp_path / "scratch").symlink_to("disk")
         (tmp_path / "home/.cache").rename(tmp_path / "disk/cache")
         (tmp_path / "home/.cache").symlink_to(tmp_path / link)
-    write(tmp_path / "home/.m2/repository/jar", "")
-    command = (
-        "for f in ~/.cache/seen ~/.m2/repository/seen; do echo ${TOLLGATE_GATE:-main} >>$f; cat $f; done"
-    )
+    write(tmp_path / "home/.gradle/caches/jar", "")
+    files = "~/.cache/go-build/seen ~/.gradle/caches/seen"
+    command = f"for f in {files}; do echo ${{TOLLGATE_GATE:-main}} >>$f; cat $f; done"
     seen = [
         await words_of(quarters, tmp_path, gate, command)
         for gate in ("default", "tools", "site", "release", "tools")
@@ -119,7 +118,7 @@ async def test_a_full_disk_counts_against_a_tree_only_once_the_other_gates_files
 
 async def test_so_must_another_repositorys_home_caches_be_unless_its_job_runs(quarters):
     host, theirs = await enter(quarters, "tools")
-    async with host.sandbox.launch(theirs.checkout, []):
+    async with host.sandbox.launch(theirs.checkout, [], sealed=True):
         cached = write(host.dir / REPOSITORIES / "1/large")
         await theirs.give_up_all_room()
         await (await enter(quarters, "default"))[1].give_up_all_room()

@@ -20,7 +20,8 @@ from tollgate.git.command import environment
 from tollgate.runtime.private_paths import gate_paths, outermost, private_paths, remember_private
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.isolation import Isolation
-from tollgate.worker.sandbox.namespaces import INIT, _Mounter
+from tollgate.worker.sandbox.mounter import Mounter
+from tollgate.worker.sandbox.namespaces import INIT
 from tollgate.worker.sandbox.sandbox import Sandbox
 
 SECRET = "hush-0123456789abcdef"
@@ -82,11 +83,11 @@ async def test_the_configuration_beside_the_tokens_says_what_else_to_hide(tmp_pa
     assert SECRET not in seen and "the-password" not in seen
 
 
-async def test_the_rest_of_the_machine_stays_as_it_is(tmp_path, home):
+async def test_the_rest_of_the_machine_stays_as_it_is_for_a_job_that_is_not_sealed(tmp_path, home):
     write(tmp_path / "worker/cache/object", "cached\n")
     command = """set -e; echo kept | tee ~/.cache/file > $OUTSIDE/file; ln $OUTSIDE/file $OUTSIDE/linked
         echo made > file; cd $OUTSIDE/worker; cat cache/object; touch cache/object 2>&- || id -u"""
-    assert await output_of(tmp_path, command) == f"cached\n{os.getuid()}\n"
+    assert await output_of(tmp_path, command, sealed=False) == f"cached\n{os.getuid()}\n"
     assert (tmp_path / "linked").read_text() == (home / ".cache/file").read_text() == "kept\n"
     assert (tmp_path / "worker/checkout/file").read_text() == "made\n"
 
@@ -133,7 +134,7 @@ async def test_what_a_job_writes_in_the_home_ends_with_it(tmp_path, home, name, 
 
 
 async def test_a_job_finds_the_homes_files_and_keeps_its_caches_and_what_is_shown(tmp_path, home):
-    kept = [write(home / name, "") for name in (".cache/a", ".m2/repository/a", "shown/a")]
+    kept = [write(home / name, "") for name in (".cache/go-build/a", ".m2/wrapper/a", "shown/a")]
     write(home / ".m2/settings.xml", "settings\n")
     write(home / "large", "x" * 2**21)
     (home / "link").symlink_to(".m2")
@@ -145,11 +146,11 @@ async def test_a_job_finds_the_homes_files_and_keeps_its_caches_and_what_is_show
 
 @pytest.mark.parametrize("shown", [False, True])
 async def test_a_job_cannot_point_a_shared_folder_at_the_rest_of_the_home(tmp_path, home, shown):
-    (cache := tmp_path / "data/npm").mkdir(parents=True)
-    (home / ".npm").symlink_to(cache)
+    (cache := tmp_path / "data/ccache").mkdir(parents=True)
+    (home / ".ccache").symlink_to(cache)
     write(home / "settings/file", "")
     isolation = Isolation(show=(cache,) * shown)
-    await output_of(tmp_path, "touch ~/.npm/kept", isolation=isolation)
+    await output_of(tmp_path, "touch ~/.ccache/kept", isolation=isolation)
     assert (cache / "kept").exists()
     await output_of(tmp_path, f"rm -r {cache} && ln -s ~/settings {cache}; true", isolation=isolation)
     await output_of(tmp_path, "echo planted > ~/settings/file", isolation=isolation)
@@ -218,10 +219,10 @@ async def test_a_job_writes_its_own_copy_of_what_is_mounted_in_a_copied_folder(t
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
 def test_an_ordinary_accounts_job_can_write_beside_a_volume_in_its_home(tmp_path, home):
-    volume = write(home / ".gradle/caches/mount point").parent
+    volume = write(home / ".gradle/wrapper/mount point").parent
     script = (
         "import asyncio, pathlib, sys; from tests.worker.jobs import run, shell_runner\n"
-        "runner = shell_runner(pathlib.Path(sys.argv[1]), 'cd ~/.gradle && touch daemon caches/kept')\n"
+        "runner = shell_runner(pathlib.Path(sys.argv[1]), 'cd ~/.gradle && touch daemon wrapper/kept')\n"
         "sys.exit(not asyncio.run(run(runner, print)).passed)"
     )
     ordinary = "unshare --map-user=1000 --map-group=1000"
@@ -292,7 +293,8 @@ async def test_git_keeps_its_settings_but_none_that_holds_a_credential(tmp_path,
         f'[user]\nname = "A \\"B\\""\n[http "https://a.b/"]\nproxy = p\nextraHeader = Bearer {SECRET}\n'
         f"[core]\nsshCommand = ssh -i '{key}'\n[include]\npath = included\n",
     ).read_text()
-    command = f"git config --global user.email a@b && git config --list; cat ~/.gitconfig ~/included '{key}'"
+    files = f"~/.gitconfig ~/included '{key}'"
+    command = f"git config --global user.email a@b && git config --list && {{ cat {files}; true; }}"
     seen = await output_of(tmp_path, command)
     assert {'user.name=A "B"', "user.email=a@b", "http.https://a.b/.proxy=p"} <= set(seen.splitlines())
     assert SECRET not in seen
@@ -310,7 +312,8 @@ async def test_gits_store_of_passwords_stays_hidden_when_git_writes_it_anew(tmp_
     write(home / ".gitconfig", "[credential]\nhelper = store\n")
     write(home / ".git-credentials", f"https://me:{SECRET}@localhost\n")
     command = """touch $OUTSIDE/began; until [ -e $OUTSIDE/written ]; do sleep 0.02; done
-        cat ~/.git-credentials; echo kept > ~/.cache/file"""
+        cat ~/.git-credentials; echo kept > ~/.ccache/file"""
+    (home / ".ccache").mkdir()
     job, output = start(tmp_path, command)
     await until((tmp_path / "began").exists)
     approval = f"protocol=https\nhost=localhost\nusername=me\npassword={SECRET}\n"
@@ -318,7 +321,7 @@ async def test_gits_store_of_passwords_stays_hidden_when_git_writes_it_anew(tmp_
     (tmp_path / "written").touch()
     assert await job == Verdict(True)
     assert SECRET.encode() not in output
-    assert (home / ".cache/file").exists()
+    assert (home / ".ccache/file").exists()
 
 
 async def test_an_operator_can_hide_more_and_show_what_jobs_need(tmp_path, home):
@@ -374,20 +377,20 @@ def test_a_machine_that_cannot_isolate_is_told_the_setting_that_goes_without(tmp
 @pytest.mark.parametrize("moved", ["neighbour", "neighbour/origin.git", "neighbour/store"])
 def test_a_worker_starts_though_another_gates_files_move_just_then(tmp_path, monkeypatch, moved):
     hidden = write(tmp_path / "neighbour/origin.git/HEAD").parent, write(tmp_path / "neighbour/store")
-    stage = _Mounter.stage
+    stage = Mounter.stage
 
     def move_and_stage(mounter, folder):
         (tmp_path / moved).rename(tmp_path / "elsewhere")
         stage(mounter, folder)
 
-    monkeypatch.setattr(_Mounter, "stage", move_and_stage)
+    monkeypatch.setattr(Mounter, "stage", move_and_stage)
     Sandbox(Isolation(hide=hidden), tmp_path / "worker", tmp_path / "tokens").check()
     assert (tmp_path / "elsewhere").exists()
 
 
 def test_a_worker_starts_though_a_deleted_folder_is_not_yet_marked_as_such(tmp_path, monkeypatch):
     (hidden := tmp_path / "neighbour").mkdir()
-    stage, readlink = _Mounter.stage, Path.readlink
+    stage, readlink = Mounter.stage, Path.readlink
 
     def delete_and_stage(mounter, folder):
         hidden.rmdir()
@@ -396,7 +399,7 @@ def test_a_worker_starts_though_a_deleted_folder_is_not_yet_marked_as_such(tmp_p
         stage(mounter, folder)
 
     monkeypatch.setattr(Path, "readlink", readlink)
-    monkeypatch.setattr(_Mounter, "stage", delete_and_stage)
+    monkeypatch.setattr(Mounter, "stage", delete_and_stage)
     Sandbox(Isolation(hide=(hidden,)), tmp_path / "worker", tmp_path / "tokens").check()
     assert not hidden.exists()
 
@@ -423,7 +426,8 @@ async def test_a_job_fails_though_the_machines_shell_has_job_control(tmp_path, m
 async def test_a_store_outside_the_home_stays_hidden_when_git_replaces_it(tmp_path, home):
     store = write(tmp_path / "logins/store", SECRET)
     write(home / ".gitconfig", f"[credential]\nhelper = store --file {store}\n")
-    job, output = start(tmp_path, f"echo; until [ -e $OUTSIDE/replaced ]; do sleep 0.02; done; cat {store}")
+    command = f"echo; until [ -e $OUTSIDE/replaced ]; do sleep 0.02; done; ! cat {store} 2>&-"
+    job, output = start(tmp_path, command)
     await until(lambda: output)
     write(store.with_name("store.lock"), SECRET).replace(store)
     (tmp_path / "replaced").touch()

@@ -44,6 +44,18 @@ HANG_AFTER_SECONDS = 3600.0
 FORGES = ("gitea", "github")
 
 
+_REMOVED_JOB_KEYS = {
+    "locks_in_home": (
+        "Each job has a home of its own, so write `sealed = true`, and keep a shared lock in a folder that"
+        " show_to_jobs lists. With `sealed = false`, the job runs alone on its host"
+    ),
+    "unseen_ports": (
+        "With `sealed = true`, each job has a network of its own. One with `sealed = false`, or that may use"
+        " a container engine, runs alone on its host"
+    ),
+}
+
+
 class Section(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
     pass
 
@@ -136,12 +148,6 @@ class Job(Section, frozen=True, kw_only=True):
     # run sooner. Unless `can_focus` sees that this is so, it is off, since a cache could replay such a pass
     # and land a broken change. Turn it on for any job of which it is true. See journal/short-runs.md.
     runs_named_tests: bool | None = None
-    # It may take turns with other jobs by a lock in the home, so it runs alone if it writes or locks there.
-    # Turn it off if it does not, and a machine runs as many as it has workers. See journal/job-home.md.
-    locks_in_home: bool = True
-    # It may use a fixed port through a container engine or io_uring, so it runs alone if it uses either. Turn
-    # it off if it does not, and a machine runs as many as it has workers. See journal/fixed-ports.md.
-    unseen_ports: bool = True
 
     @property
     def asks_for_seal(self) -> bool:
@@ -659,14 +665,18 @@ def resolve_repo(repo: str, folder: Path = Path()) -> str:
     return str(Path(_located(repo, folder)).resolve())
 
 
-def _refuse_shared_checkouts(tables: dict[str, Any], source: object) -> None:
+def _refuse_removed_keys(tables: dict[str, Any], source: object) -> None:
     gates = tables["gates"] if isinstance(tables.get("gates"), list) else []
-    for checkout in (table.get("checkout") for table in (tables, *gates) if isinstance(table, dict)):
-        if isinstance(checkout, dict) and checkout.pop("shared", False):
+    for gate in (table for table in (tables, *gates) if isinstance(table, dict)):
+        if isinstance(checkout := gate.get("checkout"), dict) and checkout.pop("shared", False):
             raise TollgateError(
                 f"{source}: delete `shared` under [checkout], since a shared checkout could pass a broken"
                 " change. Each worker needs the disk for a checkout of its own"
             )
+        for job in gate["jobs"] if isinstance(gate.get("jobs"), list) else []:
+            for key, instead in _REMOVED_JOB_KEYS.items():
+                if isinstance(job, dict) and key in job:
+                    raise TollgateError(f"{source}: delete `{key}` under [[jobs]]. {instead}")
 
 
 def parse_config(text: str, source: object, overrides: Overrides | None = None) -> Config:
@@ -688,7 +698,7 @@ def parse_config(text: str, source: object, overrides: Overrides | None = None) 
                 table = table[0]
             if isinstance(table, dict):
                 table.update(values)
-        _refuse_shared_checkouts(tables, source)
+        _refuse_removed_keys(tables, source)
         config = msgspec.convert(tables, Config)
     except (tomllib.TOMLDecodeError, msgspec.ValidationError) as error:
         raise TollgateError(f"{source}: {explain(error)}") from None

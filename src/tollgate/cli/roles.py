@@ -93,7 +93,12 @@ def cell(config_file: Path, name: str, folder: Path) -> None:
 # `Security.job_user` says what this gains, and when to set it.
 @click.option("--job-user", help="Run jobs as this account, and not as the worker's. Needs root.")
 @click.option("--hide", multiple=True, type=ANY_PATH, help="One more file or folder to hide from jobs.")
-@click.option("--show", multiple=True, type=ANY_PATH, help="A hidden file or folder that jobs may use.")
+@click.option(
+    "--show",
+    multiple=True,
+    type=ANY_PATH,
+    help="A file or folder that jobs share, and may write. So are those in TOLLGATE_SHOW.",
+)
 # In a storm of 1,184 jobs on one machine, all restarted in 2.3 s in place of 6.5 to 8.0. It is off since jobs
 # can then read the gate's tokens. Use it only where user namespaces are refused. See journal/one-machine.md.
 @click.option("--no-isolation", is_flag=True, help="Let jobs reach all that their account can.")

@@ -16,7 +16,7 @@ from tollgate.worker.cache.cache import ObjectCache
 from tollgate.worker.checkout.leftovers import clear, is_set_aside
 from tollgate.worker.checkout.threads import to_the_end
 from tollgate.worker.checkout.workspace import Workspace
-from tollgate.worker.sandbox.home import holding_caches
+from tollgate.worker.sandbox.caches import holding_caches
 from tollgate.worker.shard import Host
 
 CACHE, PACKS = "cache", "objects/pack/*.pack"

@@ -19,7 +19,7 @@ from tollgate.worker.checkout.leftovers import clear
 
 BRANCHES, LEVELS = 4, 6
 SLOTS = BRANCHES**LEVELS
-# Beside the checkout's usual place. It holds what a job writes to its own copy of the home.
+# Beside the checkout's usual place. It holds a sealed job's root, and what any job writes to its copies.
 SCRATCH = "scratch"
 
 
@@ -58,6 +58,8 @@ class Slot:
         self._user = user
         self._lock: int | None = None
         self._facts = self._home.lstat()
+        # Caches know files by their paths, so each worker keeps to one path, which no other ever has.
+        self._digest = hashlib.sha256(bytes(self._home)).hexdigest()[:8]
 
     def enter(self) -> None:
         for tree in self.others:
@@ -66,26 +68,32 @@ class Slot:
                     self._move_to(tree)
                     return
 
+    def enter_at(self, folder: Path) -> None:
+        """`folder` must be on the checkout's file system, and closed to other accounts."""
+        os.chown(folder, pwd.getpwnam(self._user).pw_uid if self._user else os.getuid(), -1)
+        self.checkout = self._home.rename(folder / f"checkout-{self._digest}")
+        self.folder = folder
+        self._home.symlink_to(self.checkout)
+
     def leave(self) -> None:
         """Moves the checkout back, and deletes whatever the job has put beside it."""
-        if self._lock is None:
+        if self.checkout == self._home:
             return
         with contextlib.suppress(OSError):
             self._home.unlink(missing_ok=True)
             # The job may have put something else in its place, such as a link to the gate's own files.
             if os.path.samestat(self.checkout.lstat(), self._facts) and not self.checkout.is_symlink():
                 self.checkout.rename(self._home)
-        with contextlib.suppress(OSError):
-            clear(self.folder, list(self.folder.iterdir()))
-        os.close(self._lock)
+        if self._lock is not None:
+            with contextlib.suppress(OSError):
+                clear(self.folder, list(self.folder.iterdir()))
+            os.close(self._lock)
 
     def _move_to(self, tree: Path) -> None:
         _make_folder(tree)
         if tree.lstat().st_uid != os.getuid():
             raise PermissionError(f"{tree} belongs to another account")
-        # Caches know files by their paths, so each worker keeps to one path, which no other ever has.
-        digest = hashlib.sha256(bytes(self._home)).hexdigest()[:8]
-        for number in range(int(digest, 16), int(digest, 16) + SLOTS):
+        for number in range(int(self._digest, 16), int(self._digest, 16) + SLOTS):
             others = list(_make_branches(tree, number))
             folder = tree.joinpath(*_digits(number))
             with contextlib.ExitStack() as undo, contextlib.suppress(BlockingIOError):
@@ -93,13 +101,11 @@ class Slot:
                 # The lock also keeps systemd's cleaner of temporary files away.
                 fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 os.fchmod(lock, 0o700)
-                os.fchown(lock, pwd.getpwnam(self._user).pw_uid if self._user else os.getuid(), -1)
                 clear(folder, list(folder.iterdir()))
-                self.checkout = self._home.rename(folder / f"checkout-{digest}")
-                self.folder, self._lock = folder, lock
+                self.enter_at(folder)
+                self._lock = lock
                 self.others = [*(other for other in self.others if other != tree), *others]
                 undo.pop_all()
-                self._home.symlink_to(self.checkout)
                 return
 
 

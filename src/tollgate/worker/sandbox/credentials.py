@@ -9,6 +9,8 @@ from pathlib import Path
 from tollgate.runtime.tokens import SESSIONS_FOLDER
 from tollgate.worker.sandbox.git_settings import GitSettings
 from tollgate.worker.sandbox.named_files import files_named_in, secret_variables_in
+from tollgate.worker.sandbox.registry_logins import login_files
+from tollgate.worker.sandbox.services import socket_files
 from tollgate.worker.sandbox.ssh_settings import SshSettings, account_homes
 
 # The gate's settings, and the ways in which git and the forges' clients find credentials or a repository.
@@ -25,6 +27,7 @@ _NAMING_VARIABLES = (
     *("GIT_SSL_CERT", "DBUS_SESSION_BUS_ADDRESS", "NETRC"),
 )
 _IN_HOME = (
+    *(".screen", ".ansible/cp", ".1password"),
     *(".ssh", ".gnupg", ".netrc", ".git-credentials", ".git-credential-cache", ".cache/git/credential"),
     *(
         ".local/share/keyrings",
@@ -116,6 +119,7 @@ class Credentials:
             *(link.resolve() for link in linked if os.path.islink(link)),  # noqa: PTH114
             *map(Path, filter(None, [os.environ.get("CREDENTIALS_DIRECTORY"), *_SERVICES, *_CLUSTERS])),
             *_own_session_folders(),
+            *login_files(),
             self._socket_folder,
         }
         # Such a file is often switched off by a link.
@@ -167,8 +171,12 @@ def _linked_from(folder: Path) -> Iterator[Path]:
 
 
 def _own_session_folders() -> Iterator[Path]:
-    """Where ssh agents and tmux listen. Anyone can make such a name, as a link to what jobs need."""
-    for entry in os.scandir("/tmp"):
+    """Where ssh agents and tmux listen. Anyone can make such a name, as a link to what jobs need.
+
+    An agent that has gone leaves its socket, and the next job may need that name.
+    """
+    sockets = (path for path in socket_files() if str(path).startswith("/tmp/ssh-"))
+    for path in {Path(f"/tmp/tmux-{os.getuid()}"), *(Path(*each.parts[:3]) for each in sockets)}:
         with contextlib.suppress(OSError):
-            if entry.name.startswith(("ssh-", "tmux-")) and os.lstat(entry).st_uid == os.getuid():
-                yield Path(entry)
+            if path.lstat().st_uid == os.getuid():
+                yield path

@@ -1,4 +1,4 @@
-"""A job's view of the file system: the machine's own, with some paths hidden or protected.
+"""A job's view of the file system: the machine's own, with some paths hidden, protected or replaced.
 
 A file can't be renamed or hard-linked from one mount to another, so only those paths get a mount.
 """
@@ -7,39 +7,47 @@ import contextlib
 import itertools
 import os
 import stat
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from enum import Enum
 from pathlib import Path
 
-from tollgate.worker.sandbox.namespaces import Step
+from tollgate.worker.sandbox.mounter import Step
 
 
 class Access(Enum):
-    # An empty folder that can't be written, or an empty file of the job's own.
+    # An empty folder that can't be written. A file is absent, or else empty.
     HIDDEN = "hide"
-    # An empty folder or file of the job's own, in memory.
+    # An empty folder of the job's own, in memory. A file is absent, or else empty.
     SCRATCH = "scratch"
-    # A new folder of the job's own, on disk. See `freeze_entries`.
+    # An empty folder of the job's own, on disk.
+    FRESH = "fresh"
+    # A folder of the job's own, on disk, which shows the machine's entries. See `freeze_entries`.
     OWN = "own"
-    # Another folder takes its place. See `swap`.
+    # Another folder takes its place. See `keep`.
     SWAPPED = "swap"
+    # The job reads the machine's files, and what it writes goes to another folder. See `keep`.
+    LAYERED = "layer"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
     READ = "read"
     WRITE = "write"
 
 
-EMPTIED = (Access.HIDDEN, Access.SCRATCH, Access.OWN, Access.SWAPPED)
+CONCEALED = (Access.HIDDEN, Access.SCRATCH)
+ON_OWN_DISK = (Access.FRESH, Access.OWN)
+EMPTIED = (*CONCEALED, *ON_OWN_DISK, Access.SWAPPED)
+STOOD_IN_FOR = (Access.SWAPPED, Access.LAYERED)
 UNMOVABLE = ("/sys/", "/proc/")
 
 
 class Mounts:
     """The deepest path decides. For one path, the last call of `allow` does.
 
-    `stage` is a folder that no job may see. `disk` is where `keep_on_disk` puts what the job writes.
+    `stage` is a folder that no job may see. `mount_points` says whether each holds files that can be written.
+    `disk` is where the job's own folders go, and what it writes under `keep_on_disk`.
     """
 
-    def __init__(self, stage: Path, mount_points: set[str], disk: Path | None = None) -> None:
+    def __init__(self, stage: Path, mount_points: Mapping[str, bool], disk: Path | None = None) -> None:
         self._stage = str(stage)
         self._mount_points = mount_points
         self._disk = disk
@@ -50,11 +58,18 @@ class Mounts:
         self._texts: dict[str, str] = {}
         self._guarded: set[str] = set()
         self._exempt: set[str] = set()
+        self._kept: dict[str, Access] = {}
         self._stand_ins: dict[str, str] = {}
+        self._never_shared: set[str] = set()
+        self._sockets: set[str] = set()
         self._frozen: set[str] = set()
         self._fixed_links: set[str] = set()
         self._fixed_folders: set[str] = set()
         self._on_disk: tuple[str, ...] = ()
+        self._root: Path | None = None
+        self._at_root = self._elsewhere = Access.WRITE
+        self._defaults: dict[str, Access] = {}
+        self._temporary: dict[str, Access] = {}
 
     def allow(self, access: Access, paths: Iterable[Path]) -> None:
         self._access |= dict.fromkeys(self._existing(paths), access)
@@ -67,12 +82,22 @@ class Mounts:
         """Lets the job write these for good, where only a `guard` would keep it from that."""
         self._exempt.update(self._existing(paths))
 
-    def swap(self, folder: Path, stand_in: Path) -> None:
-        """If the job could write `folder` for good, it finds `stand_in` there instead."""
-        self._stand_ins |= dict.fromkeys(self._existing([folder]), str(stand_in))
+    def keep(self, path: Path, access: Access, stand_in: Path | None = None, *, always: bool = False) -> None:
+        """For a cache that is not hidden, and need not exist.
+
+        Unless `always`, it leaves the path alone if the job may write the machine's own for good anyway.
+        """
+        list(self._existing([path]))
+        self._kept[real := os.path.realpath(path)] = access
+        self._stand_ins |= {real: str(stand_in)} if stand_in else {}
+        self._never_shared.update([real] if always else [])
+
+    def connect(self, sockets: Iterable[Path]) -> None:
+        """Keeps those that are not hidden in reach. A socket refuses whoever comes through a copy."""
+        self._sockets.update(self._existing(sockets))
 
     def fix_links(self, links: Iterable[Path]) -> None:
-        """The job can't point them elsewhere."""
+        """The job finds them, and can't point them elsewhere for good."""
         self._fixed_links.update(map(str, links))
 
     def fix_folders(self, paths: Iterable[Path]) -> None:
@@ -95,40 +120,53 @@ class Mounts:
         """
         self._frozen.update(self._existing([folder]))
 
+    def own_root(self, folder: Path, elsewhere: Access) -> None:
+        """Makes `folder` the job's root. What no other call covers gets `elsewhere`."""
+        self._root, self._elsewhere = folder, elsewhere
+
+    def by_default(self, access: Access, paths: Iterable[Path]) -> None:
+        """With an own root, for those that no call of `allow` or `guard` covers."""
+        self._defaults |= dict.fromkeys(self._existing(paths), access)
+
+    def temporary(self, access: Access, folders: Iterable[Path]) -> None:
+        """With an own root. Only allowing one of these themselves shares it, and the others in it."""
+        self._temporary |= dict.fromkeys(self._existing(folders), access)
+
     def steps(self) -> list[Step]:
         """For `namespaces.furnish`."""
         self._settle()
         access = {path: self._access[path] for path in sorted(self._access, key=lambda path: path.split("/"))}
-        around = {path: self._access_to(path.rpartition("/")[0]) for path in access}
-        shown = [f"{self._stage}/0", *(path for path in access if access[path] != Access.HIDDEN)]
-        roomy = {parent for path in shown for parent in _parents(path)}
-        links = [link for link in sorted(self._fixed_links) if self._access_to(link) == Access.WRITE]
-        steps: list[Step] = [("stage", self._stage, ""), *self._pins(access, links)]
+        around = {path: self._access_around(path) for path in access}
+        shown = [path for path in access if access[path] != Access.HIDDEN]
+        roomy = {parent for path in (*shown, f"{self._stage}/0") for parent in _parents(path)}
+        links = {link: self._access_to(link) for link in sorted(self._fixed_links)}
+        fixed = [link for link in links if links[link] == Access.WRITE]
+        steps: list[Step] = [("own_root", str(self._root), "") if self._root else ("stage", self._stage, "")]
+        steps += self._pins(access, fixed)
         steps += [("use_disk", str(self._disk), "")] if self._disk else []
         for path, own in access.items():
-            is_large = f"{path}/".startswith(self._on_disk)
-            steps += [("use_layer", self._stand_ins[path], "")] if own == Access.SWAPPED else []
+            is_large = bool(self._root) or f"{path}/".startswith(self._on_disk)
+            steps += [("use_layer", self._stand_ins[path], "")] if own in STOOD_IN_FOR else []
             for action in self._actions(path, own, around[path], path in roomy):
                 steps += [("copy_on_disk" if action == "copy" and is_large else action, path, "")]
         steps += [("link", link, target) for link, target in self._links.items()]
-        steps += [("fix_link", link, "") for link in links]
+        steps += [("copy_link", link, "") for link in links if links[link] == Access.FRESH]
+        steps += [("fix_link", link, "") for link in fixed]
         for number, (file, text) in enumerate(self._texts.items()):
-            if access.get(file) == Access.SCRATCH and around[file] in (Access.SCRATCH, Access.OWN):
+            if access.get(file) != Access.SCRATCH or around[file] == Access.HIDDEN:
+                continue
+            if around[file] in EMPTIED:
                 steps += [("put", file, text)]
-            elif access.get(file) == Access.SCRATCH and around[file] != Access.HIDDEN:
+            elif self._root or around[file] == Access.COPY:
+                steps += [("replace", file, text)]
+            else:
                 own_file = f"{self._stage}/{number}/{Path(file).name}"
                 steps += [("create", own_file, text), ("redirect", file, own_file)]
         return steps
 
     def is_own(self, folder: Path) -> bool:
         """Whether what the job writes there ends with it. Call it after `steps`."""
-        return self._access_to(str(folder)) in (Access.COPY, Access.OWN)
-
-    def not_copied(self) -> list[str]:
-        """Where the job has a folder or file of the machine's, and no copy. Call it after `steps`."""
-        return [
-            path for path, its in self._access.items() if its in (Access.WRITE, Access.SWAPPED, Access.READ)
-        ]
+        return self._access_to(str(folder)) in (Access.COPY, *ON_OWN_DISK)
 
     def _existing(self, paths: Iterable[Path]) -> Iterator[str]:
         for path in paths:
@@ -141,7 +179,13 @@ class Mounts:
 
     def _access_to(self, path: str) -> Access:
         ruled = (self._access[each] for each in (path, *_parents(path)) if each in self._access)
-        return next(ruled, Access.WRITE)
+        return next(ruled, self._at_root)
+
+    def _access_around(self, path: str) -> Access:
+        return self._access_to(path.rpartition("/")[0])
+
+    def _is_ruled(self, path: str) -> bool:
+        return any(each in self._access for each in (path, *_parents(path)))
 
     def _settle(self) -> None:
         """Turns the calls that depend on the others into plain access."""
@@ -153,20 +197,61 @@ class Mounts:
         }
         access |= dict.fromkeys(guarded, Access.COPY)
         access |= {path: Access.WRITE for path in exempt if self._access_to(path) == Access.COPY}
-        access |= {path: Access.SWAPPED for path in self._stand_ins if self._access_to(path) == Access.WRITE}
+        caches = [path for path in sorted(self._kept) if self._access_to(path) not in CONCEALED]
+        sockets = [path for path in self._sockets if self._access_to(path) not in CONCEALED]
+        if self._root:
+            self._settle_own_root()
+        for path in caches:
+            self._settle_cache(path)
         for folder in sorted(self._frozen):
             if (inherited := self._access_to(folder)) == Access.COPY or (
-                inherited == Access.WRITE and folder not in access
+                inherited in (Access.WRITE, Access.READ) and folder not in access
             ):
                 self._freeze(folder, inherited)
         # Only root can copy a folder that has a mount in it, such as a container's volume for a cache.
         for folder in sorted({each for path in self._mount_points for each in _parents(path)}):
-            if f"{folder}/".startswith(self._on_disk) and self._access_to(folder) == Access.COPY:
+            needs_it = f"{folder}/".startswith(self._on_disk) or self._elsewhere == Access.READ
+            if needs_it and self._access_to(folder) == Access.COPY:
                 self._freeze(folder, Access.COPY)
         # A copy does not show what is mounted in it, and a read-only folder leaves that writable.
-        for path in self._mount_points - access.keys():
-            if (inherited := self._access_to(path)) in (Access.READ, Access.COPY):
-                self.allow(inherited, [Path(path)])
+        for path, is_writable in sorted(self._mount_points.items()):
+            if path not in access and (inherited := self._access_to(path)) in (Access.READ, Access.COPY):
+                self.allow(inherited if is_writable else Access.READ, [Path(path)])
+        for path in sockets:
+            if self._access_to(path) in (Access.COPY, *ON_OWN_DISK):
+                access[path] = Access.WRITE
+        self._drop_what_hides_nothing()
+
+    def _settle_own_root(self) -> None:
+        access = self._access
+        shared = tuple(f"{folder}/" for folder in self._temporary if access.get(folder) == Access.WRITE)
+        for folder, own in self._temporary.items():
+            if not folder.startswith(shared):
+                access.setdefault(folder, own)
+        access |= {path: own for path, own in self._defaults.items() if not self._is_ruled(path)}
+        # With the root's own folders around them, the temporary folders and the checkout are one mount.
+        if "/var/tmp" in self._temporary and not self._is_ruled("/var"):
+            self._freeze("/var", self._elsewhere)
+        self._freeze("/", self._elsewhere)
+        del access["/"]
+        self._at_root = Access.OWN
+
+    def _settle_cache(self, path: str) -> None:
+        if self._access_to(path) == Access.WRITE:
+            applies = path in self._never_shared
+        else:
+            has_own_rule = path in self._access and path not in self._guarded
+            applies = self._access_to(path) not in STOOD_IN_FOR and not has_own_rule
+        if applies:
+            self._access[path] = self._kept[path]
+
+    def _drop_what_hides_nothing(self) -> None:
+        """A new folder has none of the machine's entries, and should not get their names."""
+        shown = (path for path, own in self._access.items() if own not in CONCEALED or path in self._texts)
+        needed = {each for path in shown for each in (path, *_parents(path))}
+        for path in sorted(self._access.keys() - needed):
+            if path not in self._temporary and self._access_around(path) == Access.FRESH:
+                del self._access[path]
 
     def _freeze(self, folder: str, inherited: Access) -> None:
         with contextlib.suppress(PermissionError):
@@ -184,19 +269,24 @@ class Mounts:
 
     def _actions(self, path: str, access: Access, inherited: Access, roomy: bool) -> list[str]:
         is_file = path in self._files
+        if access in STOOD_IN_FOR:
+            return [access.value]
         if access in EMPTIED and is_file:
-            if path in self._texts or inherited in (Access.HIDDEN, Access.SCRATCH, Access.SWAPPED):
-                return []
-            return ["put" if inherited == Access.OWN else "blank"]
+            return [] if path in self._texts or inherited in EMPTIED else ["conceal"]
+        if inherited in ON_OWN_DISK and access in ON_OWN_DISK:
+            return ["make_like"]
         if inherited == Access.OWN and (access == Access.SCRATCH or (access == Access.COPY and is_file)):
-            return ["duplicate" if is_file else "make"]
+            return ["duplicate" if is_file else "make_like"]
         if access == inherited == Access.READ:
             return ["seal"] if path in self._mount_points else []
         if access == inherited == Access.COPY:
             return ["copy"] if path in self._mount_points else []
-        if access == inherited not in (Access.SCRATCH, Access.OWN):
+        if access == inherited not in (Access.SCRATCH, *ON_OWN_DISK):
             return []
-        action = "hide_around" if access == Access.HIDDEN and roomy else access.value
+        action = "own" if access in ON_OWN_DISK else access.value
+        action = "hide_around" if access == Access.HIDDEN and roomy else action
+        if inherited == Access.FRESH:
+            return ["make_parents_like", "make", action]
         return ["make", action] if inherited in EMPTIED else [action]
 
     def _pins(self, access: dict[str, Access], links: list[str]) -> Iterator[Step]:
@@ -204,8 +294,12 @@ class Mounts:
         protected = [*links, *(path for path in access if access[path] != Access.WRITE)]
         parents = {parent for path in protected for parent in _parents(path)}
         parents |= {each for path in self._fixed_folders for each in (path, *_parents(path))}
+        if self._root:
+            parents = {each for each in parents if self._access_around(each) == Access.WRITE}
         movable = [
-            each.split("/")[1:] for each in parents - self._mount_points if not each.startswith(UNMOVABLE)
+            each.split("/")[1:]
+            for each in parents - self._mount_points.keys()
+            if not each.startswith(UNMOVABLE)
         ]
         # Deepest first, since each pin covers what is below it.
         for top, folders in itertools.groupby(sorted(movable, reverse=True), lambda parts: parts[0]):

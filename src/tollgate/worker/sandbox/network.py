@@ -56,10 +56,6 @@ class Network:
         """Since it was ready."""
         return bool(select.select([self._line], [], [], 0)[0])
 
-    @property
-    def group(self) -> int:
-        return self._keeper
-
     def close(self) -> None:
         self._line.close()
         # A keeper that the caller has reaped has no id any more, and its pasta has died with it.

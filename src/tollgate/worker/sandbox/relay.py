@@ -75,21 +75,20 @@ class Relay:
                 with contextlib.suppress(ConnectionError, BlockingIOError):
                     _in_background(_connect, listener.accept()[0])
             else:
-                with contextlib.suppress(ConnectionError, BlockingIOError):
+                with contextlib.suppress(OSError):
                     self._pass_datagram(service, listener)
 
     def _pass_datagram(self, service: Service, listener: socket.socket) -> None:
         data, client = listener.recvfrom(CHUNK_BYTES)
         if not (sender := self._senders.get((service, client))):
-            sender = self._senders[service, client] = socket.socket(service.family, socket.SOCK_DGRAM)
+            sender = socket.socket(service.family, socket.SOCK_DGRAM)
             host, port = listener.getsockname()[:2]
             # A local client's own address is the one that it called.
             sender.connect((client[0] if host in ("0.0.0.0", "::") else host, port))
             sender.settimeout(IDLE_SECONDS)
+            self._senders[service, client] = sender
             _in_background(self._return_datagrams, service, listener, client)
-        # It may have been forgotten just now. Any datagram may be lost.
-        with contextlib.suppress(OSError):
-            sender.send(data)
+        sender.send(data)
 
     def _return_datagrams(self, service: Service, listener: socket.socket, client: tuple[str, int]) -> None:
         with self._senders[service, client] as sender:

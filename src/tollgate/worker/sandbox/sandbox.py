@@ -1,12 +1,13 @@
 """Isolates a job with bubblewrap, in mount and process namespaces of its own.
 
 The gate's files and processes, other checkouts, and the account's credentials are out of the job's reach, and
-what it writes in the home or over the programs that the gate runs ends with it. The rest of the machine, and
-its network, stay as they are, since jobs keep their caches and services there.
+what it writes in the home or over the programs that the gate runs ends with it. A sealed job also has a root
+folder and a network of its own. See journal/sealed-jobs.md.
 """
 
 import contextlib
 import copy
+import functools
 import os
 import pwd
 import re
@@ -16,7 +17,6 @@ import tempfile
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from pathlib import Path
 
-import psutil
 import structlog
 from msgspec import Struct
 
@@ -36,16 +36,10 @@ from tollgate.runtime.private_paths import (
 from tollgate.worker.checkout.leftovers import clear, remove
 from tollgate.worker.checkout.slots import SCRATCH, Slot, close_to_others
 from tollgate.worker.checkout.threads import to_the_end
+from tollgate.worker.sandbox.caches import JobCaches, account_store
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
-from tollgate.worker.sandbox.home import (
-    give_own_home,
-    holding_caches,
-    home_of,
-    own_places,
-    require_separate_homes,
-    swap_caches,
-)
+from tollgate.worker.sandbox.home import give_own_home, home_of, homes_of, require_separate_homes
 from tollgate.worker.sandbox.host_lock import lock_path
 from tollgate.worker.sandbox.isolation import (
     WITHOUT_ISOLATION,
@@ -55,13 +49,25 @@ from tollgate.worker.sandbox.isolation import (
     root_capabilities,
 )
 from tollgate.worker.sandbox.job_secrets import is_anothers
+from tollgate.worker.sandbox.mounter import Step
 from tollgate.worker.sandbox.mounts import Access, Mounts
-from tollgate.worker.sandbox.namespaces import Step, furnish, line_to_init
+from tollgate.worker.sandbox.namespaces import furnish, greeter, line_to_init
+from tollgate.worker.sandbox.own_root import JOB_FOLDER, give_own_root, mount_points
 from tollgate.worker.sandbox.programs import account_programs, links_to, own_programs, unshare_own_files
-from tollgate.worker.sandbox.sealing import why_unsealed
+from tollgate.worker.sandbox.registry_logins import settings_without_logins
+from tollgate.worker.sandbox.sealing import (
+    ENGINE_SOCKETS,
+    engine_in_reach,
+    engine_sockets,
+    pasta_command,
+    why_unsealed,
+)
+from tollgate.worker.sandbox.services import socket_files
 
 log = structlog.get_logger()
 
+# In the scratch folder.
+ROOT = "root"
 OWN_FOLDER = re.compile(r"XDG_(\w+_HOME|RUNTIME_DIR)")
 
 
@@ -70,17 +76,16 @@ class Launch(Struct, frozen=True):
 
     # What to put before its command.
     launcher: list[str]
-    # Where its checkout is while it runs.
+    # Where it finds its checkout.
     checkout: Path
     # Empty if it is not isolated.
     steps: list[Step]
-    # The parts of the home that the job has its own copy of, and the paths that any copy leaves out.
-    own_home: list[str] = []
-    not_copied: list[str] = []
+    # The command that connects its network. Empty if it has the machine's.
+    pasta: list[str] = []
+    # Whether it runs as the worker's account.
+    as_worker: bool = True
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
-    # The job could switch to another account, and that one could not reach the checkout.
-    is_closed: bool = False
 
 
 class Sandbox:
@@ -111,15 +116,23 @@ class Sandbox:
         require_separate_homes(self.user)
         if not isolation.enabled:
             return
-        self._credentials = Credentials(origin)
         self._own_programs = own_programs(find_bubblewrap())
+        self._credentials = Credentials(origin)
         self._programs = None if self.user else account_programs()
         self._disks = list(_open_disks())
 
-    @property
+    @functools.cached_property
+    def _has_engine(self) -> bool:
+        return engine_in_reach(self._isolation) is not None
+
+    @functools.cached_property
     def why_unsealed(self) -> str | None:
         """The cause and its remedy, if not even a job that asks for a seal gets one here."""
         return why_unsealed(self._isolation)
+
+    def gives_own_root(self, *, sealed: bool) -> bool:
+        """To a job that asks for a seal, or does not. That needs no network of its own."""
+        return sealed and self._isolation.enabled and not self._has_engine
 
     def for_gate(self, gate: str, tenant: Tenant, dir: Path, own_caches: Path | None) -> "Sandbox":
         """Both folders are inside this sandbox's own, and so are hidden from jobs."""
@@ -135,28 +148,22 @@ class Sandbox:
 
     def check(self) -> None:
         """Raises unless a job can start on this machine."""
-        enabled = self._isolation.enabled
-        if (why := self._why_no_start(self._mounts(()).steps() if enabled else [])) is None:
+        if not self._isolation.enabled:
+            if (why := _why_no_start(self._as_user(), [])) is not None:
+                raise TollgateError(f"can't start a job: {why}")
             return
-        if not enabled:
-            raise TollgateError(f"can't start a job: {why}")
-        raise TollgateError(
-            f"can't isolate jobs on this machine ({why}). Allow user"
-            f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
-        )
-
-    def _why_no_start(self, steps: list[Step]) -> str | None:
-        ours, theirs = line_to_init()
-        with ours, tempfile.TemporaryFile() as errors:
-            with theirs:
-                command = [*self._launcher(Path("/")), "true"]
-                job = subprocess.Popen(command, stdin=theirs.fileno(), stderr=errors)
-            if steps:
-                furnish(ours, steps, errors.fileno())
-            if not job.wait():
-                return None
-            errors.seek(0)
-            return " ".join(os.fsdecode(errors.read()).split())
+        scratch = Path(tempfile.mkdtemp(prefix="tollgate-check-")).resolve()
+        try:
+            (scratch / ROOT).mkdir()
+            steps = self._mounts((), scratch, has_own_root=True).steps()
+            why = _why_no_start([*bubblewrap_command(Path("/"), own_ipc=True), *self._as_user()], steps)
+        finally:
+            _delete(scratch)
+        if why is not None:
+            raise TollgateError(
+                f"can't isolate jobs on this machine ({why}). Allow user"
+                f" namespaces, as docs/isolation.md describes. {WITHOUT_ISOLATION}"
+            )
 
     def secrets(self, command: str = "") -> set[str]:
         """Every credential that this worker knows of now, for masking in the output of `command`."""
@@ -193,29 +200,32 @@ class Sandbox:
         return variables
 
     @contextlib.asynccontextmanager
-    async def launch(
-        self, checkout: Path, shared: Iterable[Path], *, other_accounts: bool = False
-    ) -> AsyncIterator[Launch]:
+    async def launch(self, checkout: Path, shared: Iterable[Path], *, sealed: bool) -> AsyncIterator[Launch]:
         """The job may write `checkout` and read `shared`. It must be gone before the block ends.
 
-        With `other_accounts`, any account in the sandbox can reach the checkout. That makes it a mount of its
-        own, so it is only for a job that needs it. See journal/other-accounts.md.
+        `sealed` is what it asks for.
         """
         # The checkout lies there between jobs, and during one if no slot is on its disk.
         close_to_others(checkout.parent, self.user)
         if not self._isolation.enabled:
             checkout.parent.chmod(0o755)
-            yield Launch(self._launcher(checkout), checkout, [])
+            yield Launch(self._as_user(), checkout, [])
             return
         slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
-        held = contextlib.ExitStack()
+        caches, held = JobCaches(homes_of(self.user), self.user, self._own_caches), contextlib.ExitStack()
+        has_own_root = self.gives_own_root(sealed=sealed)
+        pasta = pasta_command() if sealed and not self.why_unsealed else []
 
         def enter() -> None:
-            if self._own_caches:
-                held.enter_context(holding_caches(self._own_caches))
+            held.enter_context(caches.borrowed())
             _delete(scratch)
             scratch.mkdir(mode=0o700)
-            slot.enter()
+            if has_own_root:
+                (folder := scratch / ROOT / JOB_FOLDER.name).mkdir(parents=True)
+                folder.chmod(0o755)
+                slot.enter_at(folder)
+            else:
+                slot.enter()
 
         def leave() -> None:
             held.close()
@@ -224,63 +234,93 @@ class Sandbox:
 
         try:
             await to_the_end(enter)
-            mounts = self._mounts(shared, scratch)
+            mounts = self._mounts(shared, scratch, has_own_root=has_own_root)
+            caches.give(mounts, self.environment(), whole_cache_folder=not has_own_root)
             mounts.allow(Access.HIDDEN, slot.others)
-            in_slot = slot.folder != slot.checkout
-            if opens := in_slot and other_accounts:
-                mounts.allow(Access.OWN, [slot.folder])
-            mounts.allow(Access.WRITE, [slot.checkout if opens else slot.folder])
-            steps = mounts.steps() + [("open_up", str(slot.folder), "")] * opens
+            if has_own_root:
+                seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
+            else:
+                seen_at, steps = slot.checkout, self._steps_in_slot(mounts, slot)
+            launcher = bubblewrap_command(seen_at, own_network=bool(pasta), own_ipc=has_own_root)
             yield Launch(
-                self._launcher(slot.checkout),
-                slot.checkout,
+                [*launcher, *self._as_user()],
+                seen_at,
                 steps,
-                own_places(mounts, self.user),
-                [*mounts.not_copied(), str(slot.folder)],
+                pasta,
+                not self.user,
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
-                in_slot and not opens and not self.user and "SETUID" in root_capabilities(),
             )
         finally:
             await to_the_end(leave)
 
-    def _launcher(self, checkout: Path) -> list[str]:
-        command = bubblewrap_command(checkout) if self._isolation.enabled else []
-        if self.user:
-            account = pwd.getpwnam(self.user)
-            command += ["setpriv", f"--reuid={account.pw_uid}", f"--regid={account.pw_gid}"]
-            command += ["--init-groups", "--inh-caps=-all"]
-        return command
+    def _steps_in_slot(self, mounts: Mounts, slot: Slot) -> list[Step]:
+        """A root job may switch accounts, so the slot is open inside it. See journal/other-accounts.md."""
+        if slot.folder == slot.checkout or self.user or "SETUID" not in root_capabilities():
+            mounts.allow(Access.WRITE, [slot.folder])
+            return mounts.steps()
+        mounts.allow(Access.OWN, [slot.folder])
+        mounts.allow(Access.WRITE, [slot.checkout])
+        return [*mounts.steps(), ("open_up", str(slot.folder), "")]
 
-    def _mounts(self, shared: Iterable[Path], scratch: Path | None = None) -> Mounts:
-        mounts = Mounts(
-            private_folder(), {each.mountpoint for each in psutil.disk_partitions(all=True)}, scratch
-        )
-        caches = give_own_home(mounts, self.user)
-        if self._own_caches:
-            swap_caches(mounts, caches, self._own_caches, self.user)
+    def _as_user(self) -> list[str]:
+        if not self.user:
+            return []
+        account = pwd.getpwnam(self.user)
+        command = ["setpriv", f"--reuid={account.pw_uid}", f"--regid={account.pw_gid}"]
+        return [*command, "--init-groups", "--inh-caps=-all"]
+
+    def _mounts(self, shared: Iterable[Path], scratch: Path, *, has_own_root: bool) -> Mounts:
+        mounts = Mounts(private_folder(), mount_points(), scratch)
+        give_own_home(mounts, self.user)
+        if has_own_root:
+            give_own_root(mounts, scratch / ROOT, self.environment())
+        elif Path(tempfile.gettempdir()).resolve() not in homes_of(self.user):
+            mounts.exempt([Path(tempfile.gettempdir())])
+        mounts.connect(path for path in socket_files() if not (has_own_root and path.name in ENGINE_SOCKETS))
+        self._protect_account(mounts)
+        mounts.allow(Access.HIDDEN, [*self._hidden, *private_paths(), account_store()])
+        shown = self._isolation.shown
+        mounts.allow(Access.WRITE, shown)
+        # A link in place of one would show the next job whatever it leads to.
+        mounts.fix_folders(shown)
+        mounts.fix_links(link for path in shown for link in links_to(path.absolute()))
+        mounts.allow(Access.READ, shared)
+        return mounts
+
+    def _protect_account(self, mounts: Mounts) -> None:
         credentials = self._credentials
         assert credentials, "only isolated jobs have mounts"
         credentials.refresh()
-        if programs := self._programs:
-            for store in filter(os.path.isfile, credentials.git.stores):
-                mounts.freeze_entries(store.resolve().parent)
-            mounts.allow(Access.COPY, self._own_programs | programs.installed)
-            mounts.guard(programs.linked)
-            mounts.fix_links(programs.links)
-            mounts.allow(Access.SCRATCH, [*credentials.paths(), *self._disks, *_session_folder()])
-            mounts.substitute(credentials.git_file, credentials.git.harmless())
-            # Through the control groups, a job could freeze or kill the gate's processes.
-            mounts.allow(Access.READ, [Path("/sys/fs/cgroup"), Path(tollgate.__file__).parent])
-        else:
+        if not (programs := self._programs):
             mounts.allow(Access.READ, self._own_programs)
             mounts.allow(Access.HIDDEN, credentials.paths_kept_from(home_of(self.user)))
-        mounts.allow(Access.HIDDEN, self._hidden | private_paths())
-        mounts.allow(Access.WRITE, self._isolation.shown)
-        # A link in place of one would show the next job whatever it leads to.
-        mounts.fix_folders(self._isolation.shown)
-        mounts.fix_links(link for path in self._isolation.shown for link in links_to(path.absolute()))
-        mounts.allow(Access.READ, shared)
-        return mounts
+            return
+        for store in filter(os.path.isfile, credentials.git.stores):
+            mounts.freeze_entries(store.resolve().parent)
+        mounts.allow(Access.COPY, self._own_programs | programs.installed)
+        mounts.guard(programs.linked)
+        mounts.fix_links(programs.links)
+        mounts.allow(Access.SCRATCH, [*credentials.paths(), *self._disks, *_session_folder()])
+        mounts.allow(Access.SCRATCH, engine_sockets())
+        mounts.substitute(credentials.git_file, credentials.git.harmless())
+        for file, text in settings_without_logins():
+            mounts.substitute(file, text)
+        # Through the control groups, a job could freeze or kill the gate's processes.
+        mounts.allow(Access.READ, [Path("/sys/fs/cgroup"), Path(tollgate.__file__).parent])
+
+
+def _why_no_start(launcher: list[str], steps: list[Step]) -> str | None:
+    ours, theirs = line_to_init()
+    with tempfile.TemporaryFile() as errors:
+        with ours, theirs:
+            job = subprocess.Popen([*launcher, "true"], stdin=theirs.fileno(), stderr=errors)
+            theirs.close()
+            if steps and (init := greeter(ours)) and furnish(init, steps, errors.fileno()):
+                ours.send(b"\n")
+        if not job.wait():
+            return None
+        errors.seek(0)
+        return " ".join(os.fsdecode(errors.read()).split())
 
 
 def _delete(scratch: Path) -> None:

@@ -27,7 +27,7 @@ class Preset(ABC):
         """Its first group is for how many seconds some test has been running."""
         return None
 
-    def adapt(self, environment: dict[str, str], checkout: Path) -> dict[str, str]:
+    def adapt(self, environment: dict[str, str], checkout: Path, seen_at: Path) -> dict[str, str]:
         return environment
 
 
@@ -76,11 +76,11 @@ class Pytest(Preset):
             names.insert(0, module.pop())
         return "::".join(["/".join(module) + ".py", *names])
 
-    def adapt(self, environment: dict[str, str], checkout: Path) -> dict[str, str]:
-        with zipfile.ZipFile(wheel := checkout / self._WHEEL, "w") as archive:
+    def adapt(self, environment: dict[str, str], checkout: Path, seen_at: Path) -> dict[str, str]:
+        with zipfile.ZipFile(checkout / self._WHEEL, "w") as archive:
             for name, text in self._WHEEL_FILES:
                 archive.writestr(name, text)
-        path = os.pathsep.join(filter(None, [environment.get("PYTHONPATH"), str(wheel)]))
+        path = os.pathsep.join(filter(None, [environment.get("PYTHONPATH"), str(seen_at / self._WHEEL)]))
         return environment | {"PYTHONPATH": path, "TOLLGATE_PYTEST": "1"}
 
 

@@ -26,6 +26,7 @@ from typing import Any
 from tollgate.worker.sandbox import sentinel
 from tollgate.worker.sandbox.host_lock import HostLock
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
+from tollgate.worker.sandbox.network import Network
 from tollgate.worker.sandbox.signal_watch import SignalWatch
 
 # From the worker. WAIT is followed by JSON: the host's lock, whether the job must be alone, and the lease.
@@ -40,6 +41,8 @@ CATCHES = b"c"
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
 ENDED_EARLY = b"e"
+# Pasta or the relay ended before the job did, which may have failed or skipped tests for that.
+CUT_OFF = b"o"
 # By exit status. A shell adds 128 to the signal that ended its command.
 ENDINGS = {0: PASSED} | {
     status: SIGNALLED
@@ -128,7 +131,8 @@ def wait_for(line: socket.socket, worker: Worker) -> None:
         worker.wait(math.inf, line.fileno())
 
 
-def watch(job: int, worker: Worker) -> bytes:
+def watch(job: int, top: int, worker: Worker) -> bytes:
+    """All the job's processes descend from `top`."""
     began = time.monotonic()
     look_at = began + FIRST_LOOK_SECONDS
     while True:
@@ -139,7 +143,7 @@ def watch(job: int, worker: Worker) -> bytes:
                 return ENDINGS.get(os.waitstatus_to_exitcode(child[1]), FAILED)
         if (now := time.monotonic()) >= look_at:
             look_at = now + min(now - began, LOOK_SECONDS)
-            if any(map(catches_sigterm, descendants(os.getpid()))):
+            if any(map(catches_sigterm, descendants(top))):
                 worker.line.send(CATCHES)
                 look_at = math.inf
         worker.wait(look_at if is_early else 0)
@@ -193,10 +197,10 @@ def signal_groups(groups: Iterable[int], number: int) -> set[int]:
     return reached
 
 
-def ask_to_end(job: int, output: int, *, is_isolated: bool) -> None:
+def ask_to_end(job: int, top: int, output: int) -> None:
     """Signals whole groups, which misses no fork, and spares the commands that a trap starts afterwards."""
-    groups, deadline = set(groups_below(os.getpid())), time.monotonic() + GRACE_SECONDS
-    if is_isolated:
+    groups, deadline = set(groups_below(top)), time.monotonic() + GRACE_SECONDS
+    if top == job:
         # This group is the sandbox, whose end kills everything in it.
         groups -= signal_groups([job], LINGER)
     # The worker may have died, and a job that printed to a pipe with no reader would die too.
@@ -258,29 +262,47 @@ def start(
         )
 
 
+def is_ready(network: Network | None, output: int) -> bool:
+    if why := network and network.why_not_ready():
+        os.write(output, f"[tollgate: can't give the job a network of its own: {why}]\n".encode())
+    return not why
+
+
 def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> bytes:
     line, its_input = line_to_init()
     with line, os.fdopen(order, "rb") as file, contextlib.ExitStack() as stack:
         given = json.load(file)
         stack.callback(os.close, output)
         job = start(given, its_input, output, needs_sentinel=not outsiders.is_available)
-        ending = INTERRUPTED
+        # Outside a sandbox, the job's orphans become this process's children.
+        ending, top, network = INTERRUPTED, job.pid if given["steps"] else os.getpid(), None
         try:
             if given["steps"]:
                 wait_for(line, worker)
-                furnish(line, given["steps"], output)
+                if not (init := greeter(line)):
+                    return NOT_STARTED
+                if given["pasta"]:
+                    with marking(given["mark"]):
+                        network = Network(init, given["pasta"], as_worker=given["as_worker"])
+                if not (furnish(init, given["steps"], output) and is_ready(network, output)):
+                    return NOT_STARTED
+                with contextlib.suppress(ConnectionError):
+                    line.send(b"\n")
             wait_for(line, worker)
             if not greeter(line):
                 return NOT_STARTED
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
-            ending = watch(job.pid, worker)
+            ending = watch(job.pid, top, worker)
         except Interrupted:
             ending = INTERRUPTED
         finally:
             if ending == INTERRUPTED:
                 with contextlib.suppress(OSError):
-                    ask_to_end(job.pid, output, is_isolated=bool(given["steps"]))
+                    ask_to_end(job.pid, top, output)
+            if network:
+                ending = CUT_OFF if network.has_failed else ending
+                network.close()
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()

@@ -66,7 +66,7 @@ class ShortRunSigns:
 
 def switches(files: ToolFiles, command: str, *, is_short: bool) -> str:
     """For the job's own shell, before its command."""
-    said = lines_with(_WORDS, command, files.launch.checkout)
+    said = lines_with(_WORDS, command, files.checkout)
     edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE, _TURBO_KEEPS_NOTHING if is_short else "export TURBO_FORCE=true"]

@@ -53,6 +53,7 @@ CUT_SHORT = {
     reaper.NOT_STARTED: (MachineFault, "the job could not be started: its log says why"),
     reaper.INTERRUPTED: (TreeFault, "the job was cut short: its worker froze"),
     reaper.ENDED_EARLY: (TreeFault, "the job was cut short: a process outside it told it to end"),
+    reaper.CUT_OFF: (TreeFault, "the job was cut short: the process that carries its network died"),
     b"": (TreeFault, "the job was cut short: the process that watches over it died"),
 }
 
@@ -64,6 +65,7 @@ class ShellRunner(Runner):
         self._precautions = set(assignment.precautions)
         self._job: JobProcess | None = None
         self._check = ""
+        self._base = assignment.supply.ticket.base
         self._bytes_read = 0
 
     @property
@@ -100,7 +102,9 @@ class ShellRunner(Runner):
         if self._running_flag.exists():
             await asyncio.to_thread(kill_strays, self.workspace.folder)
         self._check = SEES_ITS_TREE
-        return await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
+        tree = await self.workspace.check_out(self.assignment.supply, self.sandbox.user)
+        self._base = self.workspace.base
+        return tree
 
     @contextlib.asynccontextmanager
     async def turn(self) -> AsyncIterator[None]:
@@ -120,7 +124,9 @@ class ShellRunner(Runner):
 
     async def run(self, log: LogSink) -> Verdict:
         cache = home_of(self.sandbox.user) / ".cache"
-        room = RoomWatch(self.workspace.folder, Path(tempfile.gettempdir()), cache)
+        has_own_root = self.sandbox.gives_own_root(sealed=self.assignment.job.asks_for_seal)
+        temporary = self.workspace.folder if has_own_root else Path(tempfile.gettempdir())
+        room = RoomWatch(self.workspace.folder, temporary, cache)
         watching, failed, memory_kills = asyncio.create_task(room.run()), False, _memory_kills()
         signs = ShortRunSigns()
 
@@ -201,7 +207,9 @@ class ShellRunner(Runner):
 
     async def _launch_job(self, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
         shared = [self.workspace.cache.git_dir]
-        async with self.sandbox.launch(self._checkout, shared) as launch:
+        async with self.sandbox.launch(
+            self._checkout, shared, sealed=self.assignment.job.asks_for_seal
+        ) as launch:
             return await self._run_job(launch, log, watch, stop)
 
     async def _run_job(self, launch: Launch, log: LogSink, watch: FailureWatch, stop: asyncio.Event) -> bool:
@@ -210,8 +218,8 @@ class ShellRunner(Runner):
         # Test runners go by CI to refuse a stray `test.only` or a missing snapshot.
         environment = {"CI": "true"} | self.sandbox.environment() | self._variables(launch.checkout)
         if watch.preset:
-            environment = watch.preset.adapt(environment, launch.checkout)
-        files = ToolFiles(launch, environment, self.sandbox.user)
+            environment = watch.preset.adapt(environment, self._checkout, launch.checkout)
+        files = ToolFiles(launch, environment, self.sandbox.user, self._checkout)
         first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
         # The sandbox may hide the worker's temporary folder.
         first = f'test -d "${{TMPDIR:-/}}" || mkdir -p "$TMPDIR"\n{first}'
@@ -244,7 +252,8 @@ class ShellRunner(Runner):
             await race(self._read_the_rest(reading), stop.wait())
             if reading.done():
                 reading.result()
-        if ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or stop.is_set():
+        was_stopped = stop.is_set() and ending != reaper.CUT_OFF
+        if ending in (reaper.PASSED, reaper.FAILED, reaper.SIGNALLED) or was_stopped:
             return ending == reaper.PASSED and not watch.failed
         if ending == reaper.NOT_STARTED:
             self.workspace.doubt_made_base()
@@ -284,7 +293,7 @@ class ShellRunner(Runner):
             "TOLLGATE_BUILD": str(given.build),
             "TOLLGATE_RUN": given.run,
             "TOLLGATE_TREE": given.tree,
-            "TOLLGATE_BASE": self.workspace.base,
+            "TOLLGATE_BASE": self._base,
             "TOLLGATE_TRUE_BASE": given.supply.ticket.bases[-1],
             "TOLLGATE_KIND": self._kind,
             "TOLLGATE_JOB": given.job.name,

@@ -26,6 +26,8 @@ class ToolFiles:
     launch: Launch
     environment: Mapping[str, str]
     user: str | None
+    # Where the worker finds it. The job finds it where `launch` says.
+    checkout: Path
 
     @property
     def home(self) -> Path:

@@ -1,0 +1,199 @@
+"""Keeps the tools' caches from one job to the next, as far as they go by content.
+
+In one that goes by name, a change could pass on what another has put there. So a cache is either shared, or
+lent to one job at a time and weeded first. All else in the home ends with the job. See journal/job-caches.md.
+"""
+
+import contextlib
+import fcntl
+import itertools
+import os
+import pwd
+import subprocess
+from collections.abc import Callable, Iterator, Mapping
+from pathlib import Path
+from typing import NamedTuple
+
+from tollgate.worker.sandbox import weeding
+from tollgate.worker.sandbox.mounts import Access, Mounts
+from tollgate.worker.sandbox.programs import links_to
+
+
+class Cache(NamedTuple):
+    name: str
+    # Its usual place in the home.
+    place: str
+    # The variables that move it, each with the rest of its path. The first that is set counts.
+    moved_by: tuple[str, ...] = ()
+    # For one that is lent. It is given the folder with what earlier jobs have written.
+    weed: Callable[[Path], None] | None = None
+
+
+def _usual(name: str, *moved_by: str, weed: Callable[[Path], None] | None = None) -> Cache:
+    return Cache(name, f".cache/{name}", (*moved_by, f"XDG_CACHE_HOME/{name}"), weed)
+
+
+CACHES = (
+    _usual("go-build", "GOCACHE"),
+    Cache("go-modules", "go/pkg", ("GOMODCACHE", "GOPATH/pkg")),
+    Cache("cargo-registry", ".cargo/registry", ("CARGO_HOME/registry",)),
+    Cache("cargo-git", ".cargo/git", ("CARGO_HOME/git",)),
+    _usual("ccache", "CCACHE_DIR"),
+    _usual("sccache", "SCCACHE_DIR"),
+    _usual("bazel"),
+    _usual("bazelisk", "BAZELISK_HOME"),
+    Cache("maven-wrapper", ".m2/wrapper"),
+    Cache("gradle-wrapper", ".gradle/wrapper", ("GRADLE_USER_HOME/wrapper",)),
+    Cache("pnpm", ".local/share/pnpm/store", ("PNPM_HOME/store", "XDG_DATA_HOME/pnpm/store")),
+    Cache("npm", ".npm", ("npm_config_cache", "NPM_CONFIG_CACHE"), weeding.npm),
+    Cache("maven", ".m2/repository", (), weeding.maven),
+    _usual("pip", "PIP_CACHE_DIR", weed=weeding.pip),
+    _usual("uv", "UV_CACHE_DIR", weed=weeding.uv),
+    # Gradle asks for a lock through a port, which a neighbour's network does not reach.
+    Cache("gradle", ".gradle/caches", ("GRADLE_USER_HOME/caches",), weeding.nothing),
+    _usual("yarn", "YARN_CACHE_FOLDER", weed=weeding.nothing),
+)
+# A tool chooses these if they exist, or few use them. So they are shared only if the machine has them.
+IF_PRESENT = (".ccache", ".yarn/berry/cache", ".bun/install/cache")
+# Cargo guards its caches with locks that lie beside them.
+CARGO_LOCKS = (".package-cache", ".package-cache-mutate")
+# The jobs of the account's own repository may have left its sources and outputs there.
+_WITH_OUTPUTS = (".cache", ".ivy2/cache", ".nuget/packages")
+
+
+def account_store() -> Path:
+    """For the caches that the home lacks, and those that are lent. All the account's workers share it."""
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache").resolve() / "tollgate-jobs"
+
+
+@contextlib.contextmanager
+def holding_caches(folder: Path, *, alone: bool = False) -> Iterator[None]:
+    """Jobs share another repository's caches. To have them `alone` raises if one is running."""
+    folder.parent.mkdir(mode=0o700, exist_ok=True)
+    with folder.with_name(f".{folder.name}.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB if alone else fcntl.LOCK_SH)
+        yield
+
+
+class JobCaches:
+    """One job's. Those of another repository than the account's own are all kept in `own_store`."""
+
+    def __init__(self, homes: list[Path], user: str | None, own_store: Path | None) -> None:
+        self._homes, self._user, self._own_store = homes, user, own_store
+        self._store = own_store or account_store() / (user or "own")
+        self._loan: Path | None = None
+
+    @contextlib.contextmanager
+    def borrowed(self) -> Iterator[None]:
+        """Takes the first set of lent caches that is free. There are as many as jobs have run at once."""
+        with contextlib.ExitStack() as held:
+            if self._own_store:
+                held.enter_context(holding_caches(self._own_store))
+            # Without room or a home to write, the job only starts cold.
+            with contextlib.suppress(OSError):
+                # It must exist before any job that may write ~/.cache could make it.
+                account_store().mkdir(mode=0o700, parents=True, exist_ok=True)
+            with contextlib.suppress(OSError):
+                for number in itertools.count():
+                    (loan := self._store / f"loan-{number}").mkdir(parents=True, exist_ok=True)
+                    with contextlib.ExitStack() as attempt, contextlib.suppress(BlockingIOError):
+                        attempt.callback(os.close, lock := os.open(loan, os.O_RDONLY))
+                        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                        held.push(attempt.pop_all())
+                        break
+                for cache in CACHES:
+                    if cache.weed:
+                        for files in loan.glob(f"{cache.name}-*/files"):
+                            cache.weed(files)
+                self._loan = loan
+            yield
+
+    def give(self, mounts: Mounts, environment: Mapping[str, str], *, whole_cache_folder: bool) -> None:
+        """A job that is not sealed has all of ~/.cache, where it may keep a lock."""
+        home, is_foreign = self._homes[0], self._own_store is not None
+        if not home.is_dir():
+            return
+        if whole_cache_folder:
+            self._as_job("mkdir", [home / ".cache"])
+            self._share(mounts, "all", _place(Cache("all", ".cache", ("XDG_CACHE_HOME",)), home, environment))
+            self._share(mounts, "all-in-home", home / ".cache")
+        for name in _WITH_OUTPUTS[whole_cache_folder:] if is_foreign else ():
+            if (home / name).is_dir():
+                mounts.keep(home / name, Access.FRESH, always=True)
+        for cache in CACHES:
+            # Java finds the home by the account's entry, whatever HOME says.
+            homes = self._homes if cache.name.startswith(("maven", "gradle")) else [home]
+            for number, path in enumerate(dict.fromkeys(_place(cache, each, environment) for each in homes)):
+                if cache.weed:
+                    self._lend(mounts, f"{cache.name}-{number}", path)
+                else:
+                    self._share(mounts, f"{cache.name}-{number}", path)
+        for name in IF_PRESENT:
+            if (home / name).is_dir():
+                self._share(mounts, name.replace("/", "-"), home / name)
+        self._share_cargos_locks(mounts, Path(environment.get("CARGO_HOME") or home / ".cargo"))
+
+    def _share(self, mounts: Mounts, name: str, path: Path) -> None:
+        if self._may_write_machines(path):
+            mounts.keep(path, Access.WRITE)
+        elif Path(os.path.realpath(path)) not in self._homes and (stand_in := self._made(self._store / name)):
+            mounts.keep(path, Access.SWAPPED, stand_in, always=self._own_store is not None)
+
+    def _lend(self, mounts: Mounts, name: str, path: Path) -> None:
+        if not self._loan:
+            return
+        layer = self._loan / name
+        if files := self._made(layer / "files"):
+            if os.path.isdir(path) and not self._own_store:  # noqa: PTH112
+                mounts.keep(path, Access.LAYERED, layer)
+            else:
+                mounts.keep(path, Access.SWAPPED, files, always=self._own_store is not None)
+
+    def _share_cargos_locks(self, mounts: Mounts, cargo_home: Path) -> None:
+        is_the_machines = any(self._may_write_machines(cargo_home / name) for name in ("registry", "git"))
+        if is_the_machines:
+            self._as_job("touch", [cargo_home / name for name in CARGO_LOCKS])
+        for name in CARGO_LOCKS:
+            if is_the_machines and not (cargo_home / name).is_symlink():
+                mounts.keep(cargo_home / name, Access.WRITE)
+            elif stand_in := self._made(self._store / name, is_file=True):
+                mounts.keep(cargo_home / name, Access.SWAPPED, stand_in)
+
+    def _may_write_machines(self, path: Path) -> bool:
+        """Not if a job could point a link on the way there at a folder that must stay protected."""
+        if self._own_store or not os.path.isdir(path) or path.resolve() in self._homes:  # noqa: PTH112
+            return False
+        return all(
+            any(link.is_relative_to(home) and home / ".cache" not in link.parents for home in self._homes)
+            for link in links_to(path)
+        )
+
+    def _made(self, path: Path, *, is_file: bool = False) -> Path | None:
+        """In the store, for the job's account. None if it can't be made."""
+        with contextlib.suppress(OSError):
+            if not path.exists():
+                path.parent.mkdir(parents=True, exist_ok=True)
+                if is_file:
+                    path.touch()
+                else:
+                    path.mkdir(exist_ok=True)
+            if self._user:
+                os.chown(path, *pwd.getpwnam(self._user)[2:4])
+            return path
+        return None
+
+    def _as_job(self, command: str, paths: list[Path]) -> None:
+        """As that account, since its jobs may have left links there."""
+        if missing := [path for path in paths if not os.path.lexists(path)]:
+            group = pwd.getpwnam(self._user).pw_gid if self._user else None
+            subprocess.run(
+                [command, *missing], user=self._user, group=group, capture_output=True, check=False
+            )
+
+
+def _place(cache: Cache, home: Path, environment: Mapping[str, str]) -> Path:
+    for each in cache.moved_by:
+        variable, _, rest = each.partition("/")
+        if (value := environment.get(variable, "")).startswith("/"):
+            return Path(value.partition(os.pathsep)[0], rest)
+    return home / cache.place

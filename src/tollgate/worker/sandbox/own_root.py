@@ -1,0 +1,78 @@
+"""Gives a sealed job a root folder of its own, so that all it writes ends with it.
+
+Its checkout, /tmp and /var/tmp are plain folders there. So they are as fast as any, and files can be renamed
+between them. The machine's other folders are copies where the job's account can write, and else read-only.
+"""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+import psutil
+
+from tollgate.worker.sandbox.mounts import Access, Mounts
+
+# Where the job finds its checkout.
+JOB_FOLDER = Path("/tollgate-job")
+# Each has a mount for every container.
+_ENGINES_FOLDERS = (
+    *(f"/var/lib/{name}" for name in ("docker", "containers", "containerd", "kubelet", "rancher")),
+    *("/run/docker", "/run/netns", "/run/k3s"),
+)
+# An overlay can't stand on these, and a look into the first would mount something.
+_NOT_FOR_FILES = ("autofs", "nsfs", "proc", "sysfs", "devtmpfs", "rpc_pipefs", "mqueue", "hugetlbfs")
+# How far below the root an ordinary account's folders are looked for.
+SEARCH_DEPTH = 3
+_NOT_SEARCHED = ("/proc", "/sys", "/dev", "/tmp", "/var/tmp", "/home", "/usr", "/nix")
+_NAME_NO_INPUT = ("PWD", "OLDPWD", "_", "TMP", "TEMP", "TMPDIR")
+
+
+def mount_points() -> dict[str, bool]:
+    """Whether each holds files that can be written."""
+    return {
+        each.mountpoint: "rw" in each.opts.split(",") and each.fstype not in _NOT_FOR_FILES
+        for each in psutil.disk_partitions(all=True)
+    }
+
+
+def give_own_root(mounts: Mounts, folder: Path, environment: Mapping[str, str]) -> None:
+    """`environment` is the job's."""
+    is_root = os.geteuid() == 0
+    mounts.own_root(folder, Access.COPY if is_root else Access.READ)
+    temporary = [Path("/tmp"), Path("/var/tmp"), Path(tempfile.gettempdir())]
+    mounts.temporary(Access.FRESH, temporary)
+    mounts.temporary(Access.SCRATCH, [Path("/dev/shm")])
+    mounts.by_default(Access.WRITE, map(Path, ("/proc", "/sys", "/dev/pts")))
+    # A device can be written all the same.
+    mounts.by_default(Access.READ, [Path("/dev")])
+    mounts.by_default(Access.HIDDEN, map(Path, _ENGINES_FOLDERS))
+    mounts.guard(_named_within(temporary, environment))
+    if not is_root:
+        # Its overlay can't copy root's folders on the way to its own, so each of those needs an overlay.
+        points = mount_points()
+        mounts.by_default(Access.COPY, _writable_below("/", SEARCH_DEPTH, points))
+        mounts.by_default(Access.COPY, _writable_below("/usr/local", 2, points))
+
+
+def _named_within(folders: list[Path], environment: Mapping[str, str]) -> Iterator[Path]:
+    """A tool or a file of settings may lie in the machine's temporary folder."""
+    inside = tuple(f"{folder}/" for folder in folders)
+    for name, value in environment.items():
+        if name not in _NAME_NO_INPUT:
+            paths = (Path(word) for word in value.split(os.pathsep) if word.startswith(inside))
+            yield from (path for path in paths if not any(each.is_relative_to(path) for each in folders))
+
+
+def _writable_below(folder: str, depth: int, points: Mapping[str, bool]) -> Iterable[Path]:
+    found = []
+    with contextlib.suppress(OSError), os.scandir(folder) as entries:
+        for entry in entries:
+            if entry.path in _NOT_SEARCHED or not points.get(entry.path, True) or entry.is_symlink():
+                continue
+            if os.access(entry, os.W_OK) and (entry.is_dir() or entry.is_file()):
+                found.append(Path(entry))
+            elif depth > 1 and entry.is_dir():
+                found += _writable_below(entry.path, depth - 1, points)
+    return found

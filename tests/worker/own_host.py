@@ -1,0 +1,96 @@
+"""A machine and the world outside it, in namespaces of their own. Nothing there reaches a real network.
+
+The world answers on `WORLD`: with `outside` and a download on TCP, an echo on UDP, and any name on port 53.
+"""
+
+import asyncio
+import socket
+import subprocess
+import sys
+import threading
+from pathlib import Path
+
+MACHINE, WORLD, WORLD_6 = "10.9.0.2", "10.9.0.1", "fd09::1"
+GREETING_PORT, DOWNLOAD_PORT, ECHO_PORT = 80, 81, 7
+DOWNLOAD = bytes(range(256)) * 2**17
+ROUTES = {
+    "a router": f"ip route add default via {WORLD}; ip -6 route add default via {WORLD_6}",
+    "a tunnel": "ip route add default dev ours",
+    "no default route": ":",
+}
+ACCOUNTS = {"root": "", "an ordinary account": "unshare --map-user=1000 --map-group=1000"}
+_SET_UP = f"""set -e
+ip link set lo up
+mount -t tmpfs tmpfs /dev/net; mknod -m 666 /dev/net/tun c 10 200
+echo "nameserver $RESOLVER" > resolv.conf; mount --bind resolv.conf /etc/resolv.conf
+touch world; unshare --net=world ip link set lo up; in_world="nsenter --net=$PWD/world"
+ip link add ours type veth peer name theirs netns "$PWD/world"
+ip address add {MACHINE}/24 dev ours; ip address add fd09::2/64 dev ours nodad; ip link set ours up
+$in_world sh -ec 'ip address add {WORLD}/24 dev theirs; ip address add {WORLD_6}/64 dev theirs nodad
+    ip link set theirs up'
+eval "$ROUTE"
+cd "$REPOSITORY"
+$in_world "$0" -m tests.worker.own_host serve {WORLD} {WORLD_6} &
+"$0" -m tests.worker.own_host serve 127.0.0.53 &
+until $in_world ss -Hlun | grep -q 53 && ss -Hlun | grep -q 53; do sleep 0.02; done
+$ACCOUNT "$0" -m tests.worker.own_host run "$@"
+"""
+
+
+def output_on_own_host(folder, command, route="a router", account="root", resolver=WORLD) -> str:
+    variables = {"ROUTE": ROUTES[route], "ACCOUNT": ACCOUNTS[account], "RESOLVER": resolver}
+    variables["REPOSITORY"] = str(Path(__file__).parents[2])
+    unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", "env"]
+    unshare += [f"{name}={value}" for name, value in variables.items()]
+    return subprocess.check_output(
+        [*unshare, "sh", "-c", _SET_UP, sys.executable, folder, command], cwd=folder, text=True
+    )
+
+
+def _serve_stream(host: str, port: int, data: bytes) -> None:
+    server = socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+
+    def answer() -> None:
+        while True:
+            with server.accept()[0] as client:
+                client.sendall(data)
+
+    threading.Thread(target=answer).start()
+
+
+def _serve_datagrams(host: str, port: int, reply) -> None:
+    (server := socket.socket(type=socket.SOCK_DGRAM)).bind((host, port))
+
+    def answer() -> None:
+        while True:
+            data, client = server.recvfrom(2**16)
+            server.sendto(reply(data), client)
+
+    threading.Thread(target=answer).start()
+
+
+def _world_has_that_name(query: bytes) -> bytes:
+    question = query[12 : query.index(b"\0", 12) + 5]
+    asks_for_ipv4 = question.endswith(b"\0\1\0\1")
+    header = query[:2] + b"\x81\x80\0\1\0" + bytes([asks_for_ipv4]) + bytes(4)
+    return header + question + (b"\xc0\x0c\0\1\0\1\0\0\0\0\0\4" + socket.inet_aton(WORLD)) * asks_for_ipv4
+
+
+def _serve(host: str, *others: str) -> None:
+    for each in (host, *others):
+        _serve_stream(each, GREETING_PORT, b"outside" if others else b"machine")
+    _serve_stream(host, DOWNLOAD_PORT, DOWNLOAD)
+    _serve_datagrams(host, ECHO_PORT, lambda data: data)
+    _serve_datagrams(host, 53, _world_has_that_name)
+
+
+def _run(folder: str, command: str) -> None:
+    from tests.worker.jobs import run, shell_runner
+
+    runner = shell_runner(Path(folder), command)
+    assert runner.sandbox.why_unsealed is None, runner.sandbox.why_unsealed
+    asyncio.run(run(runner, sys.stdout.buffer.write))
+
+
+if __name__ == "__main__":
+    {"serve": _serve, "run": _run}[sys.argv[1]](*sys.argv[2:])

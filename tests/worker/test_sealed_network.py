@@ -1,0 +1,289 @@
+"""A sealed job has a network of its own, and still reaches the outside and the machine's services."""
+
+import asyncio
+import contextlib
+import hashlib
+import os
+import shlex
+import socket
+import sys
+import tempfile
+import threading
+import uuid
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.pool.rig import until
+from tests.worker import own_host
+from tests.worker.jobs import shell_runner, start
+from tests.worker.own_host import output_on_own_host
+from tollgate.packs.faults import TreeFault
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox import sealing
+from tollgate.worker.sandbox.isolation import Isolation
+from tollgate.worker.sandbox.sealing import why_unsealed
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a host")
+pytestmark = pytest.mark.skipif(
+    not os.access(sealing.TUN, os.W_OK), reason="only root can open a tunnel here"
+)
+_HELPERS = """
+import os, socket, sys, time
+def fetch(*address, family=None):
+    with socket.socket(family) if family else socket.create_connection(address, 30) as client:
+        if family:
+            client.connect(*address)
+        return b"".join(iter(lambda: client.recv(2**20), b""))
+def ask(host, port):
+    client = socket.socket(type=socket.SOCK_DGRAM)
+    client.settimeout(30)
+    client.connect((host, port))
+    client.send(b"datagram")
+    return client.recv(99)
+def wait_for(name):
+    while not os.path.exists(name):
+        time.sleep(0.01)
+"""
+
+
+def python(code):
+    return f"{sys.executable} -uSc {shlex.quote(_HELPERS + code)}"
+
+
+async def output_of(folder, code, **options):
+    job, output = start(folder, python(code), **options)
+    assert await job == Verdict(True), output
+    return output.decode()
+
+
+@contextlib.contextmanager
+def service(address, family=socket.AF_INET, answer=lambda client: client.sendall(b"service"), **options):
+    def serve():
+        with contextlib.suppress(OSError):
+            while True:
+                with server.accept()[0] as client:
+                    answer(client)
+
+    with socket.create_server(address, family=family, **options) as server:
+        threading.Thread(target=serve, daemon=True).start()
+        try:
+            yield server.getsockname()
+        finally:
+            server.shutdown(socket.SHUT_RDWR)
+
+
+@pytest.mark.parametrize(
+    "server",
+    [
+        "socket.socket(), ('127.0.0.1', 9)",
+        "socket.socket(socket.AF_INET6), ('::', 9)",
+        "socket.socket(socket.AF_UNIX), '/tmp/server.sock'",
+        "socket.socket(socket.AF_UNIX), '/var/tmp/server.sock'",
+        "socket.socket(socket.AF_UNIX), os.path.expanduser('~/server.sock')",
+        "socket.socket(socket.AF_UNIX), '\\0server'",
+    ],
+)
+async def test_jobs_hold_one_address_at_once_and_none_reaches_anothers_server(tmp_path, server):
+    server = server.replace(" 9)", " 4009)")
+    serves = f"""
+server, address = {server}
+server.bind(address), server.listen(), print("up"), wait_for("{tmp_path}/done")
+server.setblocking(False)
+try:
+    print("reached", server.accept())
+except BlockingIOError:
+    pass"""
+    jobs = [start(tmp_path / name, python(serves)) for name in "ab"]
+    await until(lambda: all(output or job.done() for job, output in jobs))
+    calls = f"client, address = {server}; print(client.connect_ex(address) != 0)"
+    assert await output_of(tmp_path / "c", calls) == "True\n"
+    (tmp_path / "done").touch()
+    assert [(await job, output) for job, output in jobs] == [(Verdict(True), b"up\n")] * 2
+
+
+async def test_a_job_that_has_sent_from_a_udp_port_does_not_take_it_from_a_neighbour(tmp_path):
+    """Its pasta has then bound that port on the machine, as this test does."""
+    with socket.socket(type=socket.SOCK_DGRAM) as pastas:
+        pastas.bind(("0.0.0.0", 0))
+        await output_of(tmp_path, f"socket.socket(type=socket.SOCK_DGRAM).bind({pastas.getsockname()})")
+
+
+@pytest.mark.parametrize(
+    ("family", "host", "called"),
+    [
+        (socket.AF_INET, "127.0.0.1", "127.0.0.1"),
+        (socket.AF_INET, "127.0.1.1", "127.0.1.1"),
+        (socket.AF_INET, "0.0.0.0", "127.0.0.2"),
+        (socket.AF_INET6, "::1", "::1"),
+        (socket.AF_INET6, "::", "127.0.0.1"),
+    ],
+)
+async def test_a_job_reaches_a_service_at_its_own_address(tmp_path, family, host, called):
+    with service((host, 0), family, dualstack_ipv6=host == "::") as (_, port, *_):
+        assert await output_of(tmp_path, f"print(fetch('{called}', {port}))") == "b'service'\n"
+
+
+async def test_and_is_refused_at_another_so_that_a_client_of_localhost_tries_the_next(tmp_path):
+    with service(("127.0.0.1", 0)) as (_, port):
+        code = f"print(os.strerror(socket.socket(socket.AF_INET6).connect_ex(('::1', {port}))))"
+        assert await output_of(tmp_path, code) == "Connection refused\n"
+
+
+async def test_a_services_port_is_taken_as_it_is_in_a_clone(tmp_path):
+    with service(("127.0.0.1", 0)) as address:
+        job, output = start(tmp_path, python(f"socket.create_server({address})"))
+        assert await job == Verdict(False)
+        assert b"Address already in use" in output
+
+
+async def test_a_job_reaches_a_service_that_starts_while_it_runs_and_is_refused_once_that_ends(tmp_path):
+    code = f"""
+print("began"), wait_for("{tmp_path}/port")
+address = ("127.0.0.1", int(os.readlink("{tmp_path}/number")))
+while socket.socket().connect_ex(address):
+    time.sleep(0.01)
+print(fetch(*address))
+while not socket.socket().connect_ex(address):
+    time.sleep(0.01)"""
+    job, output = start(tmp_path, python(code))
+    await until(lambda: output)
+
+    def greet(client):
+        with contextlib.suppress(OSError):
+            client.sendall(b"service")
+
+    with service(("127.0.0.1", 0), answer=greet) as (_, port):
+        (tmp_path / "number").symlink_to(str(port))
+        (tmp_path / "port").touch()
+        await until(lambda: b"service" in output or job.done())
+    assert await job == Verdict(True), output
+
+
+async def test_a_service_gets_all_the_data_and_answers_after_its_end(tmp_path):
+    def digest(client):
+        data = b"".join(iter(lambda: client.recv(2**20), b""))
+        client.sendall(hashlib.sha256(data).hexdigest().encode())
+
+    with service(("127.0.0.1", 0), answer=digest) as address:
+        code = f"""
+client = socket.create_connection({address})
+client.sendall(bytes(range(256)) * 2**16), client.shutdown(socket.SHUT_WR), print(client.recv(99).decode())"""
+        assert await output_of(tmp_path, code) == hashlib.sha256(bytes(range(256)) * 2**16).hexdigest() + "\n"
+
+
+@pytest.mark.parametrize("sealed", [True, False])
+@pytest.mark.parametrize("place", ["home", "temporary folder", "linked", "abstract"])
+async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place, sealed):
+    with tempfile.TemporaryDirectory() as folder:
+        if place == "home":
+            monkeypatch.setenv("HOME", folder)
+        bound = called = f"\0{uuid.uuid4()}" if place == "abstract" else f"{folder}/db.sock"
+        with service(bound, socket.AF_UNIX):
+            if place == "linked":
+                os.link(bound, called := f"{folder}/linked.sock")
+                Path(bound).unlink()
+            code = f"print(fetch({called!r}, family=socket.AF_UNIX))"
+            assert await output_of(tmp_path, code, sealed=sealed) == "b'service'\n"
+
+
+@pytest.mark.parametrize("name", ["ssh-{}/agent.1", "{}/docker.sock"])
+async def test_but_not_an_agents_or_a_container_engines(tmp_path, name):
+    path = Path("/tmp", name.format(uuid.uuid4().hex))
+    path.parent.mkdir()
+    try:
+        with service(str(path), socket.AF_UNIX):
+            assert await output_of(tmp_path, f"print(os.path.exists('{path}'))") == "False\n"
+    finally:
+        path.unlink()
+        path.parent.rmdir()
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
+@pytest.mark.parametrize("route", own_host.ROUTES)
+def test_a_job_reaches_the_outside_and_has_the_machines_address(tmp_path, route, account):
+    code = f"""
+import hashlib
+print(fetch("any.example", {own_host.GREETING_PORT}), ask("{own_host.WORLD}", {own_host.ECHO_PORT}))
+print(hashlib.sha256(fetch("{own_host.WORLD}", {own_host.DOWNLOAD_PORT})).hexdigest())
+socket.create_server(("{own_host.MACHINE}", 8000))"""
+    digest = hashlib.sha256(own_host.DOWNLOAD).hexdigest()
+    assert output_on_own_host(tmp_path, python(code), route, account) == f"b'outside' b'datagram'\n{digest}\n"
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
+def test_a_job_resolves_names_through_the_machines_own_resolver_and_has_ipv6(tmp_path, account):
+    code = f"""
+print(socket.gethostbyname("any.example"), fetch("{own_host.WORLD_6}", {own_host.GREETING_PORT}))
+print(fetch("127.0.0.53", {own_host.GREETING_PORT}), ask("127.0.0.53", {own_host.ECHO_PORT}))"""
+    seen = output_on_own_host(tmp_path, python(code), account=account, resolver="127.0.0.53")
+    assert seen == f"{own_host.WORLD} b'outside'\nb'machine' b'datagram'\n"
+
+
+def pasta_of_this_test():
+    found = [each for each in psutil.Process().children(recursive=True) if each.name().startswith("pas")]
+    assert len(found) == 1, found
+    return found[0]
+
+
+def has_ended(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return process.status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+@pytest.mark.parametrize("ending", ["exit", "cancel", "the reaper's death"])
+async def test_pasta_and_the_relay_end_with_the_job(tmp_path, ending):
+    job, output = start(tmp_path, python(f"print(), wait_for('{tmp_path}/done')"))
+    await until(lambda: output)
+    keeper = (pasta := pasta_of_this_test()).parent()
+    if ending == "exit":
+        (tmp_path / "done").touch()
+    elif ending == "cancel":
+        job.cancel()
+    else:
+        keeper.parent().kill()
+    await asyncio.gather(job, return_exceptions=True)
+    await until(lambda: has_ended(pasta) and has_ended(keeper))
+
+
+@pytest.mark.parametrize("status", [0, 1])
+async def test_a_job_that_has_lost_its_network_has_no_verdict(tmp_path, status):
+    job, output = start(tmp_path, python(f"print(), wait_for('{tmp_path}/done'), sys.exit({status})"))
+    await until(lambda: output)
+    keeper = (pasta := pasta_of_this_test()).parent()
+    pasta.kill()
+    await until(lambda: has_ended(keeper))
+    (tmp_path / "done").touch()
+    with pytest.raises(TreeFault, match="carries its network died"):
+        await job
+
+
+def test_a_worker_says_why_it_cannot_seal(tmp_path, monkeypatch):
+    assert why_unsealed(Isolation()) is None
+    assert "--no-isolation" in why_unsealed(Isolation(enabled=False))
+    assert "containers" in why_unsealed(Isolation(show=(tmp_path / "docker.sock",)))
+    with monkeypatch.context() as patch:
+        patch.setenv("DOCKER_HOST", f"unix://{tmp_path}/engine")
+        (tmp_path / "engine").touch()
+        assert "containers" in why_unsealed(Isolation(show=(tmp_path,)))
+    with monkeypatch.context() as patch:
+        patch.setattr(sealing, "TUN", tmp_path / "missing")
+        assert "mode 666" in why_unsealed(Isolation())
+    (pasta := tmp_path / "pasta").write_text("#!/bin/sh\necho not today; exit 1")
+    pasta.chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    assert "not today" in why_unsealed(Isolation())
+    monkeypatch.setenv("PATH", str(tmp_path / "nothing"))
+    assert "install passt" in why_unsealed(Isolation())
+
+
+async def test_a_job_without_a_network_of_its_own_still_has_its_own_files(tmp_path, monkeypatch):
+    monkeypatch.setattr(sealing, "TUN", tmp_path / "missing")
+    assert shell_runner(tmp_path, "").sandbox.why_unsealed
+    code = "os.mkdir('/tmp/left-by-a-job'), print(os.readlink('/proc/self/ns/net'))"
+    for _ in range(2):
+        assert await output_of(tmp_path, code) == f"{Path('/proc/self/ns/net').readlink()}\n"

@@ -1,0 +1,247 @@
+"""Second builds are warm, and get nothing by name that an earlier job has put in a cache."""
+
+import asyncio
+import functools
+import http.server
+import io
+import json
+import shutil
+import sys
+import tarfile
+import threading
+import zipfile
+
+import pytest
+
+from tests.pool.rig import until
+from tests.worker.jobs import start
+from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
+from tollgate.worker.runner import Verdict
+from tollgate.worker.sandbox import weeding
+from tollgate.worker.sandbox.caches import CACHES
+
+pytestmark = pytest.mark.usefixtures("home")
+
+
+@pytest.fixture(autouse=True)
+def usual_places(monkeypatch):
+    monkeypatch.delenv("TOLLGATE_SHOW")
+    for variable in {each.partition("/")[0] for cache in CACHES for each in cache.moved_by}:
+        monkeypatch.delenv(variable, raising=False)
+
+
+def needs(program):
+    return pytest.mark.skipif(not shutil.which(program), reason=f"{program} is not installed")
+
+
+@pytest.fixture
+def registry(tmp_path):
+    """It serves its folder, and notes each path that is asked for."""
+
+    class Handler(http.server.SimpleHTTPRequestHandler):
+        def end_headers(self):
+            self.send_header("Cache-Control", "max-age=9999")
+            super().end_headers()
+
+        def log_message(self, *_):
+            server.asked.append(self.path)
+
+    (folder := tmp_path / "registry").mkdir()
+    with http.server.ThreadingHTTPServer(
+        ("127.0.0.1", 0), functools.partial(Handler, directory=folder)
+    ) as server:
+        server.asked, server.folder, server.url = [], folder, f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield server
+        server.shutdown()
+
+
+def pack(file, files):
+    with tarfile.open(file, "w:gz") as archive:
+        for name, text in files.items():
+            (entry := tarfile.TarInfo(name)).size = len(text)
+            archive.addfile(entry, io.BytesIO(text.encode()))
+
+
+@pytest.mark.parametrize("exists", [False, True])
+@pytest.mark.parametrize(
+    "place",
+    [
+        *(
+            ".cache/go-build",
+            "go/pkg/mod",
+            ".cargo/registry",
+            ".cargo/git",
+            ".npm/_cacache",
+            ".cache/pip/http",
+        ),
+        *(".cache/uv/archive-v0", ".gradle/caches", ".gradle/wrapper", ".cache/bazel", ".cache/ccache"),
+    ],
+)
+async def test_a_cache_lasts_until_another_workers_job(tmp_path, home, place, exists):  # noqa: F811
+    if exists:
+        write(home / place / "old", "old\n")
+    await output_of(tmp_path / "a", f"mkdir -p ~/{place} && echo new > ~/{place}/new")
+    assert await output_of(tmp_path / "b", f"cat ~/{place}/*") == "new\n" + "old\n" * exists
+
+
+@pytest.mark.parametrize(
+    ("variable", "rest"), [("GOCACHE", ""), ("XDG_CACHE_HOME", "go-build"), ("CARGO_HOME", "registry")]
+)
+async def test_so_does_one_that_the_workers_variable_has_moved(tmp_path, monkeypatch, variable, rest):
+    (tmp_path / "moved" / rest).mkdir(parents=True)
+    monkeypatch.setenv(variable, str(tmp_path / "moved"))
+    await output_of(tmp_path, f"echo kept > ${variable}/{rest}/file")
+    assert await output_of(tmp_path, f"cat ${variable}/{rest}/file") == "kept\n"
+
+
+async def test_two_jobs_never_have_gradles_cache_at_once(tmp_path, monkeypatch):
+    monkeypatch.setenv("TOLLGATE_SHOW", str(write(tmp_path / "talk/file").parent))
+    wait = f"echo; until [ -e {tmp_path}/talk/done ]; do sleep 0.02; done"
+    jobs = [start(tmp_path / name, f"flock -n ~/.gradle/caches/lock sh -c '{wait}'") for name in "ab"]
+    await until(lambda: all(output or job.done() for job, output in jobs))
+    (tmp_path / "talk/done").touch()
+    assert await asyncio.gather(*(job for job, _ in jobs)) == [Verdict(True)] * 2
+
+
+@pytest.mark.parametrize("sealed", [True, False])
+async def test_mavens_downloads_last_and_what_a_job_has_installed_does_not(tmp_path, home, sealed):  # noqa: F811
+    write(home / ".m2/repository/own/1/own-1.jar", "the operator's")
+    command = """cd ~/.m2/repository; set -e
+        add() { mkdir -p $1; echo job > $1/a.jar; echo "a.jar>$2=" > $1/_remote.repositories; }
+        add release/1 central; add installed/1 ''; add deployed/1-SNAPSHOT central
+        touch installed/maven-metadata-local.xml release/maven-metadata-central.xml release/1/b.jar
+        rm own/1/own-1.jar"""
+    await output_of(tmp_path, command, sealed=sealed)
+    seen = await output_of(tmp_path, "cd ~/.m2/repository; find * -type f | sort", sealed=sealed)
+    assert seen.split() == [
+        *("own/1/own-1.jar", "release/1/_remote.repositories", "release/1/a.jar"),
+        "release/maven-metadata-central.xml",
+    ]
+    assert [path.name for path in (home / ".m2/repository").iterdir()] == ["own"]
+
+
+@pytest.mark.parametrize(
+    ("weed", "link"),
+    [(weeding.uv, "sdists-v9"), (weeding.pip, "wheels"), (weeding.maven, "org"), (weeding.npm, "_npx")],
+)
+def test_weeding_follows_no_link_that_a_job_has_left(tmp_path, weed, link):
+    precious = write(tmp_path / "elsewhere/path/file")
+    (tmp_path / "cache").mkdir()
+    (tmp_path / "cache" / link).symlink_to(tmp_path / "elsewhere")
+    weed(tmp_path / "cache")
+    assert precious.exists()
+
+
+@needs("go")
+async def test_a_second_build_of_go_compiles_no_library_again(tmp_path):
+    source = 'package main; import "strconv"; func main() { println(strconv.Itoa(1)) }'
+    command = f"echo 'module m' > go.mod; echo '{source}' > main.go; go build -v"
+    assert "strconv" in await output_of(tmp_path / "a", command)
+    assert "strconv" not in await output_of(tmp_path / "b", command)
+
+
+@needs("npm")
+async def test_a_second_build_of_npm_downloads_nothing(tmp_path, registry):
+    pack(registry.folder / "a.tgz", {"package/package.json": json.dumps({"name": "a", "version": "1.0.0"})})
+    command = f"npm install --no-audit --no-fund --no-update-notifier --prefer-offline {registry.url}/a.tgz"
+    for worker in "ab":
+        await output_of(tmp_path / worker, f"echo {{}} > package.json; {command} && test -d node_modules/a")
+    assert registry.asked == ["/a.tgz"]
+
+
+# It makes a wheel of value.py, and needs nothing from an index.
+_BACKEND = """
+import zipfile
+def build_wheel(folder, *_, **__):
+    with zipfile.ZipFile(f"{folder}/own-1-py3-none-any.whl", "w") as wheel:
+        wheel.write("value.py")
+        wheel.writestr("own-1.dist-info/METADATA", "Metadata-Version: 2.1\\nName: own\\nVersion: 1\\n")
+        wheel.writestr("own-1.dist-info/WHEEL", "Wheel-Version: 1.0\\nRoot-Is-Purelib: true\\n")
+        wheel.writestr("own-1.dist-info/RECORD", "")
+    return "own-1-py3-none-any.whl"
+"""
+_PROJECT = {
+    "pyproject.toml": '[build-system]\nrequires = []\nbuild-backend = "backend"\nbackend-path = ["."]\n',
+    "backend.py": _BACKEND,
+}
+INSTALLERS = [
+    pytest.param(f"{sys.executable} -m pip install -q --no-index --trusted-host 127.0.0.1", id="pip"),
+    pytest.param(f"uv pip install -q --no-index --python {sys.executable}", id="uv", marks=needs("uv")),
+]
+
+
+@pytest.mark.parametrize("install", INSTALLERS)
+async def test_a_second_build_of_python_downloads_nothing(tmp_path, registry, install):
+    with zipfile.ZipFile(registry.folder / (name := "a-1-py3-none-any.whl"), "w") as wheel:
+        wheel.writestr("a-1.dist-info/METADATA", "Metadata-Version: 2.1\nName: a\nVersion: 1\n")
+        wheel.writestr("a-1.dist-info/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n")
+        wheel.writestr("a-1.dist-info/RECORD", "")
+    await output_of(tmp_path / "a", f"{install} --target out {registry.url}/{name}")
+    registry.asked.clear()
+    await output_of(tmp_path / "b", f"{install} --target out {registry.url}/{name}")
+    assert registry.asked == []
+
+
+@pytest.mark.parametrize("install", INSTALLERS)
+async def test_and_installs_its_own_tree_and_not_the_wheel_of_the_last(tmp_path, install):
+    checkout = tmp_path / "worker/checkout"
+    for name, text in _PROJECT.items():
+        write(checkout / "own" / name, text)
+    write(checkout / "needs.txt", "own @ file://${PWD}/own" + ".tar.gz" * ("-m pip" in install))
+    for value in ("first", "second"):
+        write(checkout / "own/value.py", f"# {value}\n")
+        command = f"tar czf own-1.tar.gz own; sed -i s/own.tar/own-1.tar/ needs.txt; {install} -r needs.txt"
+        assert value in await output_of(tmp_path, f"{command} --target /tmp/out && cat /tmp/out/value.py")
+
+
+SERVER = "<settings><servers><server><id>a</id><password>{}</password></server></servers>{}</settings>"
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "left"),
+    [
+        (".npmrc", "registry=https://a/\n//a/:_authToken={}\n", "registry=https://a/\n"),
+        (".yarnrc", 'registry "https://a/"\n"//a/:_authToken" "{}"\n', 'registry "https://a/"\n'),
+        (".yarnrc.yml", "nodeLinker: pnp\nnpmAuthToken: {}\n", "nodeLinker: pnp\n"),
+        (
+            ".config/pip/pip.conf",
+            "[global]\nindex-url = https://me:{}@a/",
+            "[global]\nindex-url = https://a/",
+        ),
+        (
+            ".gradle/gradle.properties",
+            "org.gradle.caching=true\nnexusPassword={}",
+            "org.gradle.caching=true\n",
+        ),
+        (".cargo/config.toml", '[registry]\ntoken = "{}"\n', "[registry]\n"),
+        (".bundle/config", '---\nBUNDLE_GEMS__EXAMPLE__COM: "me:{}"\n', "---\n"),
+        (".m2/settings.xml", SERVER.format("{}", "<a/>"), "<settings><servers></servers><a/></settings>"),
+        *(
+            (name, "{}", None)
+            for name in (".pypirc", ".pgpass", ".gem/credentials", ".cargo/credentials.toml")
+        ),
+        (".docker/config.json", '{{"auths": "{}"}}', None),
+    ],
+)
+async def test_a_login_is_hidden_unless_listed_and_its_file_is_absent_or_valid(
+    tmp_path,
+    home,  # noqa: F811
+    monkeypatch,
+    name,
+    text,
+    left,
+):
+    file = write(home / name, text.format(SECRET))
+    seen = await output_of(tmp_path, f"cat {file} 2>&- || echo absent")
+    assert seen == ("absent\n" if left is None else left)
+    monkeypatch.setenv("TOLLGATE_SHOW", str(file))
+    assert await output_of(tmp_path, f"cat {file}") == text.format(SECRET)
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [(".npmrc", "//a/:_authToken=${NPM_TOKEN}\n"), (".m2/settings.xml", SERVER.format("${env.WORD}", ""))],
+)
+async def test_a_login_that_only_names_a_variable_stays(tmp_path, home, name, text):  # noqa: F811
+    assert await output_of(tmp_path, f"cat {write(home / name, text)}") == text
