@@ -8,7 +8,17 @@ from msgspec import Meta, Struct, field
 from tollgate.base.config import WebhookEvent
 from tollgate.core import id_lists
 from tollgate.core.ci_runs import CiRun
-from tollgate.core.model import BuildKind, BuildState, ChangeState, Outcome, Pause, PauseKind, Purpose, Reason
+from tollgate.core.model import (
+    BuildKind,
+    BuildState,
+    ChangeState,
+    Confirmation,
+    Outcome,
+    Pause,
+    PauseKind,
+    Purpose,
+    Reason,
+)
 from tollgate.core.trend import Period
 
 MOST_RETRIED = 1000
@@ -190,6 +200,19 @@ class ChangeView(Struct, kw_only=True):
     searching: bool = False
     # Why it failed, or is expected to, in sentences.
     evidence: tuple[str, ...] = ()
+    # Null unless it failed by runs of its job. `overturned` once that same tree has passed again and again.
+    confirmation: Confirmation | None = None
+    # The builds whose passes overturned its verdict.
+    overturned_by: tuple[int, ...] = ()
+    # It has failed, and the gate might yet queue it again. A withdrawal meanwhile makes it `called_off`.
+    may_return: bool = False
+    called_off: bool = False
+    # The change that the gate has queued in its place, or why it will not.
+    retried_as: int | None = None
+    no_return: str = ""
+    # The failed change in whose place the gate has queued it, and that one's key.
+    retry_of: int | None = None
+    first_key: str = ""
     # The pull request whose rules it is held to.
     pull: int | None = None
     # When it was asked for, by the clock of that pull request's forge.
@@ -343,6 +366,8 @@ class Usage(Struct, kw_only=True):
     name: str
     merged: int
     failed: int
+    # Of those, the verdicts that turned out wrong.
+    overturned: int = 0
     # From approval to verdict.
     wait_p50_seconds: float | None
     wait_p99_seconds: float | None

@@ -3,6 +3,7 @@
 from collections.abc import Container, Iterable, Sequence
 from itertools import islice
 
+from tollgate.audit.appeals import AppealChecks
 from tollgate.audit.ci_checks import is_of_ci, lost_between_passes
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
@@ -27,9 +28,11 @@ def replay(
     history.era.runs_all_tests = history.trimmed and (runs_all_tests or is_edited)
     history.era.ignores_bases = history.trimmed and not selects_tests
     checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
+    appeals = AppealChecks(history, findings)
     for event in events:
         try:
             checker.check(event)
+            appeals.check(event)
             history.apply(event)
         except (KeyError, TypeError, IndexError) as error:
             raise TollgateError(

@@ -137,7 +137,11 @@ async def revert(gate: Gate, change: int, wait: bool) -> None:
 async def withdraw(gate: Gate, change: int) -> None:
     """Take the approval of change ID back. Once this succeeds, that approval can't land."""
     async with gate.client() as client:
-        _print_change(gate, await client.call("DELETE", f"/v1/changes/{change}"))
+        reply = await client.call("DELETE", f"/v1/changes/{change}")
+        if reply.get("retried_as") and not gate.as_json:
+            # The withdrawal has passed on to the change in its place.
+            reply = await client.get(f"/v1/changes/{reply['retried_as']}")
+        _print_change(gate, reply)
 
 
 @click.command()

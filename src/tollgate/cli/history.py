@@ -114,6 +114,9 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     if more := found["more_projects"]:
         say(f"... and {more:,} more: see --limit.")
     click.echo()
+    if overturned := found["total"].get("overturned"):
+        share = overturned / (found["total"]["merged"] + found["total"]["failed"])
+        say(f"Overturned as wrong: {overturned:,} of the failures, or {share:.2%} of all verdicts.")
     say("A wait runs from approval to verdict. Worker time is added up over all workers, and went to:")
     print_table([], [(use, USES[use]) for use in uses])
 

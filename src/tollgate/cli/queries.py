@@ -99,6 +99,11 @@ async def show(gate: Gate, change: int) -> None:
         print_table([], [("-", sentence) for sentence in story["evidence"]])
     if view.get("searching"):
         say("The gate is still checking whether another change is involved, as workers become spare.")
+    if view.get("may_return"):
+        say(
+            "If its failure turns out not to be its own, the gate queues it again by itself."
+            f" To prevent that, run {gate.command(f'withdraw {change}')}."
+        )
     if builds:
         click.echo()
         heads = ["build", "kind", "state", "took", "built on", "started because", "outcome"]
@@ -175,6 +180,7 @@ def _queued_row(change: Mapping[str, Any]) -> list[object]:
 
 def ended_row(change: Mapping[str, Any]) -> list[object]:
     verdict = ": ".join(filter(None, [change["state"], change["reason"]]))
+    verdict += ", overturned" * (change.get("confirmation") == "overturned")
     return [change["id"], verdict, _waited(change), *_names(change)]
 
 
@@ -197,6 +203,8 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
         "ref": change["ref"],
         "covers": len(covers) > 1 and " ".join(commit[:8] for commit in covers[:8]) + more,
         "after": change["after"] and f"change {change['after']}",
+        "in place of": change.get("retry_of") and f"change {change['retry_of']}",
+        "overturned by": change.get("overturned_by") and f"builds {few(change['overturned_by'])}",
         "urgent": change["urgent"] and "yes",
         "approved": local_time(change["approved_at"]),
         "approved by": change["approved_by"],
@@ -208,7 +216,8 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
 
 def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[object]:
     took = build["started_at"] and duration((build["ended_at"] or time.time()) - build["started_at"])
-    kind = build["kind"] + (f" of {build['change']}" if build["change"] not in (change["id"], None) else "")
+    kind = "rebuild" if build.get("purpose") == "rebuild" else build["kind"]
+    kind += f" of {build['change']}" if build["change"] not in (change["id"], None) else ""
     result = outcome(build)
     if build["state"] == "failed" and not change["suspect"] and change["state"] in ("queued", "merged"):
         result = ": ".join(filter(None, ["not held against this change", failed_tests(build)]))

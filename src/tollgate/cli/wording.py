@@ -28,7 +28,7 @@ def expected(change: Mapping[str, Any]) -> str | None:
 
 def prefix(build: Mapping[str, Any]) -> str:
     """What a build's change was put on."""
-    if build.get("purpose") == "partner":
+    if build.get("purpose") in ("partner", "rebuild"):
         return "an earlier main"
     return f"{build['base'][:8]} + {few(build['ahead'])}" if build["ahead"] else str(build["base"][:8])
 

@@ -170,7 +170,7 @@ REPLACED_BY_RETRY = "its parent was retried, so its commit has to be queued behi
 
 
 def fell_with_parent(change: Change) -> bool:
-    return change.reason == "parent" or change.note == REPLACED_BY_RETRY
+    return (change.reason == "parent" and not change.is_called_off) or change.note == REPLACED_BY_RETRY
 
 
 class LandedWork(Struct, frozen=True, gc=False):

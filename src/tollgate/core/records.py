@@ -129,6 +129,8 @@ class Approved(Fact, frozen=True, omit_defaults=True):
     first_at: float | None = None
     # The time in its pin, which is all that a restore would know.
     pinned_at: float | None = None
+    # The passes by which it overturns the verdict on its `retry_of`. One that follows its parents has none.
+    overturns: tuple[int, ...] = ()
 
 
 class KeyAdded(Fact, frozen=True):

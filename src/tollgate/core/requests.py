@@ -54,7 +54,8 @@ class Requests:
     ) -> Change:
         """`repeat` must have found nothing."""
         approval = msgspec.structs.replace(approval, needs=needs_of(self._state, approval))
-        self._write(r.Approved(now, approval, first_at, pinned_at))
+        appeal = self._state.appeals.get(approval.retry_of or 0)
+        self._write(r.Approved(now, approval, first_at, pinned_at, tuple(appeal.passes) if appeal else ()))
         return self._state.changes[approval.id]
 
     @fatal_errors

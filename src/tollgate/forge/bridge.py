@@ -25,6 +25,7 @@ from tollgate.forge.messages import Messages
 from tollgate.forge.reconciler import Reconciler
 from tollgate.forge.registry import checks_on, open_forge, settings_of
 from tollgate.forge.request_log import RequestLog
+from tollgate.forge.returns import ReturnCheck
 from tollgate.forge.rewinds import Rewinds
 from tollgate.forge.stack_reader import StackReader
 from tollgate.forge.terms import Terms
@@ -84,6 +85,7 @@ class Bridge:
             service, terms, eligibility, claims, webhooks, stacks, self._rewinds, settings
         )
         self._entry = Entry(forge, service, terms, eligibility, claims, stacks, self._rewinds, copy_lfs)
+        self.returns = ReturnCheck(terms, eligibility, self._entry, claims, webhooks, settings)
         messages = Messages(config.dashboard_url, settings, config.name_among_several)
         self._watched = Watched(terms)
         # A dry run would write over what the live gate shows.
@@ -168,6 +170,10 @@ class Bridge:
         if last := await self._reconciler.call_off_return(change):
             self._add(self._news, filter(None, [change.pull]))
         return last
+
+    def follow(self, change: int, number: int) -> None:
+        """Has the pull request told what has become of a change since its ending."""
+        self._watched.add(change, number)
 
     async def vet(self, request: ApprovalRequest) -> Vetted:
         """For an approval by a token. Raises unless the commit's pull request may merge."""

@@ -20,6 +20,10 @@ MOST_BLOCK_CHARACTERS = 6000
 PLEASE_ASK = "**Please ask again.**"
 NOT_QUEUED = "Not queued: "
 NOT_LANDED = "What was pushed after that commit has **not** landed."
+RETURNS_IF_CLEARED = (
+    "If the failure turns out within a day not to be its own, the gate queues it again by itself."
+    " To prevent that, comment `/cancel`."
+)
 PHASES = {
     "waiting": "Queued",
     "scouting": "Queued",
@@ -38,6 +42,10 @@ _TERMINAL_CODES = re.compile(r"\x1b\[[0-?]*[ -/]*[@-~]|[\x00-\x08\x0b-\x1f\x7f]"
 def marker(change: ChangeView) -> str:
     """Opens the comment about the change's present state, so that any later leader can find it."""
     return f"<!-- tollgate: {quote(change.key)} {change.id} {change.state} -->"
+
+
+def appeal_marker(change: ChangeView, news: str) -> str:
+    return f"<!-- tollgate: {news} {quote(change.key)} {change.id} -->"
 
 
 def answer_marker(command: Event) -> str:
@@ -103,6 +111,9 @@ class Messages:
             )
         if change.state == "withdrawn":
             return CommitStatus("pending", _line(f"Withdrawn: {_withdrawal(change)}"), link, detail)
+        if change.confirmation == "overturned":
+            text = "Overturned: it failed, and the same tree has since passed again and again"
+            return CommitStatus("pending", text, link, self.cleared(change))
         test = _in_brief(_failed_tests(story))
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         cause = change.note if change.note and change.reason == "conflict" else cause
@@ -129,6 +140,25 @@ class Messages:
         if leaves_out:
             parts.append(f"{NOT_LANDED} It needs a new approval, on a pull request that is open.")
         return "\n\n".join([marker(change), *parts])
+
+    def cleared(self, change: ChangeView) -> str:
+        """For a failed change whose verdict was overturned, or that has followed its parents back."""
+        again = f"[change {change.retried_as}]({self._dashboard}/#/changes/{change.retried_as})"
+        queued = f"It is queued again as {again}, and `/cancel` withdraws it."
+        if change.confirmation != "overturned":
+            return f"**Queued again.** What {self.name(change)} failed for is back in the queue. {queued}"
+        wrong = (
+            f"**Overturned.** The failure of {self.name(change)}, commit {change.commit}, was not its own:"
+            " the same tree has since passed again and again."
+        )
+        if change.retried_as:
+            return f"{wrong} {queued}"
+        why = _block(_no_return(change))
+        return f"{wrong} The gate has not queued it again:\n\n{why}\n\nIf it is still to land, {self._ways}."
+
+    def called_off(self, change: ChangeView) -> str:
+        promise = f"**Withdrawn.** The gate will not queue {self.name(change)} again by itself."
+        return f"{promise}\n\n{_block(_no_return(change))}"
 
     def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:
         waiting = f"**Waiting.** It will be queued once this is settled:\n\n{_block(obstacle)}"
@@ -179,7 +209,7 @@ class Messages:
             parts = [f"**Withdrawn.** {subject} will not land.", _block(_withdrawal(change)), again]
         elif change.state == "failed":
             parts = [f"**Failed.** {subject} {self.cause(story)}", *self._failure(story)]
-            parts += [evidence, again]
+            parts += [evidence, again, RETURNS_IF_CLEARED if change.may_return else ""]
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
         return list(filter(None, parts))
@@ -237,6 +267,10 @@ def _in_brief(tests: list[str]) -> str:
 
 def _withdrawal(change: ChangeView) -> str:
     return f"{change.note} by {change.withdrawn_by}" if change.withdrawn_by else change.note
+
+
+def _no_return(change: ChangeView) -> str:
+    return f"{change.no_return} by {change.withdrawn_by}" if change.withdrawn_by else change.no_return
 
 
 def _expected(change: ChangeView) -> str:

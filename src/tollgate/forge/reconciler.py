@@ -19,6 +19,7 @@ from tollgate.forge.look import Look
 from tollgate.forge.messages import Messages
 from tollgate.forge.report import CloseIssues, Comment, MarkMerged, Report, SetStatus, Write
 from tollgate.forge.request_log import RequestLog
+from tollgate.forge.returns import why_taken_back
 from tollgate.forge.stacks import Beneath
 from tollgate.forge.terms import Terms, came_back_from, key_after, left_for_a_check
 from tollgate.forge.timeline import is_command
@@ -59,6 +60,7 @@ class Reconciler:
                 # A refusal lasts, and that branch may just have been given a gate.
                 await self._forge.recount_gates()
             settled = [await self._withdraw_if_refused(judged, each) for each in look.to_weigh]
+            await self._call_off_if_taken_back(judged, look)
             async with self._queuing.setdefault(pull.head, asyncio.Lock()):
                 look = await self._read(judged, watched, notes_ending=True)
                 beneath = await self._enqueue(look)
@@ -144,6 +146,15 @@ class Reconciler:
             if own is judged and (ended.commit, ended.note, pull.state) == (pull.head, refusal, "open"):
                 await self._requests.note_ending(pull, ended, ended, is_its_cause=True)
         return True
+
+    async def _call_off_if_taken_back(self, judged: Judged, look: Look) -> None:
+        """The origin then knows of it, whatever becomes of the comment or of the store."""
+        changes = {each.id: each for each in (*look.own, look.latest) if each and each.may_return}
+        for failed in (each for each in changes.values() if each.pull == judged.pull.number):
+            if why := why_taken_back(self._terms, judged, failed):
+                # A newer approval may have ruled its return out meanwhile.
+                with contextlib.suppress(Conflict):
+                    await self._service.withdraw(failed.id, why)
 
     async def _enqueue(self, look: Look) -> Beneath:
         pull, latest = look.pull, look.latest

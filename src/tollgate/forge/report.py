@@ -16,6 +16,7 @@ from tollgate.forge.messages import (
     NOT_QUEUED,
     Messages,
     answer_marker,
+    appeal_marker,
     comments_by,
     marker,
     obstacle_marker,
@@ -71,7 +72,8 @@ class Report:
     def writes(self, shown: CommitStatus | None, writers: Set[str]) -> list[list[Write]]:
         """In groups. If a write is held back, so is the rest of its group."""
         answers = [[*self._answer(each)] for each in self._look.signals]
-        groups = [*map(self._tell, self._look.changes), *answers, self._explain(answers)]
+        groups = [*map(self._tell, self._look.changes), *map(self._tell_of_appeal, self._look.changes)]
+        groups += [*map(iter, answers), self._explain(answers)]
         groups += [self._confirm_cancel(), self._decline_cancel(), self._admit_lateness(writers)]
         return [[*each] for each in (*groups, self._show(shown))]
 
@@ -136,6 +138,16 @@ class Report:
             # The partner that it fails with may be found, or ruled out, after the verdict.
             if not said or (change.reason == "tests" and self._messages.cause(story) not in said.text):
                 yield Comment(self._messages.comment(story, leaves_out=leaves_out), replaces=said)
+
+    def _tell_of_appeal(self, change: ChangeView) -> Iterator[Write]:
+        if change.confirmation == "overturned" or change.retried_as:
+            opening, text = appeal_marker(change, "cleared"), self._messages.cleared(change)
+        elif change.called_off and not self._look.elsewhere:
+            opening, text = appeal_marker(change, "called off"), self._messages.called_off(change)
+        else:
+            return
+        if not self._said(opening):
+            yield Comment(f"{opening}\n\n{text}")
 
     def _shows_an_older_head(self, change: ChangeView) -> bool:
         """Once it is merged, Gitea forgets a push that came while it was closed."""

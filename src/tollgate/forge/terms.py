@@ -3,6 +3,8 @@
 import re
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
 from tollgate.forge.clock import ForgeClock
@@ -24,6 +26,8 @@ class Approved(Protocol):
     approved_at: float
     asked_at: float | None
     urgent: bool
+    retry_of: int | None
+    first_key: str
 
 
 def left_for_a_check(change: ChangeView) -> bool:
@@ -79,17 +83,23 @@ class Terms:
 
     def objection(self, judged: Judged, change: Approved) -> str:
         """Why a change that is still proposed must be withdrawn. What is only pending is no reason."""
-        pull, ruling = judged.pull, judged.ruling
+        pull, ruling, key = judged.pull, judged.ruling, change.first_key or change.key
+        if change.retry_of:
+            # It rests on the requests that its wrong failure had ended.
+            events = (
+                replace(each, ended=0) if each.ended == change.retry_of else each for each in pull.events
+            )
+            pull = replace(pull, events=tuple(events))
         timeline = self.timeline(pull)
         signals = timeline.signals(ruling.mergers)
         if any(not signal.void for signal in signals):
             return ruling.refusal
-        if self.is_by_token(change):
+        if not key.startswith(f"{self._forge}/"):
             reset = timeline.reset_since(self.asked_at(change), ruling.mergers)
             return reset or ruling.refusal or self.lacks_merger(judged)
         # Its own request counts even if the settings have changed since.
         for event in pull.events:
-            if self.key(pull, event) == change.key:
+            if self.key(pull, event) == key:
                 return timeline.void(event, ruling.mergers) or ruling.refusal
         return next(
             (each.void for each in reversed(signals) if not each.event.ended), "the approval was deleted"

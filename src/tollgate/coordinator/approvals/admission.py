@@ -16,6 +16,7 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.returns import in_place_of, require_returnable
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
@@ -63,6 +64,8 @@ class _Applicant:
     came: _Moment
     # It may be older than any withdrawal.
     is_undated: bool
+    # The failed change in whose place the gate queues it.
+    replaces: Change | None
     # The change, and whether this request made it.
     answer: asyncio.Future[tuple[Change, bool]] = field(default_factory=asyncio.Future)
     # The changes that its `after` and `needs` name, as far as they exist.
@@ -143,15 +146,16 @@ class Admission:
         asked_at: float | None = None,
         within: Set[str] | None = None,
         is_undated: bool = False,
+        replaces: Change | None = None,
     ) -> tuple[Change, bool]:
         """The answer is no acknowledgement until the engine has stored it.
 
         It lands only after each of `needs`, whatever has become of them. With `within`, it is refused if it
-        would cover any other commit.
+        would cover any other commit. One that `replaces` a failed change is refused unless that may return.
         """
         if len(self._unanswered) >= MOST_WAITING:
             raise Unavailable(f"{MOST_WAITING} approvals are waiting to be taken: try again shortly")
-        applicant = _Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated)
+        applicant = _Applicant(request, by, pull, needs, asked_at, within, self._now(), is_undated, replaces)
         self._unanswered.add(applicant)
         self._to_fetch.join([applicant])
         try:
@@ -322,6 +326,8 @@ class Admission:
             applicant.named = {id: named[id] for id in _named_by(applicant) if id in named}
             parent = named.get(request.after or 0)
             try:
+                if applicant.replaces:
+                    require_returnable(self._state, applicant.replaces)
                 if change := earlier.get(request.key):
                     require_after(same_approval(change, request.commit), parent)
                     applicant.accept(change, created=False)
@@ -382,7 +388,7 @@ class Admission:
         gone = (commit for commit in found.covers if commit in applicant.withdrawn)
         lost = [applicant.withdrawn[commit].id for commit in gone if not self._is_queued(commit)]
         unmet = [id for id in _named_by(applicant) if not _has_merged(applicant.named.get(id))]
-        return Approval(
+        approval = Approval(
             id=id,
             commit=request.commit,
             key=request.key,
@@ -399,6 +405,7 @@ class Admission:
             paths=found.paths or applicant.paths or (),
             needs=(*unmet, *lost),
         )
+        return in_place_of(applicant.replaces, approval) if applicant.replaces else approval
 
     def _is_queued(self, commit: str) -> bool:
         return any(self._state.changes[id].commit == commit for id in self._state.holders.get(commit, ()))
@@ -437,6 +444,10 @@ class Admission:
         merged = {change.id: change for change in queued if change.state == "merged"}
         landed = set[str]().union(*(change.covers for change in merged.values()))
         for (applicant, _), approval in zip(accepted, approvals, strict=True):
+            if applicant.replaces and not self._state.may_return(applicant.replaces):
+                # It was withdrawn, or approved anew, while the pins were pushed.
+                applicant.refuse(Conflict(applicant.replaces.no_return))
+                continue
             unmet = tuple(id for id in approval.needs if id not in merged)
             covers = tuple(commit for commit in approval.covers if commit not in landed)
             current = msgspec.structs.replace(approval, covers=covers, needs=unmet)

@@ -42,7 +42,7 @@ async def latest_approval(change: Change, state: State, archive: Archive, histor
     return [change, *await archive.changes(later[-1:])][-1]
 
 
-def _still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> frozenset[str]:
+def still_approved(change: Change, merged_in: Mapping[str, int], lost: Lost) -> frozenset[str]:
     """Not the commits that have landed since its approval. If main lacks them, somebody took them off."""
     if change.id < lost.unknown_below:
         return frozenset()
@@ -137,7 +137,7 @@ class Retry:
                 await self._send(wave, approve)
             try:
                 request = await self._approval(change, *parents)
-                within = _still_approved(change, landed, lost)
+                within = still_approved(change, landed, lost)
                 needs = tuple({self._bringers[c] for c in change.covers[1:] if c in self._bringers})
                 asked_at = (
                     None if change.id in self._request.changes else change.asked_at or change.approved_at
@@ -199,7 +199,7 @@ class Retry:
         waiting, seen = list(self._chosen.values()), set[int]()
         for child in waiting:
             for parent in await self._unmet_parents(child):
-                if parent.state == "withdrawn" and not fell_with_parent(parent):
+                if parent.is_called_off or (parent.state == "withdrawn" and not fell_with_parent(parent)):
                     raise Conflict(
                         f"change {child.id} depends on change {parent.id}, which was withdrawn:"
                         " name that one too, if it is to land"

@@ -36,6 +36,8 @@ class Indexer:
         # For each id, 1 if the catalog has its final row or there is none. Empty until the catalog is open.
         self._done: dict[Table, bytearray] = {}
         self._provisional: dict[Table, set[int]] = {}
+        # The changes whose provisional rows say that their verdicts were overturned.
+        self._overturned: set[int] = set()
         # How many ids had left the state when nothing was found to be missing.
         self._level_at: dict[Table, int] = {}
         self._damaged = False
@@ -113,11 +115,15 @@ class Indexer:
         state, known = self._state, self._provisional[table]
         if table == "endings":
             changes = [
-                copy.copy(c) for c in state.changes.values() if c.state != "queued" and c.id not in known
+                copy.copy(c)
+                for c in state.changes.values()
+                if c.state != "queued"
+                if c.id not in known or (c.confirmation == "overturned" and c.id not in self._overturned)
             ]
             if changes:
                 await self.catalog.add_changes(lambda: changes, None)
             known.update(change.id for change in changes)
+            self._overturned.update(change.id for change in changes if change.confirmation == "overturned")
             return
         rows = [
             BuildRow.of(state, build)

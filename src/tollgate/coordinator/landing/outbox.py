@@ -14,7 +14,16 @@ from tollgate.coordinator.restore.orders import lack_something, orders_of
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Ending, Landing
-from tollgate.core.records import EndingsSaved, Explained, KeyAdded, Record, Searched
+from tollgate.core.records import (
+    Approved,
+    CalledOff,
+    EndingsSaved,
+    Explained,
+    KeyAdded,
+    Overturned,
+    Record,
+    Searched,
+)
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
 from tollgate.git.origin.fence import Fence, Orders
@@ -29,6 +38,8 @@ ENDING_SECONDS = 5.0
 PACED_TURNS = 3
 ENDINGS_A_PUSH, FEW_ENDINGS = 500, 20
 RETRY_SECONDS = 5.0
+
+_Revision = Explained | Searched | KeyAdded | Overturned | CalledOff
 
 
 class Parcel(NamedTuple):
@@ -102,13 +113,17 @@ class Outbox:
         self._again.update(id for id in ids if id not in changes or changes[id].state != "queued")
 
     def observe(self, records: Iterable[Record]) -> None:
-        """A change may be explained, or get a key, during or after the push of its ending."""
-        revisions = (each for each in records if isinstance(each, Explained | Searched | KeyAdded))
-        revised = {each.change for each in revisions if not self._was_foreseen(each)}
+        """A change may be explained, cleared or called off, or get a key, after the push of its ending."""
+        revised = set[int]()
+        for record in records:
+            if isinstance(record, _Revision) and not self._was_foreseen(record):
+                revised.add(record.change)
+            elif isinstance(record, Approved) and record.approval.retry_of:
+                revised.add(record.approval.retry_of)
         self._revised |= revised
         self.write_again(revised)
 
-    def _was_foreseen(self, revision: Explained | Searched | KeyAdded) -> bool:
+    def _was_foreseen(self, revision: _Revision) -> bool:
         told = ending.change if (ending := self._foreseen.get(revision.change)) else None
         return bool(told and revision == Explained(revision.at, told.id, told.because_of, told.evidence))
 
@@ -201,7 +216,7 @@ class Outbox:
             self._again.discard(saved.id)
             if saved.id in self._revised:
                 self._again.add(saved.id)
-            if saved.state == "withdrawn":
+            if saved.state == "withdrawn" or saved.is_called_off:
                 self._saved_withdrawals.add(saved.id)
         if parcel.endings:
             self._record_saved(ending.change.id for ending in parcel.endings)

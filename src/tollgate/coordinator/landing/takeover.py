@@ -414,7 +414,9 @@ class Takeover:
             # Another copy may have given ids that an earlier restore of this one took for lost.
             lost = (first for first, end in state.lost_ids if first < end)
             pinned = (pin.approval.id for pin in pins)
-            endings = await origin.read_endings(min([state.known_below, *state.queue, *lost, *pinned]))
+            endings = await origin.read_endings(
+                min([state.known_below, *state.queue, *state.appeals, *lost, *pinned])
+            )
             landings = await self._comparison.landings()
             told = {each.change.id for each in endings}
             untold = [c for c in landings.own if c.changes[-1].id not in told and self._recovery.may_use(c)]

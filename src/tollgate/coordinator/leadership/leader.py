@@ -43,6 +43,7 @@ from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.late_requests import LateRequests
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
+from tollgate.coordinator.service.returns import Returns
 from tollgate.coordinator.service.views import Views
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
@@ -163,8 +164,9 @@ class Leader:
         self.service = self._make_service(context, term, archive)
         self.bridge = self._make_bridge(context, term) if config.forge else None
         self._for_the_forge = asyncio.Queue[effects.AskForge]()
-        self.service.approvals.bridge = self.bridge
+        self.service.approvals.bridge = self._returns.bridge = self.bridge
         self.service.commands.call_off_return = self.bridge.call_off_return if self.bridge else None
+        self._returns.tell_inherited()
         if self.bridge and self.bridge.checks and isinstance(self.pool, CiExecutor):
             self.pool.read_from(self.bridge.checks)
         clearance = self.bridge.clearance if self.bridge else None
@@ -222,6 +224,9 @@ class Leader:
             owners,
             self._drains.until_known_to_all,
         )
+        self._returns = Returns(
+            engine, guard, views, archive, history, self._admission, self._lander.forced_off
+        )
         approvals = Approvals(
             guard,
             views,
@@ -255,6 +260,7 @@ class Leader:
             self._lander.run(),
             self._outbox.run(),
             self._admission.run(),
+            self._returns.run(),
             self._assembler.keep_merging(),
             self._dispatcher.run(),
             self._snapshots.run(),
@@ -305,6 +311,7 @@ class Leader:
         self._outbox.observe(records)
         self.late_requests.observe(records, self.engine.mark.index)
         self._webhooks.observe(records)
+        self._returns.observe(records)
         self._forecast.observe(self.engine.now())
         if any(isinstance(record, Drained) for record in records):
             self.pool.set_drained(set(self.engine.state.drained))

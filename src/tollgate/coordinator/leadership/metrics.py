@@ -42,6 +42,9 @@ class Metrics(Collector):
         self._endings = Counter("tollgate_changes", "Changes that ended.", ["state"], registry=registry)
         self._builds = Counter("tollgate_builds", "Builds that ended.", ["kind", "state"], registry=registry)
         self._approvals = Counter("tollgate_approvals", "Approvals acknowledged.", registry=registry)
+        self._overturned = Counter(
+            "tollgate_overturned", "Failing verdicts that turned out wrong.", registry=registry
+        )
         self._pushes = Counter("tollgate_outside_pushes", "Moves of main from outside.", registry=registry)
         self._waits = Histogram(
             "tollgate_wait_seconds", "From approval to verdict.", buckets=WAIT_BUCKETS, registry=registry
@@ -58,6 +61,9 @@ class Metrics(Collector):
                     self._builds.labels(state.builds[record.build].kind, record.state).inc()
                 case r.Approved():
                     self._approvals.inc()
+                    self._overturned.inc(bool(record.overturns))
+                case r.Overturned():
+                    self._overturned.inc()
                 case r.MainMoved() if state.outside_push:
                     self._pushes.inc()
                 case r.Rejected() | r.Withdrawn() | r.Arrived():

@@ -9,7 +9,7 @@ import structlog
 from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
-from tollgate.coordinator.restore import orders
+from tollgate.coordinator.restore import appeals, orders
 from tollgate.coordinator.restore.lineage import is_cherry_picked, next_change_of
 from tollgate.coordinator.restore.restore_notes import RestoreNotes
 from tollgate.coordinator.restore.stray_pins import LaterApprovals, older_than_a_withdrawal
@@ -109,6 +109,8 @@ class Recovery:
         """
         state = self._state
         lost_ids = range(state.known_below or state.next_change, state.next_change)
+        for record in appeals.revisions(state, trace.endings, self._now()):
+            self._write(record)
         await self._recover(trace.endings)
         # Main may hold another gate's commits too. A pin or an ending has the better claim to an id.
         pinned = {pin.approval.id: pin.approval.commit for pin in sorted(trace.pins, key=_epoch)}
@@ -151,6 +153,9 @@ class Recovery:
         overtaken = (id for id in older_than_a_withdrawal(trace.pins, trace.endings) if id in lost_ids)
         doubted = {*untraced, *unconfirmed, *overtaken}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
+        refs_are_current = trace.refs == "current" and not state.stale_refs
+        for record in appeals.doubts(state, trace.endings, self._now(), refs_are_current=refs_are_current):
+            self._write(record)
         records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day()))
         for record in records:
             self._write(record)
@@ -268,11 +273,11 @@ class Recovery:
         for first in range(0, len(approvals), ENDINGS_AT_ONCE):
             batch = approvals[first : first + ENDINGS_AT_ONCE]
             keys = await self._archive.by_keys([each.key for each in batch])
-            named = list({id for each in batch for id in (each.id, *each.needs)})
+            named = list({id for each in batch for id in (each.id, each.retry_of or each.id, *each.needs)})
             known = {change.id: change for change in await self._archive.changes(named)}
             new = [each for each in batch if not (each.id in known or each.key in keys)]
             for each in new:
-                if not self._is_queued(each.commit):
+                if not (self._is_queued(each.commit) or appeals.was_stopped(each, known)):
                     approval = _as_of_now(each, known, landed_before)
                     if not later.disprove(approval):
                         self._engine.request(Requests.approve, approval, times[each.id])

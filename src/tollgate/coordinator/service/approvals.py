@@ -17,6 +17,7 @@ from tollgate.coordinator.service.late_requests import require_date
 from tollgate.coordinator.service.owners import Owners
 from tollgate.coordinator.service.queries import Queries
 from tollgate.coordinator.service.views import Views
+from tollgate.core.appeals.model import RETURN_KEY_PREFIX
 from tollgate.core.model import REPLACED_BY_RETRY
 from tollgate.forge.bridge import Bridge
 from tollgate.runtime.tasks import all_of
@@ -51,6 +52,8 @@ class Approvals:
         """An admin's approval is not vetted. It is held to a pull request only if it names one."""
         if request.key.startswith(KEY_PREFIX) and not (is_revert or await self._queries.by_key(request.key)):
             raise TollgateError(f"keys that begin with `{KEY_PREFIX}` are for the gate's own reverts")
+        if request.key.startswith(RETURN_KEY_PREFIX) and not await self._queries.by_key(request.key):
+            raise TollgateError(f"keys that begin with `{RETURN_KEY_PREFIX}` are for the gate's own retries")
         if self.bridge and not await self._queries.by_key(request.key):
             # The forge is asked later, so whatever it does not show yet comes after this.
             asked_at = asked_at or self.bridge.now()

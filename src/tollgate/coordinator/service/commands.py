@@ -54,6 +54,8 @@ class Commands:
                 return Actions([])
             if (state := self._views.change(change).state) == "queued":
                 return Actions(["withdraw", "promote"] if by.right == "admin" else ["withdraw"])
+            if state == "failed" and self._engine.state.may_return(change):
+                return Actions(["retry", "withdraw"])
             return Actions([] if state == "merged" else ["retry"])
 
     async def withdraw(
@@ -67,13 +69,16 @@ class Commands:
                 raise Conflict(f"a retry has replaced change {id}: withdraw any later change of its commit")
             if change.state in ("merged", "failed"):
                 await self._guard.settled_change(id)
-            if change.reason == "parent" and await self._stop_return(change, note, by):
+            # If it has not returned by now, nothing is awaited before it is called off.
+            meant = await self._guard.settled_change(change.retried_as) if change.retried_as else change
+            may_return = self._engine.state.may_return(meant)
+            if meant.reason == "parent" and not may_return and await self._stop_return(meant, note, by):
                 return self._views.change(change)
             await self._between_landings(
-                lambda: self._engine.request(Requests.withdraw, change, note, by.name)
+                lambda: self._engine.request(Requests.withdraw, meant, note, by.name)
             )
-            await self._stop_return(change, note, by)
-            await self._telling_of_a_push(self._pins.outbox.require_withdrawal(id))
+            await self._stop_return(meant, note, by)
+            await self._telling_of_a_push(self._pins.outbox.require_withdrawal(meant.id))
             return self._views.change(change)
 
     async def _stop_return(self, ended: Change, note: str, by: Caller) -> bool:

@@ -10,6 +10,7 @@ from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.hold_ups import suspicion
 from tollgate.coordinator.status.progress import current_build, overdue_at, standing
 from tollgate.coordinator.storage.archive import BuildRow
+from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.gate_view import GateView
 from tollgate.core.model import REPLACED_BY_RETRY, Build, Change
 from tollgate.core.records import MAIN
@@ -42,6 +43,8 @@ def describe_approval(change: Change) -> ChangeView:
         note="",
         pull=change.pull,
         asked_at=change.asked_at,
+        retry_of=change.retry_of,
+        first_key=change.first_key,
         approved_by=change.by,
         promoted_by=change.promoted_by,
     )
@@ -62,6 +65,10 @@ def describe_change(
         view.because_of, view.passes_alone = because_of(change), bool(change.passed_alone)
         view.evidence = tuple(filter(None, (*change.evidence, change.finding)))
         view.verdict, view.searching = _verdict(change), gate.seeks_partner(change.id)
+        view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
+        view.overturned_by, view.retried_as = change.overturned_by, change.retried_as
+        view.may_return, view.called_off = gate.state.may_return(change), change.is_called_off
+        view.no_return = "" if change.retried_as else change.no_return
         return view
     ahead = gate.state.position(change)
     build = current_build(gate, change, ahead)
@@ -111,11 +118,23 @@ def _verdict(change: Change) -> str:
         return f"{name} merged as {change.merged_as[:12]}" + (f": {note}" if note else "")
     if change.reason:
         cause = note or failure_cause(change.reason, because_of(change), bool(change.passed_alone))
-        return f"{name} failed in build {change.build}: {cause}"
+        return f"{name} failed in build {change.build}: {cause}{_since_its_failure(change)}"
     if note == REPLACED_BY_RETRY:
         return f"{name} was withdrawn: {note}"
     # A person gives no reason. The gate and the forge give one, and have no name.
     return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
+
+
+def _since_its_failure(change: Change) -> str:
+    sequel, is_overturned = "", change.confirmation == "overturned"
+    if is_overturned:
+        sequel = ". That verdict was overturned, since the same tree then passed again and again"
+    if change.retried_as:
+        return f"{sequel}. The gate has queued it again as change {change.retried_as}"
+    if is_overturned or change.is_called_off:
+        by = f" by {change.withdrawn_by}" if change.withdrawn_by else ""
+        return f"{sequel}. The gate will not queue it again: {change.no_return}{by}"
+    return ""
 
 
 def pause_reason(config: Config, gate: GateView) -> str | None:

@@ -16,7 +16,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.coordinator.storage.engine import Clock
-from tollgate.coordinator.webhooks.news import NEWSWORTHY, Item, News
+from tollgate.coordinator.webhooks.news import Item, News, is_newsworthy
 from tollgate.core.records import Record, Recovered, record_decoder
 from tollgate.core.state import State
 from tollgate.runtime.notifier import Notifier
@@ -113,7 +113,7 @@ class Feed:
     def observe(self, records: Sequence[Record]) -> None:
         """Takes each of the term's records once it is stored."""
         numbered = enumerate(records, self._observed_index + 1)
-        self._unread += (each for each in numbered if isinstance(each[1], NEWSWORTHY))
+        self._unread += (each for each in numbered if is_newsworthy(each[1]))
         self._observed_index += len(records)
         if self._unread:
             self._has_news.set()
@@ -166,7 +166,7 @@ class Feed:
         while not self._has_read_inherited and (missed := self._inherited_index - last) > 0:
             for index, data in await self._store.read(last, min(missed, RECORDS_AT_ONCE)):
                 last = index
-                if isinstance(record := record_decoder.decode(data), NEWSWORTHY):
+                if is_newsworthy(record := record_decoder.decode(data)):
                     inherited.append((index, record))
         self._unread, self._has_read_inherited = inherited + self._unread, True
 

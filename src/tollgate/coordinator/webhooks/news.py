@@ -11,14 +11,18 @@ from tollgate.core.model import Landing, Pause
 from tollgate.core.pauses import PASSING, STOPS
 from tollgate.core.state import State
 
-NEWSWORTHY = (
+_NEWSWORTHY = (
     *(r.LandingIntended, r.Landed, r.Arrived, r.Rejected, r.Withdrawn, r.Recovered),
-    *(r.Paused, r.Resumed, r.PauseChanged),
+    *(r.Overturned, r.Paused, r.Resumed, r.PauseChanged),
 )
 # A pause of the gate's own is news once it has lasted this long.
 LASTING_SECONDS = 10.0
 # An admin's has records of its own, and the others are no trouble of the gate.
 _UNTOLD = ("admin", "pull_request", "dry_run", "backup")
+
+
+def is_newsworthy(record: r.Record) -> bool:
+    return isinstance(record, _NEWSWORTHY) or (isinstance(record, r.Approved) and bool(record.overturns))
 
 
 class Item(Struct, frozen=True, omit_defaults=True):
@@ -66,6 +70,12 @@ class News(Struct):
                 yield Item("withdrawn", record.at, record.change)
             case r.Recovered() if (ending := record.ending.change.state) != "queued":
                 yield Item(ending, record.ending.change.ended_at or record.at, record.change)
+                if record.ending.change.confirmation == "overturned":
+                    yield Item("overturned", record.at, record.change)
+            case r.Overturned():
+                yield Item("overturned", record.at, record.change)
+            case r.Approved() if record.overturns and record.approval.retry_of:
+                yield Item("overturned", record.at, record.approval.retry_of)
             case r.Paused() if record.kind == "admin":
                 id, since = record.first_id or index, record.first_at or record.at
                 self.pauses.append(

@@ -35,6 +35,8 @@ def message(notices: Sequence[Notice]) -> dict[str, object]:
 
 def _headline(notice: Notice) -> str:
     """Only the gate's own words."""
+    if notice.change and notice.event == "overturned":
+        return f"The failure of change {notice.change.id} was overturned"
     if notice.change:
         return f"Change {notice.change.id} {'was ' * (notice.event == 'withdrawn')}{notice.event}"
     if notice.event == "paused":

@@ -11,8 +11,9 @@ const MOST_CONFLICTS = 50;
 const MOST_TESTS = 50;
 
 export const isProbe = (build) => build.purpose === "partner";
+export const isRebuild = (build) => build.purpose === "rebuild";
 export const isRung = (build) => build.purpose === "ladder";
-export const kindOf = (build) => (isRung(build) ? "ladder" : build.purpose === "sentry" ? "sentry" : build.subject ? "control" : build.kind === "main" ? "main alone" : build.kind);
+export const kindOf = (build) => (isRung(build) ? "ladder" : isRebuild(build) ? "rebuild" : build.purpose === "sentry" ? "sentry" : build.subject ? "control" : build.kind === "main" ? "main alone" : build.kind);
 export const failedTests = (build) => [...new Set(build.shards.flatMap((shard) => shard.tests ?? shard.test ?? []))];
 export const runTime = (build) => build.started_at && duration((build.ended_at ?? now()) - build.started_at);
 

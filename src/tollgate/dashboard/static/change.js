@@ -2,7 +2,7 @@
 
 import { actionButton } from "./actions.js";
 import { get, now } from "./api.js";
-import { buildPanel, failedTests, isProbe, isRung, kindOf, runTime } from "./build.js";
+import { buildPanel, failedTests, isProbe, isRebuild, isRung, kindOf, runTime } from "./build.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
 import { GATE_FLAG } from "./gates.js";
@@ -12,11 +12,12 @@ const MOST_COMMITS = 5;
 // The page waits no longer for its buttons.
 const ACTIONS_MS = 300;
 const SEARCHING = "The gate is still checking whether another change is involved, as workers become spare.";
+const MAY_RETURN = "If its failure turns out not to be its own, the gate queues it again by itself. Withdraw it to prevent that.";
 
 export function changePage(id) {
   const [top, bottom] = [h("div.stack"), h("div.stack")];
   const panel = buildPanel((build, shard) => changeUrl(id, { build, shard: String(shard) }));
-  // What the reader may do changes only with the change's state.
+  // What the reader may do changes only with the change's state, and with whether it may return.
   let allowed = { state: null, actions: [] };
 
   async function askAllowed(state) {
@@ -26,15 +27,16 @@ export function changePage(id) {
 
   async function load(status, parameters) {
     const { change, builds, causes, held_up_by: holdUp, approved_again_as: later } = await get(`changes/${id}/story`);
-    if (change.state !== allowed.state) await Promise.race([askAllowed(change.state), new Promise((done) => setTimeout(done, ACTIONS_MS))]);
+    const stage = change.may_return ? "may return" : change.state;
+    if (stage !== allowed.state) await Promise.race([askAllowed(stage), new Promise((done) => setTimeout(done, ACTIONS_MS))]);
     const wanted = [Number(parameters.get("build")), change.build, change.current_build];
     const rungs = builds.filter((build) => isRung(build) && build.id !== change.build);
-    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !rungs.includes(build))];
+    const [probes, own] = [builds.filter(isProbe), builds.filter((build) => !isProbe(build) && !isRebuild(build) && !rungs.includes(build))];
     const shown = wanted.map((each) => builds.find((build) => build.id === each)).find(Boolean) ?? builds.at(-1);
     return () => {
       document.title = `Change ${change.id}: ${titleOf(change)} · Tollgate`;
       patch(top, summary(change, causes, holdUp, status, later ? [] : allowed.actions, later), history(change, own, shown));
-      patch(bottom, ladder(change, rungs, shown), search(change, probes, shown));
+      patch(bottom, ladder(change, rungs, shown), search(change, probes, shown), appeal(change, builds.filter(isRebuild), shown));
       panel.show(shown, parameters.get("shard"), shown && excused(change, shown));
     };
   }
@@ -56,7 +58,7 @@ function reasons(change, causes) {
   );
 }
 
-function nextStep({ id, state, reason, note, because_of: others, passes_alone: passesAlone }, later, causes, branch) {
+function nextStep({ id, state, confirmation, reason, note, because_of: others, passes_alone: passesAlone }, later, causes, branch) {
   if (later) return linked(`Its commit was approved again, as change ${later}.`);
   // Such a note says what to do.
   if (state !== "failed" || (reason === "conflict" && note)) return null;
@@ -65,6 +67,7 @@ function nextStep({ id, state, reason, note, because_of: others, passes_alone: p
   if (reason === "parent" && withdrawn.length) {
     return ["It depends on withdrawn work. To land that too, run ", h("code", {}, `tollgate retry ${withdrawn.join(" ")} ${id}${GATE_FLAG}`), ". Otherwise, approve a commit without it."];
   }
+  if (confirmation === "overturned") return ["If it is still to land, run ", retry, "."];
   if (reason === "parent") return ["Once the cause is dealt with, ", retry, " queues the whole stack again."];
   if (reason === "refused") return ["Approve a commit that the git host accepts. If its rule has changed since, run ", retry, "."];
   if (reason === "conflict" || others.length) return `Merge ${branch} into it or rebase it, mend what clashes, and approve the new commit.`;
@@ -80,11 +83,12 @@ function summary(change, causes, holdUp, status, actions, later) {
     "section.card.summary",
     {},
     h("p.dim", {}, h("a", { href: "#/" }, "Queue"), ` / Change ${change.id}`),
-    h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.urgent && h("span.pill.red", {}, "urgent")),
+    h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.confirmation === "overturned" && h("span.pill.amber", {}, "overturned"), change.urgent && h("span.pill.red", {}, "urgent")),
     h("p.where", {}, linked(where, adminsWords(status)), "."),
     holdUp && h("p.banner.amber.hold-up", {}, linked(holdUp.summary)),
     reasons(change, causes),
     advice && h("p.dim", {}, advice),
+    change.may_return && h("p.dim", {}, MAY_RETURN),
     facts({
       Author: change.author && authorLink(change.author),
       Position: change.position && count(change.position),
@@ -97,6 +101,7 @@ function summary(change, causes, holdUp, status, actions, later) {
       Waited: change.ended_at && duration(change.ended_at - change.approved_at),
       From: change.ref,
       After: change.after && changeLink(change.after),
+      "In place of": change.retry_of && changeLink(change.retry_of),
       Commit: hash(change.commit),
       "Merged as": hash(change.merged_as),
       Covers: change.covers.length > 1 && several(change.covers, MOST_COMMITS, hash),
@@ -115,10 +120,17 @@ function ladder(change, builds, shown) {
   return builds.length > 0 && card("ladder", "Ladder", plural(builds.length, "build"), about, table(["Build", "State", "Ran", "Note"], rows));
 }
 
+const probeRow = (change, build, shown, words) =>
+  row([h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id), pill(build.state), runTime(build), words], { "aria-current": build === shown && "true" });
+
+function appeal(change, rebuilds, shown) {
+  const rows = rebuilds.map((build) => probeRow(change, build, shown, failedTests(build).join(", ") || build.note));
+  const about = h("p.dim.about", {}, "For a day after the verdict, spare workers build the same tree again. If it keeps passing, the verdict is overturned.");
+  return rebuilds.length > 0 && card("rebuilds", "Rebuilds", plural(rebuilds.length, "build"), about, table(["Build", "State", "Ran", "Note"], rows));
+}
+
 function search(change, probes, shown) {
-  const rows = probes.map((build) =>
-    row([h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id), pill(build.state), runTime(build), linked(build.why)], { "aria-current": build === shown && "true" }),
-  );
+  const rows = probes.map((build) => probeRow(change, build, shown, linked(build.why)));
   const about = h("p.dim.about", {}, "After the verdict, spare workers test the commit on earlier states of main, to find a change that it fails with.");
   return probes.length > 0 && card("probes", "Search for the cause", plural(probes.length, "build"), about, table(["Build", "State", "Ran", "Why"], rows));
 }

@@ -65,7 +65,7 @@ function usage(kind, entries) {
     return row([
       h("span.name", {}, name === "all" && kind === "Day" ? "In all" : name),
       count(entry.merged),
-      count(entry.failed),
+      entry.overturned ? `${count(entry.failed)} (${count(entry.overturned)} overturned)` : count(entry.failed),
       wait(entry.wait_p50_seconds),
       wait(entry.wait_p99_seconds),
       workTime(work.total),

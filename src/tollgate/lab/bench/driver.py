@@ -232,7 +232,7 @@ class Driver:
             self.events += page
             self.seen_at += [clock.now()] * len(page)
             for event in page:
-                if event["type"] == "planned" and event.get("purpose") == "partner":
+                if event["type"] == "planned" and event.get("purpose") in ("partner", "rebuild"):
                     self._probes.add(event["build"])
                 elif event["type"] == "build_ended":
                     self._probes.discard(event["build"])

@@ -10,6 +10,7 @@ from typing import Any
 import msgspec
 import pygit2
 
+from tollgate.audit.appeals import overturned_by
 from tollgate.audit.checks import audit
 from tollgate.audit.evidence import Event, Evidence, Ran
 from tollgate.audit.findings import Findings
@@ -125,7 +126,7 @@ def score(
 def _endings(workload: Workload, driver: Driver, history: History, evidence: Evidence) -> dict[str, Ending]:
     seen_at = {event["index"]: at for event, at in zip(driver.events, driver.seen_at, strict=True)}
     markers, origin = MarkerReader(workload), pygit2.Repository(str(evidence.git.folder))
-    endings = {}
+    endings, overturned = {}, {*map(overturned_by, driver.events)}
     for name, id in driver.ids.items():
         if not (change := history.changes.get(id)) or not (event := change.ending):
             continue
@@ -137,6 +138,7 @@ def _endings(workload: Workload, driver: Driver, history: History, evidence: Evi
             reason=build.endings[0].get("reason") if build and build.endings else None,
             deciding_tree=markers.changes_in(main.peel(pygit2.Tree)) | {name} if main else (),
             merged_as=change.merged_as,
+            is_overturned=id in overturned,
         )
     return endings
 

@@ -7,6 +7,7 @@ import math
 from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
@@ -47,7 +48,7 @@ WORKERS_PER_MACHINE, FEWEST_MACHINES = 10, 30
 # The policy's arrays are small, so more threads would only spin.
 _THREADS = ThreadpoolController()
 
-_NOTED = {r.BuildEnded, r.LandingIntended, r.Landed, r.Rejected, r.Withdrawn}
+_NOTED = {r.BuildEnded, r.LandingIntended, r.Landed, r.Rejected, r.Withdrawn, r.Overturned}
 
 Action = Callable[[], object]
 
@@ -324,6 +325,9 @@ class Simulation:
                 self._end(
                     record.change, Ending(state="failed", at=self.now, reason=reason, deciding_tree=markers)
                 )
+            case r.Overturned():
+                name = self.names[record.change]
+                self.endings[name] = replace(self.endings[name], is_overturned=True)
             case r.Withdrawn():
                 self._end(record.change, Ending(state="withdrawn", at=self.now))
 

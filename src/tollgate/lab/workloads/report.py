@@ -27,6 +27,7 @@ class Ending:
     deciding_tree: Container[str] = frozenset()
     # For a merged change: the commit that landed it. Changes that share one were carried, but for one.
     merged_as: str | None = None
+    is_overturned: bool = False
 
 
 class Report(msgspec.Struct, kw_only=True):
@@ -47,7 +48,9 @@ class Report(msgspec.Struct, kw_only=True):
     floor_p99: float
     verdicts_per_hour: float
     runs_per_change: float
+    # A share of the verdicts, and how many of those the gate itself has overturned.
     wrongly_failed: float
+    overturned: int = 0
     carried_share: float
     largest_carry: int
     failover_seconds: float
@@ -74,6 +77,7 @@ class Report(msgspec.Struct, kw_only=True):
             ("verdicts an hour", f"{self.verdicts_per_hour:.1f}"),
             ("runs per change", f"{self.runs_per_change:.2f}"),
             ("wrongly failed", f"{self.wrongly_failed:.2%}"),
+            ("overturned", str(self.overturned)),
             ("carried", f"{self.carried_share:.1%}, at most {self.largest_carry} in one commit"),
             ("longest failover", f"{self.failover_seconds:.1f} s"),
             ("builds lost", str(self.builds_lost)),
@@ -129,6 +133,7 @@ def make_report(
         verdicts_per_hour=_ratio(len(verdicts), hours),
         runs_per_change=_ratio(worker_seconds, len(approvals) * header.shards * header.run_seconds),
         wrongly_failed=_ratio(wrong, len(verdicts)),
+        overturned=sum(end.is_overturned for _, end in verdicts),
         carried_share=_ratio(states["merged"] - len(commits), states["merged"]),
         largest_carry=max(commits.values(), default=0),
         failover_seconds=round(failover_seconds, 2),
@@ -140,6 +145,8 @@ def make_report(
 
 def _wrongly_failed(approval: Approve, endings: Mapping[str, Ending], truth: Truth) -> bool:
     ending = endings[approval.id]
+    if ending.is_overturned:
+        return True
     if ending.state != "failed" or ending.reason == "conflict":
         return False
     parent = endings.get(approval.after or "")

@@ -1,0 +1,129 @@
+"""Queues a failed change again once it has won its appeal, if the forge shows that it is still wanted."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NoReturn
+
+import structlog
+
+from tollgate.api.schemas import ApprovalRequest
+from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.coordinator.approvals.admission import Admission
+from tollgate.coordinator.approvals.retry import still_approved
+from tollgate.coordinator.history.service import HistoryQueries
+from tollgate.coordinator.service.guard import AnswerGuard
+from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.storage.archive import Archive
+from tollgate.coordinator.storage.engine import Engine
+from tollgate.core import records as r
+from tollgate.core.appeals.returns import NO_PULL_REQUEST, ONLY_ONCE, require_returnable, return_key
+from tollgate.core.model import Change
+from tollgate.core.requests import Requests
+from tollgate.forge.bridge import Bridge
+from tollgate.git.mirror.lost import Lost
+
+log = structlog.get_logger()
+
+LOOK_SECONDS = 0.5
+# While the forge or the origin is away, or a check is pending, each try waits longer than the last.
+FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS = 1.0, 60.0
+
+
+@dataclass
+class Returns:
+    _engine: Engine
+    _guard: AnswerGuard
+    _views: Views
+    _archive: Archive
+    _history: HistoryQueries
+    _admission: Admission
+    _forced_off: Callable[[int], Awaitable[Lost]]
+    # Set if a forge is connected.
+    bridge: Bridge | None = None
+    # By change: when to try it next, and how long the wait before that is.
+    _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
+
+    def observe(self, records: Sequence[r.Record]) -> None:
+        kinds = (r.Overturned, r.CalledOff)
+        ids = [each.change for each in records if isinstance(each, kinds)]
+        ids += filter(None, (each.approval.retry_of for each in records if isinstance(each, r.Approved)))
+        self._tell_authors(filter(None, map(self._engine.state.changes.get, ids)))
+
+    def tell_inherited(self) -> None:
+        """The last leader may have gone between an overturn and the telling of it."""
+        changes = self._engine.state.changes.values()
+        self._tell_authors(each for each in changes if each.overturned_by or each.retried_as)
+
+    def _tell_authors(self, changes: Iterable[Change]) -> None:
+        for change in changes:
+            if self.bridge and change.pull:
+                self.bridge.follow(change.id, change.pull)
+
+    async def run(self) -> NoReturn:
+        state = self._engine.state
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            won = state.indexes.won_appeals
+            self._put_off = {id: times for id, times in self._put_off.items() if id in won}
+            for id in sorted(won):
+                due, last_wait = self._put_off.get(id, (0, 0))
+                if id in won and due <= time.monotonic() and not await self._settle(state.changes[id]):
+                    wait = min(2 * last_wait or FIRST_RETRY_SECONDS, LONGEST_RETRY_SECONDS)
+                    self._put_off[id] = time.monotonic() + wait, wait
+
+    async def _settle(self, failed: Change) -> bool:
+        """False if it must be tried again."""
+        try:
+            async with self._guard.changing():
+                with self._engine.faults.contained(f"the return of change {failed.id}"):
+                    await self._queue_or_decline(failed)
+        except TollgateError as error:
+            log.info("a change can't return yet", change=failed.id, why=str(error))
+            return False
+        return True
+
+    async def _queue_or_decline(self, failed: Change) -> None:
+        # Its pin tells the origin of the overturn, so no crash may undo the passes.
+        await self._engine.stored()
+        await self._guard.settled_change(failed.id)
+        try:
+            await self._queue(failed)
+        except Unavailable:
+            raise
+        except TollgateError as obstacle:
+            self._engine.request(Requests.decline_return, failed.id, str(obstacle))
+
+    async def _queue(self, failed: Change) -> None:
+        require_returnable(state := self._engine.state, failed)
+        parents = dict(state.appeals[failed.id].parents)
+        if not self.bridge:
+            raise Conflict(NO_PULL_REQUEST)
+        if await self._archive.by_keys([key := return_key(failed)]):
+            raise Conflict(ONLY_ONCE)
+        needs = [*filter(None, parents.values())]
+        for parent in await self._archive.changes(needs):
+            if parent.state in ("failed", "withdrawn"):
+                raise Conflict(f"it depends on change {parent.id}, which has ended as {parent.state}")
+        beneath = await self.bridge.returns.vet(self._views.change(failed))
+        await self._history.require_changes_from(failed.id)
+        landed = await self._history.merged_in(set(failed.covers))
+        request = ApprovalRequest(
+            commit=failed.commit,
+            key=key,
+            author=failed.author,
+            title=None if failed.title_given is False else failed.title,
+            ref=failed.ref,
+            after=parents.get(failed.after or 0, failed.after),
+        )
+        change, _ = await self._admission.submit(
+            request,
+            failed.by,
+            failed.pull,
+            needs=(*needs, *beneath),
+            asked_at=failed.asked_at,
+            within=still_approved(failed, landed, await self._forced_off(failed.id)),
+            replaces=failed,
+        )
+        self.bridge.adopt(self._views.change(change))
