@@ -8,7 +8,10 @@ from collections import deque
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from tollgate.core import gate
+from tollgate.core.thresholds import THRESHOLDS
 from tollgate.local import ports
 from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE
 
@@ -76,6 +79,16 @@ def pytest_collection_modifyitems(config, items):
 def shares_a_fixture(item):
     """Such neighbours stay together, or each would start a gate of its own."""
     return any(found[-1].scope == "module" for found in item._fixtureinfo.name2fixturedefs.values())
+
+
+@pytest.fixture
+def quick_appeals(monkeypatch):
+    """For leaders in this process. A failed tree is built again every half second, for half a minute."""
+    rounds = tuple(range(1, 60))
+    thresholds = replace(
+        THRESHOLDS, least_run_seconds=0.5, assumed_run_seconds=0.5, rebuild_after_runs=rounds
+    )
+    monkeypatch.setattr(gate, "THRESHOLDS", replace(thresholds, last_rebuild_seconds=30.0))
 
 
 @pytest.fixture(autouse=True, scope="session")

@@ -200,6 +200,9 @@ class Farm:
     starts: Counter[int] = field(default_factory=Counter)
     # While set, no job ends.
     held: bool = False
+    # The same for the rebuilds of failed trees alone. Once the farm is mended, every tree passes.
+    holds_rebuilds: bool = False
+    is_mended: bool = False
     # Each is asked of one build: whether it fails for no reason, and whether it runs a little longer.
     flakes: Callable[[], bool] = bool
     lingers: Callable[[], bool] = bool
@@ -252,9 +255,15 @@ class FakePool:
             farm.running[build] = (tree, passes and not farm.flakes())
             farm.starts[build] += 1
 
+    def _is_rebuild(self, id: int) -> bool:
+        build = self._listener._engine.state.builds.get(id)
+        return bool(build and build.purpose == "rebuild")
+
     def _report(self, build: int, tree: str, passes: bool) -> None:
-        seat, outcome = Seat(f"worker-{build}", f"machine-{build % 4}"), "passed" if passes else "failed"
-        if self._listener.build_started(build, [seat]) and not (self._farm.held or self._farm.lingers()):
+        farm, seat = self._farm, Seat(f"worker-{build}", f"machine-{build % 4}")
+        outcome = "passed" if passes or farm.is_mended else "failed"
+        is_held = farm.held or (farm.holds_rebuilds and self._is_rebuild(build))
+        if self._listener.build_started(build, [seat]) and not (is_held or farm.lingers()):
             result = ShardResult(shard=0, worker=seat.worker, tree=tree, outcome=outcome, seconds=1)
             self._listener.shard_ended(build, result)
 

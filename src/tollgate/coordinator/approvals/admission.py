@@ -432,7 +432,7 @@ class Admission:
         approvals = self._with_needs([approval for _, approval in accepted])
         inherited = await self._archive.passes_owed([each.commit for each in approvals])
         approvals = [
-            msgspec.structs.replace(each, inherited=passes)
+            each if each.retry_of else msgspec.structs.replace(each, inherited=passes)
             for each, passes in zip(approvals, inherited, strict=True)
         ]
         await self._pins.add(approvals, other_keys, at := self._engine.now())

@@ -23,8 +23,11 @@ def require_returnable(state: State, failed: Change) -> None:
 
 
 def in_place_of(failed: Change, approval: Approval) -> Approval:
-    """It rests on the failed change's request, so whatever takes that back stops it too."""
-    return replace(approval, retry_of=failed.id, first_key=failed.key)
+    """It rests on the failed change's request, so whatever takes that back stops it too.
+
+    It owes passes for the commit's earlier failures, though not for those that are overturned.
+    """
+    return replace(approval, retry_of=failed.id, first_key=failed.key, inherited=failed.inherited)
 
 
 def without_return(state: State, id: int, now: float, why: str = "") -> r.Overturned | r.AppealDropped:
