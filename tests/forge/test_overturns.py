@@ -38,7 +38,7 @@ def overturned(team, change):
 
 def test_a_pull_request_and_its_stack_land_with_nobody_acting_though_the_leader_dies(new_team, outage):
     team = new_team
-    start(team, outage, "--replicas", 3)
+    start(team, outage, "--coordinators", 3, "--store", "etcd")
     bottom = team.open("a.db")
     top = team.open("top", on=bottom.commit)
     by_token, broken = team.open("b.db"), team.open("broken")

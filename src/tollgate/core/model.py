@@ -160,6 +160,11 @@ class Change(Approval, kw_only=True):
     candidates: list[int] = field(default_factory=list)
 
     @property
+    def is_taken_back(self) -> bool:
+        """It was withdrawn, before its verdict or after."""
+        return self.state == "withdrawn" or self.is_called_off
+
+    @property
     def handed_on(self) -> PassesOwed:
         """What the next approval of its commit inherits."""
         return NOTHING_OWED if self.state == "merged" else self.inherited.plus(self.owed)

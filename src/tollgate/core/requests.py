@@ -60,7 +60,7 @@ class Requests:
 
     @fatal_errors
     def withdraw(self, now: float, change: Change, note: str = "withdrawn on request", by: str = "") -> None:
-        if change.state == "withdrawn" or change.is_called_off:
+        if change.is_taken_back:
             return
         if self._state.may_return(change):
             self._write(r.CalledOff(now, change.id, note, by))

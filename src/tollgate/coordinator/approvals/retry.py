@@ -108,7 +108,7 @@ class Retry:
         latest = [
             await self._latest(each) for each in self._chosen.values() if self._key(each) not in earlier
         ]
-        withdrawn = (each for each in latest if each.state == "withdrawn" and not fell_with_parent(each))
+        withdrawn = (each for each in latest if each.is_taken_back and not fell_with_parent(each))
         return [each.id for each in withdrawn if each.id not in self._request.changes]
 
     async def approve(self, approve: Approve, *, vetted: bool) -> Retried:
@@ -199,7 +199,7 @@ class Retry:
         waiting, seen = list(self._chosen.values()), set[int]()
         for child in waiting:
             for parent in await self._unmet_parents(child):
-                if parent.is_called_off or (parent.state == "withdrawn" and not fell_with_parent(parent)):
+                if parent.is_taken_back and not fell_with_parent(parent):
                     raise Conflict(
                         f"change {child.id} depends on change {parent.id}, which was withdrawn:"
                         " name that one too, if it is to land"

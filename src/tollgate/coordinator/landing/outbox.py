@@ -216,7 +216,7 @@ class Outbox:
             self._again.discard(saved.id)
             if saved.id in self._revised:
                 self._again.add(saved.id)
-            if saved.state == "withdrawn" or saved.is_called_off:
+            if saved.is_taken_back:
                 self._saved_withdrawals.add(saved.id)
         if parcel.endings:
             self._record_saved(ending.change.id for ending in parcel.endings)

@@ -17,8 +17,8 @@ from tollgate.runtime.tokens import Caller
 
 # By the end of a request's path, the records that it could undo. A withdrawal undoes only what it names.
 _COULD_UNDO: dict[str, tuple[type[r.Fact], ...]] = {
-    "changes": (r.Withdrawn,),
-    "retries": (r.Withdrawn,),
+    "changes": (r.Withdrawn, r.CalledOff),
+    "retries": (r.Withdrawn, r.CalledOff),
     "promote": (r.Promoted, r.Paused),
     "pause": (r.Resumed, r.PauseCancelled),
     "resume": (r.Paused,),

@@ -95,7 +95,7 @@ def change_rows(change: Change) -> dict[str, bytes]:
     rows = {_key_row(key): b"%d" % change.id for key in (change.key, *change.other_keys)}
     if change.handed_on.passes:
         rows[_passes_row(change.commit)] = msgspec.json.encode(change.handed_on)
-    if change.state == "withdrawn":
+    if change.is_taken_back:
         rows[_withdrawal_row(change.commit)] = b"%d" % change.id
     # Up to format 3 a change could have more keys than its row can list. Each still has its own row.
     keys = change.other_keys[:MOST_KEYS]
@@ -148,7 +148,7 @@ class Archive:
         """For each of these that has been withdrawn, the last change as which it was."""
         if not commits:
             return {}
-        recent = [each for each in self._state.changes.values() if each.state == "withdrawn"]
+        recent = [each for each in self._state.changes.values() if each.is_taken_back]
         rows = await self._store.get([_withdrawal_row(commit) for commit in commits])
         found = {commit: int(row) for commit, row in zip(commits, rows, strict=True) if row}
         for change in recent:
