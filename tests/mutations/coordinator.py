@@ -77,7 +77,7 @@ LISTED = {
         ("a withdrawal needs the origin", "lambda: id in self._saved_withdrawals", "lambda: True"),
         ("an earlier term's withdrawal is written again", "self._again.add(id)", "return"),
         ("an ending has every key", "self._again.add(saved.id)", "pass"),
-        ("a late explanation is saved", "each, Explained | Searched | ", "each, "),
+        ("a late explanation is saved", "= Explained | Searched | ", "= "),
         ("a fence may lack endings", "self._state.newest_endings in latest", "True"),
         ("orders go to the origin", "orders_of(state) if self._has_orders else None", "None"),
         ("a promotion or a drain needs the origin", "if not await self.until_orders_saved():", "if False:"),

@@ -153,7 +153,7 @@ class Recovery:
         overtaken = (id for id in older_than_a_withdrawal(trace.pins, trace.endings) if id in lost_ids)
         doubted = {*untraced, *unconfirmed, *overtaken}
         untraced = [id for id in state.queue if state.stale_refs or id in doubted]
-        refs_are_current = trace.refs == "current" and not state.stale_refs
+        refs_are_current = not state.stale_refs and trace.refs == "current"
         for record in appeals.doubts(state, trace.endings, self._now(), refs_are_current=refs_are_current):
             self._write(record)
         records = list(orders.catching_up(state, told, self._now(), self._now.time_of_day()))
