@@ -211,6 +211,10 @@ LISTED = {
             "greeter(line)):\n                    return FAILED",
         ),
     ),
+    "worker/sandbox/network.py": (
+        (CLUSTER,),
+        ("nor through the relay", 'check(libc.unshare(CLONE_NEWIPC), "unshare")', "pass"),
+    ),
     "local/git_server.py": (
         (CLUSTER,),
         ("a job can't push over HTTP", "[_refuse_jobs] if", "[] if"),

@@ -1,6 +1,5 @@
 """Known issues of jobs that have no fix yet. See docs/known-issues.md."""
 
-import asyncio
 import contextlib
 
 import pytest
@@ -26,14 +25,6 @@ async def test_a_cache_that_the_worker_does_not_know_hides_no_outage_from_main(t
     await passes(tmp_path, command)
     (tmp_path / "down").touch()
     assert not await passes(tmp_path, command, "main")
-
-
-async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, monkeypatch):
-    (tmp_path / "home").mkdir()
-    monkeypatch.setenv("HOME", str(tmp_path / "home"))
-    meet = "until [ -e a/up -a -e b/up ]; do sleep 0.02; done"
-    command = f"flock ~/.tool true; touch $OUTSIDE/up; cd {tmp_path}; timeout 5 sh -c '{meet}'"
-    assert await asyncio.gather(*(passes(tmp_path / shard, command) for shard in "ab")) == [True, True]
 
 
 @needs_root

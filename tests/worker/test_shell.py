@@ -195,6 +195,7 @@ async def test_a_dead_workers_job_is_gone_before_the_next_checkout(
     if reaper_too and not isolation.enabled:
         assert survivors(tmp_path)
         monkeypatch.setattr(Workspace, "check_out", lambda *_: asyncio.sleep(0))
+        monkeypatch.setattr(Workspace, "base", "def")
         await shell_runner(tmp_path, "true", isolation).prepare()
     await until(lambda: not survivors(tmp_path), 10)
 

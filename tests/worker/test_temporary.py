@@ -1,5 +1,6 @@
 """What a sealed job writes outside its checkout ends with it, unless the operator lists the place."""
 
+import asyncio
 import os
 import subprocess
 import tempfile
@@ -73,6 +74,13 @@ async def test_a_lock_in_a_listed_folder_keeps_a_job_out(tmp_path, monkeypatch, 
     await output_of(tmp_path / "b", f"! flock -n {locks}/database true", isolation=isolation)
     (locks / "done").touch()
     assert await holder == Verdict(True)
+
+
+async def test_shards_that_write_in_the_home_can_wait_for_each_other(tmp_path, monkeypatch):
+    monkeypatch.setenv("TOLLGATE_SHOW", str(tmp_path))
+    meet = "until [ -e a/up -a -e b/up ]; do sleep 0.02; done"
+    command = f"flock ~/.tool true; touch $OUTSIDE/up; cd {tmp_path}; {meet}"
+    await asyncio.gather(*(output_of(tmp_path / shard, command) for shard in "ab"))
 
 
 @pytest.mark.parametrize("folder", ["/tmp", "/var/tmp", "/dev/shm"])

@@ -1,6 +1,7 @@
 """Tells a job's connection to a loopback port from a person's or a coordinator's, with no password.
 
-A job has the same account and network as they do, but a process namespace of its own.
+A job has the same account as they do, but a process namespace of its own. The processes that carry a sealed
+job's traffic have an IPC namespace of their own.
 """
 
 import contextlib
@@ -22,11 +23,11 @@ def is_outside_sandboxes(client: Address, server: Address) -> bool:
     # Only a gate that root runs has jobs under another account, and only root can look into one.
     if os.geteuid() not in (0, uid):
         return True
-    namespace = Path("/proc/self/ns/pid").readlink()
+    ours = _namespaces("self")
     # The client is most likely among the newest. Ids wrap round, so those are not always the highest.
     latest = int(Path("/proc/loadavg").read_text().split()[-1])
     newest_first = sorted(psutil.pids(), key=lambda pid: (pid > latest, -pid))
-    return any(_holds(pid, inode, namespace) for pid in newest_first)
+    return any(_holds(pid, inode, ours) for pid in newest_first)
 
 
 def _find_socket(client: Address, server: Address) -> tuple[int, str] | None:
@@ -48,9 +49,13 @@ def _as_listed(address: Address, family: int) -> str:
     return "".join(f"{word:08X}" for word in words) + f":{port:04X}"
 
 
-def _holds(pid: int, inode: str, namespace: Path) -> bool:
+def _namespaces(process: int | str) -> list[Path]:
+    return [Path(f"/proc/{process}/ns/{kind}").readlink() for kind in ("pid", "ipc")]
+
+
+def _holds(pid: int, inode: str, ours: list[Path]) -> bool:
     with contextlib.suppress(OSError):
-        if Path(f"/proc/{pid}/ns/pid").readlink() == namespace:
+        if _namespaces(pid) == ours:
             for descriptor in Path(f"/proc/{pid}/fd").iterdir():
                 with contextlib.suppress(OSError):
                     if descriptor.readlink().name == f"socket:[{inode}]":

@@ -5,7 +5,6 @@ neither see nor signal them. The reaper imports this module, which therefore nee
 """
 
 import contextlib
-import ctypes
 import gc
 import os
 import resource
@@ -18,6 +17,7 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures.thread import ThreadPoolExecutor
 from pathlib import Path
 
+from tollgate.worker.sandbox.mounter import check, libc
 from tollgate.worker.sandbox.namespaces import join, owner_unless_ours
 from tollgate.worker.sandbox.relay import Relay, listen_as
 from tollgate.worker.sandbox.services import abstract_services, port_services
@@ -26,7 +26,7 @@ START_SECONDS = 60
 # A service that starts during a job is reached this much later at most.
 LOOK_SECONDS = 0.25
 READY = b"ready"
-PR_SET_PDEATHSIG = 1
+PR_SET_PDEATHSIG, CLONE_NEWIPC = 1, 0x08000000
 # A new network would have the kernel's defaults. A container lets any account bind any port.
 COPIED_SETTINGS = ("ipv4/ip_unprivileged_port_start", "ipv4/ip_local_port_range", "core/somaxconn")
 
@@ -98,11 +98,13 @@ def _keep(line: socket.socket, init: int, command: Sequence[str], *, as_worker: 
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,
         bufsize=0,
-        preexec_fn=lambda: ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
+        preexec_fn=lambda: libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
     )
     settings = {file: file.read_bytes() for name in COPIED_SETTINGS if (file := Path("/proc/sys/net", name))}
     if owner is not None:
         join(owner)
+    # By that, the git server of `up` knows a job's connection. Pasta does the same by itself.
+    check(libc.unshare(CLONE_NEWIPC), "unshare")
     inside = ThreadPoolExecutor(1)
     inside.submit(_enter, network, settings).result()
     relay = Relay(lambda services: inside.submit(listen_as, services).result())
