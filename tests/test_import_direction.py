@@ -53,7 +53,7 @@ FORBIDDEN = {
     # They form beliefs, and only the other modules act on them.
     **{f"policy.scouted.{name}": "core.planner" for name in ("evidence", "likelihood", "weighing", "blame")},
     # It decodes old endings, and leaves the other migrations to the coordinator.
-    "git": "migrate.format_1 migrate.snapshot",
+    "git": "migrate.format_1 migrate.snapshot migrate.term",
     # It must reach no code that decides.
     "audit": "api.schemas",
     # Only the leader talks to the origin and to other servers.

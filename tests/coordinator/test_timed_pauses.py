@@ -78,15 +78,6 @@ async def test_times_go_by_the_clock_even_if_it_was_set_during_the_term(site, mo
     assert await site.paused() == "begun"
 
 
-async def test_the_one_pause_that_release_0_4_reads_is_the_oldest_in_force(site):
-    outbox = (await site.elect()).leader._outbox
-    await pause(site, "today", until=1)
-    await pause(site, "next week", 7, 8)
-    pass_days(site, 7.5)
-    await until(lambda: outbox.is_empty)
-    assert (await site.current.leader.origin.read_fence()).orders.freeze.reason == "next week"
-
-
 async def test_a_blank_reason_is_no_reason(site):
     await site.elect()
     status = await site.ask(lambda service: service.pause(" \t"))

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.restore.orders import catching_up, lack_something, orders_of
+from tollgate.coordinator.storage.snapshots import apply_stored
 from tollgate.core import records as r
 from tollgate.core.apply import apply
 from tollgate.core.limits import MOST_PAUSES
@@ -324,7 +325,7 @@ def test_a_parent_that_an_earlier_release_promoted_is_urgent_only_for_its_child(
     state, now = copy.deepcopy(gate.world.state), gate.world.now
     state.format = 5
     apply(state, r.Promoted(now, (1, 2), urgent=True))
-    apply(state, gate.records(r.Elected)[-1])
+    apply_stored(state, r.encode_record(gate.records(r.Elected)[-1]))
     apply(state, r.Withdrawn(now, 2, ""))
     assert not state.changes[1].urgent
     gate.resume()

@@ -4,11 +4,11 @@ import msgspec
 import pytest
 
 from tests.upgrade.make_fixture import METHODS, events
-from tollgate.coordinator.storage.upgrade import upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.model import Pause
 from tollgate.core.records import FORMAT, record_decoder
 from tollgate.core.state import State
+from tollgate.migrate.snapshot import upgrade_snapshot
 
 STORED_FORMAT = 2
 

@@ -3,9 +3,9 @@
 import pytest
 
 from tests.upgrade.make_fixture import METHODS
-from tollgate.coordinator.storage.upgrade import upgrade_snapshot
 from tollgate.core.model import Build, ShardResult, Symptom
 from tollgate.core.state import State
+from tollgate.migrate.snapshot import upgrade_snapshot
 
 STORED_FORMAT = 4
 

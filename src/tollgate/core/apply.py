@@ -176,10 +176,6 @@ def apply(state: State, record: r.Record) -> None:
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
         case r.Elected():
-            if state.format < 4 <= record.format:
-                apply_orders.begin_format_4(state)
-            if state.format < 6 <= record.format:
-                urgency.begin_format_6(state)
             state.epoch, state.format, state.thresholds = record.epoch, record.format, record.thresholds
             state.trend.elected_index = state.index
         case r.Recovered():

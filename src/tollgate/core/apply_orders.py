@@ -1,7 +1,5 @@
 """The part of `apply` for an admin's orders: the pauses that wait for one, and when the last was given."""
 
-from msgspec.structs import replace
-
 from tollgate.core import records as r
 from tollgate.core.limits import MOST_FORCED_OFF
 from tollgate.core.model import Pause
@@ -78,10 +76,3 @@ def resume(state: State, record: r.Resumed) -> None:
 def end_pause_over(state: State, change: int) -> None:
     if (pause := state.pause_of("deadly_builds")) and pause.change == change:
         state.pauses.remove(pause)
-
-
-def begin_format_4(state: State) -> None:
-    """Earlier formats showed every ending, kept no orders on the origin, and stored no ids of pauses."""
-    state.unsaved.clear()
-    note_order(state)
-    state.pauses = [replace(each, id=each.id or number) for number, each in enumerate(state.pauses, 1)]

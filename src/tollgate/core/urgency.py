@@ -1,6 +1,6 @@
 """Which changes may pass an admin's pause: those that were named, and the parents that they still need."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Container
 
 from tollgate.core.model import Candidate, Change, Step
 from tollgate.core.state import State
@@ -8,17 +8,6 @@ from tollgate.core.state import State
 
 def was_named(change: Change) -> bool:
     return change.urgent and not change.taken_along
-
-
-def parents_among(state: State, changes: Sequence[int]) -> tuple[int, ...]:
-    """Before format 6, nothing said which change was named. So these count as taken along."""
-    needed = {id for each in changes for id in state.changes[each].needs}
-    return tuple(id for id in changes if id in needed)
-
-
-def begin_format_6(state: State) -> None:
-    for id in parents_among(state, [each.id for each in _urgent(state)]):
-        state.changes[id].taken_along = True
 
 
 def may_land_in_a_pause(state: State, step: Step, held: Container[int]) -> bool:

@@ -55,11 +55,12 @@ from tollgate.coordinator.webhooks.sender import Sender
 from tollgate.core import effects
 from tollgate.core.gate import Gate
 from tollgate.core.model import Build, Change
-from tollgate.core.records import Drained, Paused, Record
+from tollgate.core.records import FORMAT, Drained, Paused, Record
 from tollgate.core.state import State
 from tollgate.forge.bridge import Bridge
 from tollgate.forge.registry import git_credentials
 from tollgate.git.mirror.mirror import Main
+from tollgate.migrate.term import begin_format
 from tollgate.packs.publish.publisher import Publisher
 from tollgate.policy.classic import Classic
 from tollgate.policy.fix_search import FixSearch
@@ -84,6 +85,7 @@ class Leader:
         config, store, mirror = context.config, context.store, context.mirror
         now, last_epoch, last_index = Clock(), state.epoch, state.index
         feed = Feed(store, term, state, now, self._may_post, self._may_tell_of_outage)
+        begin_format(state, FORMAT)
         gate = Gate(
             config, state, POLICIES[config.queue.policy], now(), term.epoch, term.name, FixSearch, Classic
         )

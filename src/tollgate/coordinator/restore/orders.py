@@ -6,10 +6,10 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from tollgate.core import records as r
-from tollgate.core import urgency
 from tollgate.core.model import Change, Pause
 from tollgate.core.state import State
 from tollgate.git.origin.fence import Freeze, Orders, Promotion
+from tollgate.migrate import term
 
 
 def orders_of(state: State) -> Orders:
@@ -45,12 +45,7 @@ def _freezes(state: State) -> dict[Freeze, Pause]:
 def lack_something(saved: Orders, state: State) -> bool:
     """A landing need not be in them, since the fence names that anyway."""
     is_pushed = state.outside_push is not None and state.outside_push[0] == state.main
-    return (
-        state.orders_index > saved.index
-        # The clock gives no order, but it changes the one pause that release 0.4.0 reads.
-        or (saved.freeze and saved.freeze.id) != ((oldest := state.pause_of("admin")) and oldest.id)
-        or (is_pushed and state.main != saved.main)
-    )
+    return state.orders_index > saved.index or (is_pushed and state.main != saved.main)
 
 
 def is_promoted(change: Change) -> bool:
@@ -84,7 +79,7 @@ def catching_up(state: State, told: Orders, now: float, time_of_day: float) -> I
         if changes := tuple(filter(queued.__contains__, promotion.changes)):
             taken_along = promotion.taken_along
             if taken_along is None:
-                taken_along = urgency.parents_among(state, changes) if promotion.urgent else ()
+                taken_along = term.taken_along(state, changes) if promotion.urgent else ()
             yield r.Promoted(now, changes, promotion.urgent, promotion.by, taken_along)
 
 

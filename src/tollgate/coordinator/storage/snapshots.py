@@ -16,10 +16,11 @@ from tollgate.base.errors import TollgateError
 from tollgate.coordinator.faults import Fault
 from tollgate.coordinator.storage.archive import Archive, build_rows, change_rows, require_format
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.coordinator.storage.upgrade import recall_landings, upgrade_snapshot
 from tollgate.core.apply import apply
 from tollgate.core.records import Elected, Record, record_decoder
 from tollgate.core.state import State
+from tollgate.migrate.snapshot import recall_landings, upgrade_snapshot
+from tollgate.migrate.term import begin_format
 from tollgate.runtime.turns import Turns
 from tollgate.store.interface import Store, StoreUnavailable, Term
 from tollgate.store.stride import Stride
@@ -65,7 +66,7 @@ async def load_snapshot(store: Store) -> State:
     for _ in state.make_indexes():
         await turns.take()
     upgrade_snapshot(state, first_line)
-    await recall_landings(state, Archive(store, state))
+    await recall_landings(state, Archive(store, state).changes)
     return state
 
 
@@ -138,6 +139,7 @@ def apply_stored(state: State, data: bytes) -> Record:
     record = record_decoder.decode(data)
     if isinstance(record, Elected):
         require_format(record.format)
+        begin_format(state, record.format)
     apply(state, record)
     return record
 

@@ -1,11 +1,12 @@
 """Reads a snapshot of an earlier format. Its records and archive rows need no conversion."""
 
+from collections.abc import Awaitable, Callable, Sequence
+
 import msgspec
 from msgspec import Struct
 
-from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.apply import note_needs
-from tollgate.core.model import HUNG, Build, Pause
+from tollgate.core.model import HUNG, Build, Change, Pause
 from tollgate.core.state import State
 
 # So many of the latest ids are searched for ended changes, and so many at a time.
@@ -71,13 +72,15 @@ def upgrade_snapshot(state: State, first_line: bytes) -> None:
             note_needs(state, state.changes[id])
 
 
-async def recall_landings(state: State, archive: Archive) -> None:
+async def recall_landings(
+    state: State, read_changes: Callable[[Sequence[int]], Awaitable[list[Change]]]
+) -> None:
     """Before format 4, a queued change went on holding the commits that had merged since its approval."""
     if state.format >= 4 or not state.queue:
         return
     ids = range(max(1, min(state.queue) - RECALLED_IDS), state.next_change)
     for first in range(0, len(ids), IDS_AT_ONCE):
-        changes = await archive.changes(ids[first : first + IDS_AT_ONCE])
+        changes = await read_changes(ids[first : first + IDS_AT_ONCE])
         for merged in (each for each in changes if each.state == "merged"):
             for commit in merged.covers:
                 _release(state, commit, merged.ended_at or 0)
