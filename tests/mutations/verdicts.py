@@ -67,7 +67,6 @@ LISTED = {
     ("core/verdicts/proof.py", "tests/stories/test_hangs_in_turn.py"): [
         ("a good tree's hang calls for the long proof", " or HUNG in state.good_runs", ""),
         ("so does a control's failure", "state.ladders or _doubts(order) or", "state.ladders or"),
-        ("and so does a young gate", "PASSES_WITH_NO_HANG - state.good_runs.count(None)", "0"),
     ],
     ("core/verdicts/tally.py", LUCK): [
         ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),

@@ -1,18 +1,12 @@
 """In a pool that must run a hang's builds in turn, three are enough if nothing else has hung."""
 
+from unittest.mock import patch
+
 import pytest
+from msgspec.structs import replace
 
 from tests.stories.timed import SHARDS, TimedStory
-from tollgate.core.verdicts.proof import PASSES_WITH_NO_HANG
-
-
-def with_history(policy: str, builds: int = 1) -> TimedStory:
-    gate = TimedStory(policy, workers=builds * SHARDS)
-    while len(gate.world.state.good_runs) < PASSES_WITH_NO_HANG:
-        gate.approve(name := f"G{len(gate.world.state.good_runs)}")
-        gate.play()
-        del gate.ids[name]
-    return gate
+from tollgate.core.model import Build
 
 
 def timeouts_to_fail(gate: TimedStory) -> int:
@@ -27,15 +21,11 @@ def timeouts_to_fail(gate: TimedStory) -> int:
 
 @pytest.mark.parametrize("builds", [1, 2])
 def test_a_change_that_always_hangs_costs_three_timeouts(policy, builds):
-    assert timeouts_to_fail(with_history(policy, builds)) == 3
+    assert timeouts_to_fail(TimedStory(policy, workers=builds * SHARDS)) == 3
 
 
-def test_a_young_gate_whose_runs_are_long_takes_six(policy):
-    assert timeouts_to_fail(TimedStory(policy, workers=SHARDS)) == 6
-
-
-def test_so_does_one_on_which_a_good_tree_has_just_hung():
-    gate = with_history("classic")
+def test_it_takes_six_if_a_good_tree_has_just_hung():
+    gate = TimedStory(workers=SHARDS)
     gate.approve("U")
     gate.hangs(gate.running[0])
     gate.finish()
@@ -43,7 +33,23 @@ def test_so_does_one_on_which_a_good_tree_has_just_hung():
 
 
 def test_a_control_that_fails_too_calls_for_more():
-    gate = with_history("classic")
+    gate = TimedStory(workers=SHARDS)
     gate.name_of = lambda build, test: None
     gate.is_down = lambda build: build in gate.builds("-B")[1:2]
     assert timeouts_to_fail(gate) > 6
+
+
+def test_timeouts_that_can_only_be_had_on_one_of_several_machines_still_take_six():
+    gate = TimedStory(workers=SHARDS)
+    seat = Build.seat
+    with patch.object(Build, "seat", lambda build, shard: replace(seat(build, shard), machine="the same")):
+        gate.approve("B", effect="hangs")
+        gate.until(lambda: gate.change("B").state == "failed", runs=60)
+    assert sum(each.reason == "timeout" for each in gate.builds("ZB")) == 6
+
+
+def test_a_good_change_that_hangs_four_times_in_a_row_is_failed_and_then_overturned(policy):
+    gate = TimedStory(policy, workers=SHARDS)
+    gate.is_lucky = lambda build: build.attempt > 4
+    gate.approve("B", effect="hangs")
+    gate.until(lambda: gate.change("B").confirmation == "overturned", runs=60)

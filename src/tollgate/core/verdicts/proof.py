@@ -16,9 +16,8 @@ from tollgate.core.verdicts.tally import failed_alike
 
 # A failure mostly ends sooner than a pass, and a timeout far later.
 FAILURES, TIMEOUTS, PASSES = 8, 6, 6
-# So many timeouts are enough if a control has passed between each two, and so many of the last runs of good
-# trees have passed while none hung. See journal/three-hangs.md.
-TIMEOUTS_IN_TURN, PASSES_WITH_NO_HANG = 3, 32
+# So many timeouts are enough if a control has passed between each two. See journal/three-hangs.md.
+TIMEOUTS_IN_TURN = 3
 # For each result that speaks for the suspect. It also takes one more pass.
 MORE_FAILURES = 4
 # Of each side, for a test that is known to fail half of all runs, or after ladders have come to nothing.
@@ -55,36 +54,26 @@ def lacking(order: Order) -> tuple[int, int]:
     hangs = 2 * sum(each.reason == "timeout" for each in failures) > len(failures)
     doubts = _doubts(order)
     to_fail = min(max(least, TIMEOUTS if hangs else FAILURES) + MORE_FAILURES * doubts, MOST_FAILURES)
+    if hangs_in_turn(order):
+        to_fail = TIMEOUTS_IN_TURN
     to_pass = min(max(least, PASSES) + doubts, MOST_PASSES)
     # Those of a void ladder may have met one bad spell together.
     failed = times_begun([each for each in failures if not each.is_of_ladder])
-    passes = max(0, to_pass - times_begun(order.passed_controls))
-    if hangs_in_turn(order):
-        return max(0, TIMEOUTS_IN_TURN - failed), max(passes, _passes_with_no_hang_lacking(order.state))
-    return max(0, to_fail - failed), passes
+    return max(0, to_fail - failed), max(0, to_pass - times_begun(order.passed_controls))
 
 
 def hangs_in_turn(order: Order) -> bool:
-    """Whether it alone has hung, each time after a control's pass, and the shorter proof is the quicker."""
+    """Whether it alone has hung, each time after a control's pass, so that each would take its own outage."""
     state, failures = order.state, order.failures
     if any(each.reason != "timeout" for each in failures) or HUNG in state.good_runs:
         return False
     if order.suspect.id in state.ladders or _doubts(order) or untried_machine(order):
-        return False
-    run = max((each.seconds for each in order.passed_controls), default=0.0)
-    saved = (TIMEOUTS - TIMEOUTS_IN_TURN) * min(each.seconds for each in failures)
-    if _passes_with_no_hang_lacking(state) * run > saved:
         return False
     tries = [*failures, *(each for each in order.tries if each.state == "running")]
     return all(
         any(begins_after(later, control) for control in order.passed_after(earlier))
         for earlier, later in pairwise(tries[:TIMEOUTS_IN_TURN])
     )
-
-
-def _passes_with_no_hang_lacking(state: State) -> int:
-    """A young gate makes them up with controls."""
-    return max(0, PASSES_WITH_NO_HANG - state.good_runs.count(None))
 
 
 def times_begun(builds: Sequence[Build]) -> int:

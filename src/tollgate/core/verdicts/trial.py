@@ -63,7 +63,7 @@ class Trial:
             needs = self._after(control, has_ladder=has_ladder)
         else:
             needs = self._first_control(between, has_ladder=has_ladder)
-        if control and is_cramped and proof.hangs_in_turn(order):
+        if control and is_cramped and proof.hangs_in_turn(order) and any(proof.lacking(order)):
             return self._next_turn()
         is_likely = control or (
             in_a_hurry and len(order.failures) >= PROMPT_TRIES and not self._is_in_doubt()
@@ -116,12 +116,12 @@ class Trial:
 
     def _next_turn(self) -> Needs:
         """Of a hang, one build at a time: any more would each cost a whole limit."""
-        failures, passes = proof.lacking(self._order)
+        failures, _ = proof.lacking(self._order)
         if any(each.live for each in self._order.tries):
             return Needs()
-        if not self._order.passed_after(self._order.failures[-1]) or (passes and not failures):
+        if not self._order.passed_after(self._order.failures[-1]) or not failures:
             return self._one_control()
-        return Needs(int(failures > 0))
+        return Needs(1)
 
     def _with_round(self, needs: Needs, run: float, spares: int) -> Needs:
         """Adds what the plain proof lacks, if its next round is due."""
