@@ -1,6 +1,7 @@
 """A restored or copied store acts only once an admin has said that the gate which held the branch is gone."""
 
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 
@@ -16,6 +17,7 @@ from tests.coordinator.backups import (
 from tests.coordinator.rig import until
 from tests.coordinator.test_cut_off import ask_to_take_over, is_refused, one_queued
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.leadership.condition import Condition
 from tollgate.coordinator.restore.own_backup import COMPARED_ROWS, copy_of
 from tollgate.store.backup import Contents
 
@@ -60,6 +62,16 @@ async def test_it_waits_even_if_the_origin_has_no_refs(site):
     await site.elect()
     assert await is_refused(site)
     assert not site.host.git("for-each-ref", "refs/tollgate")
+
+
+async def test_it_does_not_even_try_the_host(site, monkeypatch):
+    await restore_into(site, await old_backup(site), confirmed=False)
+    monkeypatch.setattr(Condition, "check_host", check := Mock(side_effect=asyncio.Event().wait))
+    await site.elect()
+    await refusal(site)
+    assert not check.called
+    await ask_to_take_over(site)
+    await until(lambda: check.called)
 
 
 async def test_the_confirmation_outlasts_its_term(site):

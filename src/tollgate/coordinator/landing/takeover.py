@@ -156,6 +156,10 @@ class Takeover:
         while not self.may_answer:
             await self._changed.wait()
 
+    async def until_store_is_trusted(self) -> None:
+        while not self.trusts_store:
+            await self._changed.wait()
+
     async def until_compared(self) -> None:
         """Or until that has failed."""
         while not (self.trusts_store or self.refusal or self._engine.view.pauses.find("origin")):
@@ -188,6 +192,7 @@ class Takeover:
             self._is_unconfirmed = mark.may_replace is None and mark.overwrote is None
         await self._held.load()
         self.loaded.set()
+        self._changed.notify()
 
     def _agrees_with_last_fetch(self) -> bool:
         return self._comparison.agrees_with_last_fetch()

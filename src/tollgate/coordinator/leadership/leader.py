@@ -267,9 +267,7 @@ class Leader:
             self._dispatcher.run(),
             self._snapshots.run(),
             self._indexer.run(),
-            self.condition.check_host(),
-            host_trials.try_refusals(self.engine, self._mirror, self.origin.host, self._assembler),
-            host_trials.drop_leftovers(self.engine, self.origin.host),
+            self._try_host(),
             self._report_content_outages(),
             self._ask_forge(),
             self._standbys.run(),
@@ -290,6 +288,15 @@ class Leader:
 
     def _may_post(self) -> bool:
         return self._takeover.may_answer or self._takeover.is_refused_newcomer
+
+    async def _try_host(self) -> None:
+        """These push refs of their own, which a store that waits for an admin must not."""
+        await self._takeover.until_store_is_trusted()
+        await race(
+            self.condition.check_host(),
+            host_trials.try_refusals(self.engine, self._mirror, self.origin.host, self._assembler),
+            host_trials.drop_leftovers(self.engine, self.origin.host),
+        )
 
     async def _run_pool(self) -> None:
         await self._takeover.until_known_to_be_no_backup()
