@@ -159,7 +159,8 @@ def test_a_store_whose_volumes_went_back_catches_up_from_the_origin(deploy, proj
     gate.start(*members)
     gate.jobs.release()
 
-    until(lambda: "restored" in (api.status()["paused"] or ""))
+    until(lambda: api.status()["other_gate"])
+    assert "has caught up" in gate.cli("take-over").stdout
     gate.cli("resume")
     assert api.endings(regretted, wanted, later) == ["withdrawn", "merged", "merged"]
 

@@ -53,8 +53,6 @@ async def missing_node(manifest: Manifest, ignored: Collection[Node] = ()) -> st
             if manifest.running_gates != (DEFAULT_GATE,):
                 continue
             raise BranchTaken(status["other_gate"])
-        if status["queued"] is None:
-            return f"the store to be compared with the origin: {status['paused']}"
         # Whoever changes a pull request before that would be asked to approve it again.
         if READING_FORGE in status["notices"]:
             return "the pull requests to be read"

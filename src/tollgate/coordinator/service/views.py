@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from tollgate.api.schemas import (
+    READING_FORGE,
     BuildView,
     ChangeView,
     Delay,
@@ -110,6 +111,8 @@ class Views:
             epoch=self._term.epoch,
             policy=config.queue.policy,
             branch=config.repo.branch,
+            # `up` waits for that.
+            notices=[each for each in self._notices() if each == READING_FORGE],
             other_gate=refusal,
             dry_run=config.repo.dry_run,
             gate=config.name_among_several,
