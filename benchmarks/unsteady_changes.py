@@ -60,7 +60,8 @@ def play(chance: float, seed: int, header=(), config=(), kind="test", behind=0) 
     day.on_record = records.append
     has_landed = day.run().merged > behind
     has_failed = any(isinstance(each, r.BuildEnded) and each.state == "failed" for each in records)
-    return Day(has_landed, has_failed, day.now / 60)
+    failed_at = next((each.at for each in records if isinstance(each, r.Rejected)), 0)
+    return Day(has_landed, has_failed, failed_at / 60)
 
 
 def cell(case: str, chance: float, days: int) -> str:

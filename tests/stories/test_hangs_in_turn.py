@@ -42,7 +42,7 @@ def test_a_control_that_fails_too_calls_for_more():
 def test_timeouts_that_can_only_be_had_on_one_of_several_machines_still_take_six():
     gate = TimedStory(workers=SHARDS)
     seat = Build.seat
-    with patch.object(Build, "seat", lambda build, shard: replace(seat(build, shard), machine="the same")):
+    with patch.object(Build, "seat", lambda build, shard: replace(seat(build, shard), machine="m0")):
         gate.approve("B", effect="hangs")
         gate.until(lambda: gate.change("B").state == "failed", runs=60)
     assert sum(each.reason == "timeout" for each in gate.builds("ZB")) == 6
