@@ -91,7 +91,7 @@ def extra_figures(folder: Path, result: Result, depth: int) -> dict[str, object]
 @click.option("--workers-per-machine", default=12, show_default=True)
 @click.option("--run-seconds", default=40.0, show_default=True)
 @click.option("--traffic", is_flag=True, help="Count bytes, objects and the origin's connections.")
-@click.option("--no-isolation", is_flag=True, help="Run shell jobs without their sandbox.")
+@click.option("--no-isolation", is_flag=True, help="Run shell jobs without their sandbox, in turn.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
 def main(
     scenario: str,

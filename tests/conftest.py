@@ -18,6 +18,8 @@ from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE
 # Gates are remembered there for as long as their tokens exist, and each slows the start of every job.
 STATE = os.environ["XDG_STATE_HOME"] = tempfile.mkdtemp(prefix="tollgate-state-")
 atexit.register(shutil.rmtree, STATE, ignore_errors=True)
+# For gates that outlast one test.
+os.environ[HOST_LOCK_VARIABLE] = STATE
 # For each of the thousands of processes that tests start. See journal/suite-time.md.
 os.environ["OPENBLAS_NUM_THREADS"] = "1"
 # Importing aiohttp parses this bundle twice. OpenSSL still finds each authority in the system's folder.
@@ -105,7 +107,6 @@ def own_temporary_folder(tmp_path_factory):
             PORT_CURSOR.touch(0o600)
             Path(folder, PORT_CURSOR.name).hardlink_to(PORT_CURSOR)
         patch.setenv("TMPDIR", folder)
-        patch.setenv(HOST_LOCK_VARIABLE, folder)
         # Tests talk to their jobs through files.
         patch.setenv("TOLLGATE_SHOW", str(shared))
         patch.setattr(tempfile, "tempdir", folder)
@@ -119,6 +120,12 @@ def own_host(monkeypatch):
         Path(folder).chmod(0o755)
         monkeypatch.setenv(HOST_LOCK_VARIABLE, folder)
         yield
+
+
+@pytest.fixture
+def separate_hosts(own_host, monkeypatch):
+    """Each worker process that the test starts is a host of its own, even for jobs that are not sealed."""
+    monkeypatch.setenv(HOST_LOCK_VARIABLE, "/proc/self")
 
 
 @pytest.fixture(autouse=True)

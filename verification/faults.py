@@ -465,6 +465,9 @@ def upgrade(scene: Scene):
     facts = {"from": now(), "release": gate.release()}
     gate.command, leader, upgraded = scene.options.tollgate, scene.leader(), []
     standbys = [node for node in gate.nodes("coordinator") if node not in leader]
+    settings = gate.folder / "tollgate.toml"
+    if "\nsealed = " not in (text := settings.read_text()):
+        settings.write_text(text.replace("[[jobs]]\n", "[[jobs]]\nsealed = true\n"))
     try:
         for node in gate.nodes("store") + gate.nodes("cell") + standbys + leader:
             gate.kill([node], signal.SIGTERM)

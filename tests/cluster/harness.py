@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from tollgate.local.cluster import LocalCluster
+from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE
 
 ROOT = Path(__file__).parent.parent.parent
 DEADLINE_SECONDS = 120
@@ -44,8 +45,9 @@ def until(condition: Callable[[], Any]) -> Any:
 def run(
     command: list, cwd: Path | None = None, status: int | None = 0, **env: str
 ) -> subprocess.CompletedProcess:
-    # This runner's own, which is made after the import. Jobs take turns through a file there.
-    env = {"TMPDIR": tempfile.gettempdir(), "TOLLGATE_SHOW": os.environ["TOLLGATE_SHOW"]} | env
+    # These are the test's own, and are set after the import.
+    own = {name: os.environ[name] for name in ("TOLLGATE_SHOW", HOST_LOCK_VARIABLE) if name in os.environ}
+    env = {"TMPDIR": tempfile.gettempdir()} | own | env
     done = subprocess.run(
         list(map(str, command)), cwd=cwd, env=ENVIRONMENT | env, capture_output=True, text=True, timeout=280
     )

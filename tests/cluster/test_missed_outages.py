@@ -59,6 +59,7 @@ def test_an_outage_of_a_hook_fails_nobody(gate, project, tmp_path, recipe):
 
 
 @pytest.mark.parametrize("path", ["db/test.sh", "constraints.txt"])
+@pytest.mark.usefixtures("separate_hosts")
 def test_nor_does_one_in_which_a_package_destroys_its_run(gate, project, tmp_path, path):
     """As it would by filling the disk. An isolated job can't reach its parent."""
     gate.job = f'git diff --quiet "$TOLLGATE_BASE" -- db {path} || test ! -e {tmp_path}/down || kill -9 $PPID'
@@ -67,6 +68,7 @@ def test_nor_does_one_in_which_a_package_destroys_its_run(gate, project, tmp_pat
 
 
 @pytest.mark.parametrize("path", ["db/test.sh", "new/data.bin", "data.txt"])
+@pytest.mark.usefixtures("separate_hosts")
 def test_the_control_of_a_change_that_cannot_be_built_gets_none_of_its_content(gate, project, path):
     """That content may be what no worker can fetch."""
     gate.job = 'if git grep -q poison HEAD "$TOLLGATE_BASE"; then kill -9 $PPID; fi'

@@ -8,6 +8,7 @@ import pytest
 from tests.cluster.harness import ENVIRONMENT, TOLLGATE, until
 
 
+@pytest.mark.usefixtures("separate_hosts")
 @pytest.mark.parametrize("policy", ["scouted", "classic"])
 def test_a_job_that_kills_its_parent_fails_as_unbuildable_and_the_next_change_lands(gate, project, policy):
     gate.job = "if [ -e killer ]; then kill -9 $PPID; sleep 5; fi"

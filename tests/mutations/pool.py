@@ -184,6 +184,15 @@ LISTED = {
         "tests/cell tests/pool",
         ("an old leader is refused", "if epoch < self.epoch and", "if False and"),
     ),
+    "core/pauses.py": (
+        "tests/stories/test_sealing_choice.py",
+        ("an upgraded gate waits for `sealed`", "self._state.awaits_sealing_choice and", "False and"),
+    ),
+    "pool/hosts.py": (
+        "tests/pool/test_hosts.py",
+        ("a host has one seat", "return {worker for line in lines for worker in line}", "return set()"),
+        ("a host that is had gets no job", "self._holders.add(worker)", "pass"),
+    ),
     "protocol/greeting.py": (
         "tests/pool/test_protocol.py",
         ("a cell of another protocol is refused", "require_protocol(cell, welcome.protocol, own)", "pass"),

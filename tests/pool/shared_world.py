@@ -110,7 +110,7 @@ class SharedWorld:
     `first_also` are further jobs of the first gate.
     """
 
-    def __init__(self, *gates, machines=((),) * 4, each=3, seed=1, first_also=()):
+    def __init__(self, *gates, machines=((),) * 4, each=3, seed=1, first_also=(), first_sealed=None):
         self.links, self._chance, self._ticks = [], random.Random(seed), 0
         self._began = {}
         self.workers = {cell: {} for cell in CELLS}
@@ -134,7 +134,10 @@ class SharedWorld:
                 name=f"g{n}",
                 branch=f"b{n}",
                 share=share,
-                jobs=(Job(command="x", shards=shards, labels=tuple(labels)), *(() if n else first_also)),
+                jobs=(
+                    Job(command="x", shards=shards, labels=tuple(labels), sealed=None if n else first_sealed),
+                    *(() if n else first_also),
+                ),
             )
             for n, (share, shards, *labels) in enumerate(gates)
         )
@@ -160,8 +163,9 @@ class SharedWorld:
         order, report = msgspec.msgpack.decode(forward.order, type=Order), self.reports[forward.worker]
         if isinstance(order, Start):
             held = report.held or order.held
+            report = report if report.held else replace(report, has_host=order.runs_alone(can_seal=True))
         elif report.held and (report.held.gate, report.held.build) == (order.gate, order.build):
-            held = None
+            held, report = None, replace(report, has_host=False)
         else:
             return
         self.reports[report.worker] = replace(report, held=held, serial=report.serial + 1)

@@ -17,7 +17,7 @@ PLAIN = Ticket(TREE, root=TREE, stream="0", length=0, base="b")
 
 
 class World:
-    def __init__(self, machines=2, each=4, shards=2, jobs=None, min_workers=None):
+    def __init__(self, machines=2, each=4, shards=2, jobs=None, min_workers=None, **traits):
         self.config = Config(
             repo=Repo(url="x"),
             jobs=jobs or (Job(command="x", shards=shards),),
@@ -25,7 +25,7 @@ class World:
         )
         self.heard = Recorder()
         self.reports = {
-            f"m{m}-{w}": Report(worker=f"m{m}-{w}", machine=f"m{m}", boot="1", serial=0)
+            f"m{m}-{w}": Report(worker=f"m{m}-{w}", machine=f"m{m}", boot="1", serial=0, **traits)
             for m in range(machines)
             for w in range(each)
         }

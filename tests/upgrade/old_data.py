@@ -30,7 +30,9 @@ class OldData:
         self.gate, self._landed = Gate(folder, project), project.main
         self.answers = json.loads((self.files / "answers.json").read_text())
         self.ids = {change["key"]: change["id"] for change in self.answers["changes"]}
-        self.config = load_config(self.files / "settings.toml", {"repo": {"url": str(project.origin)}})
+        # The changelog's first step.
+        edits = {"repo": {"url": str(project.origin)}, "jobs": {"sealed": True}}
+        self.config = load_config(self.files / "settings.toml", edits)
 
     def install(self, restored_from=None):
         """Lays out a stopped gate whose store holds the old data."""

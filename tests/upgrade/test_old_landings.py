@@ -23,6 +23,7 @@ from tollgate.core.model import Approval
 async def as_of_format_3(site, leader):  # noqa: F811
     """There a queued change held all that it covered, landed or not."""
     await leader.kill()
+    site.config = replace(site.config, jobs=tuple(replace(job, sealed=True) for job in site.config.jobs))
     old = replace(await snapshots.load_state(site.store), format=3, holders={})
     for id in old.queue:
         for commit in old.changes[id].covers:

@@ -153,6 +153,10 @@ class Job(Section, frozen=True, kw_only=True):
     def asks_for_seal(self) -> bool:
         return self.sealed is not False
 
+    def runs_alone(self, *, can_seal: bool) -> bool:
+        """On a worker that can seal jobs, or can't. Any other runner keeps its jobs apart in its own way."""
+        return not self.asks_for_seal or (self.runner == "shell" and not can_seal)
+
     @property
     def can_focus(self) -> bool:
         if self.runs_named_tests is not None:
@@ -638,10 +642,17 @@ class Config(Section, frozen=True, kw_only=True):
         return given or next(iter(self.cluster.coordinators.values()), "")
 
     @property
+    def silent_on_sealing(self) -> list[str]:
+        """The names of the jobs that say neither `sealed = true` nor `false`."""
+        return [job.name for job in self.jobs if job.sealed is None]
+
+    @property
     def job_digest(self) -> str:
         """Names the job definitions. A build counts only under the digest that it ran with."""
         contents = replace(self.checkout, local_folders=())
-        definition: object = self.jobs if contents == Checkout() else (self.jobs, contents)
+        # To say `sealed = true` changes nothing about a job.
+        jobs = tuple(replace(job, sealed=None) if job.sealed else job for job in self.jobs)
+        definition: object = jobs if contents == Checkout() else (jobs, contents)
         if self.ci:
             definition = (sorted(self.ci.checks), self.ci.account, self.ci.error_is_failure)
         return hashlib.sha256(msgspec.json.encode(definition, order="sorted")).hexdigest()[:16]

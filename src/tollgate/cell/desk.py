@@ -87,10 +87,11 @@ class Desk:
             return
         report = worker.report
         name, held = report.worker, report.held
+        facts = worker.attachment, report.boot, report.leaving, report.has_host
         if held.gate == self.gate if held else name not in self.taken or catching_up or self.is_attentive:
             self.taken.pop(name, None)
             self.leader.link.send(worker.encoded)
-        elif self.taken.get(name) != (facts := (worker.attachment, report.boot, report.leaving)):
+        elif self.taken.get(name) != facts:
             self.taken[name] = facts
             self.leader.link.send(replace(report, held=None, taken=True))
 

@@ -218,4 +218,7 @@ def _service(machine: Mapping[str, Any]) -> str:
         return "draining" if machine["busy"] else "drained"
     if machine["slow"]:
         return f"avoided: {machine['slow']}"
-    return f"out of service: {machine['quarantined']}" if machine["quarantined"] else "in service"
+    if machine["quarantined"]:
+        return f"out of service: {machine['quarantined']}"
+    spare = machine.get("spare")
+    return f"in service, but {spare} stay idle: jobs take turns on its host" if spare else "in service"

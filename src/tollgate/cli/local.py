@@ -28,9 +28,10 @@ from tollgate.cli.options import FOLDER, branch_option, json_option
 from tollgate.cli.output import print_json, print_table, progress, say
 from tollgate.cli.setup import tell_of_undeclared_jobs
 from tollgate.local import preflight
+from tollgate.local.advice import advice_on_jobs
 from tollgate.local.cluster import LocalCluster, Report
 from tollgate.local.manifest import Node, Shape
-from tollgate.local.readiness import BranchTaken, refused_gates
+from tollgate.local.readiness import BranchTaken, awaited_choices, refused_gates
 from tollgate.local.starter import STARTER_JOB, make_starter_repository
 from tollgate.runtime.git_auth import shown_url
 from tollgate.runtime.logins import login_secrets
@@ -125,6 +126,8 @@ def up(
         find_etcd()
     if shape.workers:
         preflight.check_isolation(config)
+        for advice in advice_on_jobs(config.every_gate).values():
+            say(f"{advice}.", err=True)
     log_to_stderr(logging.ERROR)
 
     moved: list[Node] = []
@@ -164,6 +167,8 @@ def up(
     tell_of_undeclared_jobs(config.every_gate)
     for gate, refusal in asyncio.run(refused_gates(cluster.manifest)).items():
         say(f"Gate {gate} does nothing: {refusal}", err=True)
+    for pause in asyncio.run(awaited_choices(cluster.manifest)):
+        say(f"{pause}.", err=True)
     for node in moved:
         say(f"Another program took the port of {node.name}, which is now at {node.url}.", err=True)
     if draining := list(filter(cluster.process, cluster.manifest.draining)):

@@ -6,7 +6,7 @@ import logging
 import shlex
 import subprocess
 import tempfile
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
@@ -21,6 +21,7 @@ from tollgate.base.wording import every_file_notice
 from tollgate.cli.options import FOLDER, branch_option, config_option, gate_or_all_option, json_option
 from tollgate.cli.output import print_json, print_table, say
 from tollgate.coordinator.signin.provider import Provider
+from tollgate.local.advice import SHARED_LOCKS, advice_on_jobs
 from tollgate.local.preflight import Finding, check_gates
 from tollgate.runtime.net import is_loopback
 from tollgate.runtime.process import log_to_stderr
@@ -102,6 +103,7 @@ def init(
     say(f"Wrote {path}, {folder / 'tokens'}{' and the certificates' if tls else ''}. Start these:")
     print_table(["host", "command"], _start_commands(config := load_config(path), path))
     tell_of_undeclared_jobs([config])
+    say(f"{SHARED_LOCKS}.", err=True)
 
 
 @click.command()
@@ -119,6 +121,8 @@ def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     if any(gate.ci and not gate.repo.dry_run for gate in gates):
         say("trying the CI with builds of its own, which takes as long as they run", err=True)
     findings = asyncio.run(check_gates(gates))
+    findings += [Finding(topic, True, advice) for topic, advice in advice_on_jobs(gates).items()]
+    findings += _unset_seals(gates)
     if config.oidc:
         findings.append(_check_provider(Provider(config.oidc, config.security)))
     if as_json:
@@ -134,6 +138,14 @@ def tell_of_undeclared_jobs(gates: Iterable[Config]) -> None:
     for gate in gates:
         if gate.undeclared:
             say(f"Gate {gate.gate}: " * bool(gate.gate) + every_file_notice(gate.undeclared), err=True)
+
+
+def _unset_seals(gates: Sequence[Config]) -> list[Finding]:
+    """A configuration does not show whether its gate is new."""
+    if names := sorted({name for gate in gates for name in gate.silent_on_sealing}):
+        what = "A gate that a release before 0.7.0 has led pauses until these jobs say sealed = true or false"
+        return [Finding("upgrade", True, f"{what}: {', '.join(names)}")]
+    return []
 
 
 def _check_provider(provider: Provider) -> Finding:

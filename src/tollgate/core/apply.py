@@ -176,6 +176,8 @@ def apply(state: State, record: r.Record) -> None:
             tree = state.root.tree if state.main else None
             _new_root(state, record.root, state.main, tree, "the job definitions or the merge method changed")
         case r.Elected():
+            if record.jobs_say_sealed:
+                state.awaits_sealing_choice = False
             state.epoch, state.format, state.thresholds = record.epoch, record.format, record.thresholds
             state.trend.elected_index = state.index
         case r.Recovered():

@@ -101,7 +101,8 @@ class Gate:
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
-        self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS))
+        say_sealed = not config.silent_on_sealing
+        self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
         finish_records(self._ledger)
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)

@@ -34,6 +34,7 @@ PauseKind = Literal[
     "rereading_main",
     "counting_workers",
     "too_few_workers",
+    "sealing_choice",
     "forge",
     "pull_request",
     "push_refused",

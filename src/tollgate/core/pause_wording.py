@@ -12,6 +12,11 @@ SENTENCES: dict[PauseKind, str] = {
         "this is a backup in a dry run: it can be read, and takes no requests."
         " Without dry_run, it catches up from the origin and replaces the live gate"
     ),
+    "sealing_choice": (
+        "since the upgrade, a job has its own /tmp and home, where a lock keeps no other job out. Under"
+        " [[jobs]], give these `sealed = true` and list any shared lock's folder in show_to_jobs, or"
+        " `sealed = false` to run alone on a host: {detail}. Then restart the coordinators, or run `up`"
+    ),
     "restored": "{detail}",
     "lost_merges": "{detail}",
     "deadly_builds": "{detail}",

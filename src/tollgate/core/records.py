@@ -46,6 +46,8 @@ class Elected(Fact, frozen=True):
     leader: str
     format: int = FORMAT
     thresholds: Thresholds = Thresholds()
+    # No job in its configuration leaves `sealed` unset.
+    jobs_say_sealed: bool = False
 
 
 class Configured(Fact, frozen=True):

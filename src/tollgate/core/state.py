@@ -41,6 +41,8 @@ class State(Struct, kw_only=True, dict=True):
     index: int = 0
     epoch: int = 0
     thresholds: Thresholds = Thresholds()
+    # Its jobs once shared /tmp and the home, and no leader's jobs have since said whether they still must.
+    awaits_sealing_choice: bool = False
     next_change: int = 1
     next_candidate: int = 1
     next_build: int = 1

@@ -70,6 +70,17 @@ async def refused_gates(manifest: Manifest) -> dict[str, str]:
     return refusals
 
 
+async def awaited_choices(manifest: Manifest) -> list[str]:
+    """The words of each pause that only an edit of the configuration ends."""
+    found = []
+    for gate in manifest.running_gates:
+        async with client_of(manifest, manifest.api, gate) as client:
+            with contextlib.suppress(TollgateError):
+                if "`sealed = true`" in (paused := (await client.get("/v1/status"))["paused"] or ""):
+                    found.append(f"{f'Gate {gate}' if gate else 'The gate'} is paused: {paused}")
+    return found
+
+
 async def missing_branch(manifest: Manifest) -> str | None:
     """The first gate that has yet to take hold of its branch, in words. Until then it lists no changes."""
     for gate in manifest.running_gates:

@@ -16,6 +16,8 @@ def begin_format(state: State, new_format: int) -> None:
         _begin_format_4(state)
     if state.format < 6 <= new_format:
         _begin_format_6(state)
+    if state.format < 7 <= new_format:
+        state.awaits_sealing_choice = True
 
 
 def _begin_format_4(state: State) -> None:

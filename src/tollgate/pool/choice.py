@@ -90,7 +90,8 @@ def choose_stand_in(
     first, machine = request.dispatch, placement.seats[shard].machine
     again = replace(first, attempt=first.attempt + 1, avoid=(*first.avoid, machine))
     others = [copy for copy in copies if copy is not placement]
-    return next(iter(_pick(again, roster, others, roster.stock().able_to(request.needs(shard)), 1)), None)
+    stock = roster.stock(roster.blocked).able_to(request.needs(shard))
+    return next(iter(_pick(again, roster, others, stock, 1)), None)
 
 
 def barred_machines(dispatch: Dispatch, roster: Roster, copies: Sequence[Placement]) -> set[str]:

@@ -90,7 +90,7 @@ class Pool:
         down = [] if self._unheard_cells else self._cells.down
         notices = [f"cell {cell} is down, or out of the leader's reach" for cell in down]
         notices += [f"cell {cell} {problem}" for cell, problem in self._cells.problems.items() if problem]
-        notices += self._cells.refusals
+        notices += self._cells.refusals + self._roster.notices
         notices += self._fairness.notices if self._fairness else ()
         sick = self._roster.sick()
         for is_out, what in ((True, "out of service"), (False, "avoided")):
@@ -206,6 +206,7 @@ class Pool:
         self._woken.set()
 
     def _announce(self) -> None:
+        self._roster.revise_seats()
         limit = self._roster.label_limit()
         if self._fairness:
             limit = self._fairness.limit(limit)

@@ -3,13 +3,15 @@
 The counts are kept as things change, so that placing a build never scans the workers.
 """
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Sequence, Set
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from tollgate.base.config import Job
 from tollgate.core.model import LabelLimit
+from tollgate.pool.hosts import Hosts
 from tollgate.pool.labels import label_limit
 from tollgate.pool.machine_status import MachineStatus, Sickness
 from tollgate.pool.sharing import Labels
@@ -33,10 +35,12 @@ class MachineSummary(Struct, frozen=True, kw_only=True):
     slow: str | None = None
     # Those of any of its workers.
     labels: tuple[str, ...] = ()
+    # How many of its workers stay idle, since jobs run alone on their host.
+    spare: int = 0
 
 
 def _traits(report: Report) -> tuple[object, ...]:
-    return report.machine, report.labels
+    return report.machine, report.labels, report.host, report.why_unsealed
 
 
 class Roster:
@@ -58,6 +62,10 @@ class Roster:
         self._shards, self._jobs = shards, jobs
         self._labels = {label for job in jobs for label in job.labels}
         self._racks: dict[Labels, Rack] = {}
+        self._hosts = Hosts(jobs)
+        # Their rack is never in service.
+        self._spare, self._spares_rack = set[Worker](), Rack(Labels(), shards)
+        self._seats_are_stale = False
 
     @property
     def live(self) -> int:
@@ -72,7 +80,18 @@ class Roster:
     def busy_in_service(self) -> int:
         """Never more than `live`: a drained or quarantined machine may still be finishing its work."""
         out = (machine for machine in self.machines.values() if not machine.counted_live)
-        return len(self.busy) - sum(name in self.busy for machine in out for name in machine.workers)
+        busy = len(self.busy) - sum(name in self.busy for machine in out for name in machine.workers)
+        return min(busy, self.live)
+
+    @property
+    def notices(self) -> list[str]:
+        return list(self._hosts.notices(len(self._spare)))
+
+    @property
+    def blocked(self) -> frozenset[Worker]:
+        """Free workers whose host a job has to itself."""
+        in_service = (each for each in self._hosts.blocked if each.bay.counted_free)
+        return frozenset(each for each in in_service if each.name in each.bay.free)
 
     @property
     def quarter(self) -> int:
@@ -96,6 +115,7 @@ class Roster:
         if worker.reports_elsewhere:
             worker.reports_elsewhere.pop(cell, None)
         worker.report, worker.cell, worker.awaited, worker.is_moving = report, cell, False, False
+        self._hosts.note_report(worker)
         return worker
 
     def forget(self, worker: Worker) -> None:
@@ -104,12 +124,15 @@ class Roster:
         worker.bay.free.pop(worker.name, None)
         worker.bay.workers -= 1
         self.busy.discard(worker.name)
+        self._hosts.remove(worker)
+        self._spare.discard(worker)
         self._recount(machine)
         if not machine.workers:
             self._vacant_until[machine] = self._now + VACANT_MACHINE_KEPT_SECONDS
 
     def tick(self, now: float) -> None:
         self._now = now
+        self.revise_seats()
         while self._vacant_until and next(iter(self._vacant_until.values())) <= now:
             machine, _ = self._vacant_until.popitem(last=False)
             del self.machines[machine.name]
@@ -138,20 +161,51 @@ class Roster:
             return
         self._labels.update(labels)
         for machine in self.machines.values():
-            for name, worker in machine.workers.items():
-                old, worker.bay = worker.bay, self._bay_for(machine, worker.report)
-                old.workers -= 1
-                worker.bay.workers += 1
-                if old.free.pop(name, None):
-                    worker.bay.free[name] = worker
+            for worker in machine.workers.values():
+                self._move_to_its_bay(worker)
             self._recount(machine)
+
+    def revise_seats(self) -> None:
+        """Call it before placing builds. Many workers may come or go at once, so it is not done for each."""
+        if not self._seats_are_stale:
+            return
+        spare = self._hosts.spare_workers(self._live_on_other_hosts, self._is_serving, self.busy)
+        changed, self._spare = spare ^ self._spare, spare
+        for worker in sorted(changed, key=lambda each: each.name):
+            self._move_to_its_bay(worker)
+            self._recount(worker.machine)
+        self._seats_are_stale = False
+
+    def _live_on_other_hosts(self) -> Counter[Labels]:
+        limited = set(self._hosts.limited)
+        others = (each for each in self.workers.values() if each not in limited and self._is_serving(each))
+        return Counter(Labels(each.report.labels) for each in others)
+
+    def _is_serving(self, worker: Worker) -> bool:
+        return self._is_in_service(worker.machine)
+
+    def _is_in_service(self, machine: Machine) -> bool:
+        return machine.name not in self._drained and not machine.out_of_service
+
+    def _move_to_its_bay(self, worker: Worker) -> None:
+        rack = self._spares_rack if worker in self._spare else self._rack_for(worker.report)
+        old, worker.bay = worker.bay, self._bay_for(worker.machine, rack)
+        old.workers -= 1
+        worker.bay.workers += 1
+        if old.free.pop(worker.name, None):
+            worker.bay.free[worker.name] = worker
 
     def live_by_kind(self, without: Set[str]) -> dict[Labels, int]:
         stock = self.stock()
         return {rack.labels: stock.only([rack]).outside(without)[0] for rack in stock.racks}
 
     def label_limit(self, without: Set[str] = frozenset()) -> LabelLimit | None:
-        return label_limit(self._jobs, self.live_by_kind(without))
+        limit = label_limit(self._jobs, live := self.live_by_kind(without))
+        if not self._spare:
+            return limit
+        # Spare workers are alive, so they count towards `min_workers`.
+        limit = limit or LabelLimit(seats := sum(live.values()), seats // self._shards, "")
+        return replace(limit, workers=limit.workers + len(self._spare))
 
     def set_drained(self, names: set[str]) -> None:
         """Undraining a sick machine is an admin's word that it is repaired."""
@@ -195,6 +249,7 @@ class Roster:
             busy=sum(name in self.busy or each.report.taken for name, each in machine.workers.items()),
             drained=machine.name in self._drained,
             quarantined=why if machine.out_of_service else None,
+            spare=sum(each in self._spare for each in machine.workers.values()),
             slow=None if machine.out_of_service else why,
             labels=tuple(
                 sorted({label for each in machine.workers.values() for label in each.report.labels})
@@ -206,14 +261,16 @@ class Roster:
         if machine is None:
             machine = self.machines[report.machine] = Machine(report.machine)
         self._vacant_until.pop(machine, None)
-        worker = Worker(report.worker, machine, self._bay_for(machine, report), report, cell)
+        worker = Worker(report.worker, machine, self._bay_for(machine, self._rack_for(report)), report, cell)
         self.workers[worker.name] = machine.workers[worker.name] = worker
         worker.bay.workers += 1
+        self._hosts.add(worker)
+        self._hosts.note_report(worker)
         self._recount(machine)
         return worker
 
-    def _bay_for(self, machine: Machine, report: Report) -> Bay:
-        if (rack := self._rack_for(report)) not in machine.bays:
+    def _bay_for(self, machine: Machine, rack: Rack) -> Bay:
+        if rack not in machine.bays:
             machine.bays[rack] = Bay(machine, rack)
         return machine.bays[rack]
 
@@ -225,7 +282,7 @@ class Roster:
 
     def _recount(self, machine: Machine) -> None:
         was_live = machine.counted_live > 0
-        serving = machine.name not in self._drained and not machine.out_of_service
+        serving, self._seats_are_stale = self._is_in_service(machine), True
         for rack, bay in machine.bays.items():
-            rack.count(bay, in_service=serving)
+            rack.count(bay, in_service=serving and rack is not self._spares_rack)
         self.live_machines += (machine.counted_live > 0) - was_live

@@ -12,7 +12,6 @@ from tollgate.pool.placement import Request
 from tollgate.pool.reconciler import Send, WorkerReconciler
 from tollgate.pool.seclusion import Seclusion
 from tollgate.pool.sharing import Labels
-from tollgate.pool.stock import Worker
 
 BUILDS_PER_CALL = 200
 
@@ -55,6 +54,7 @@ class Scheduler:
         waits for another machine is passed over too, while the build that it repeats runs.
         """
         fairness, waits = self.fairness, False
+        self.roster.revise_seats()
         if not self._queued:
             self._lines.clear()
             self.seclusion.end_round()
@@ -64,7 +64,7 @@ class Scheduler:
         reconciler = self.reconciler
         lines, served = dict(self._lines), 0
         passed_over: list[Request] = []
-        withheld = frozenset[Worker]()
+        withheld = self.roster.blocked
         while served < BUILDS_PER_CALL and (waiting := [needs for needs, line in lines.items() if line]):
             line = lines[needs := min(waiting, key=lambda each: lines[each][0])]
             priority, build = line[0]

@@ -111,6 +111,12 @@ class Report(Message, frozen=True, kw_only=True):
     # Its own job could have told it so.
     may_be_jobs_doing: bool = False
     labels: tuple[Name, ...] = ()
+    # The same for all workers that share a network and temporary folders, whatever their machines' names.
+    host: str = ""
+    # Why it can't seal a job, with the remedy.
+    why_unsealed: str = ""
+    # Its shard runs alone on that host, or waits to.
+    has_host: bool = False
     # A cell puts this in the place of `held`, for the leaders of the other gates.
     taken: bool = False
 
@@ -147,6 +153,9 @@ class Start(Message, frozen=True, kw_only=True):
     precautions: tuple[str, ...] = ()
     # Another worker has started this shard before.
     is_rerun: bool = False
+
+    def runs_alone(self, *, can_seal: bool) -> bool:
+        return self.job.runs_alone(can_seal=can_seal) or ALL_THE_ROOM in self.precautions
 
     @property
     def run(self) -> str:

@@ -47,7 +47,7 @@ class Node:
         self._held: Held | None = None
         self._shard: Shard | None = None
         self._work: asyncio.Task[None] | None = None
-        self._stopped = False
+        self._stopped = self._runs_alone = False
         self._leaving = asyncio.Event()
         self._released = asyncio.Event()
         self._shipments: set[asyncio.Task[None]] = set()
@@ -92,12 +92,16 @@ class Node:
             leaving=self._leaving.is_set(),
             may_be_jobs_doing=self._leaving.is_set() and self._host.sandbox.lets_jobs_signal_worker,
             labels=self._labels,
+            host=self._host.sandbox.host_id,
+            why_unsealed=self._host.sandbox.why_unsealed or "",
+            has_host=self._runs_alone and self._held is not None,
         )
 
     def obey(self, order: Order) -> None:
         if isinstance(order, Start):
             if self._held is None and not self._leaving.is_set():
                 self._held, self._stopped = order.held, False
+                self._runs_alone = order.runs_alone(can_seal=self._host.sandbox.why_unsealed is None)
                 host, workspace = self._quarters.enter(order.held.gate, order.tenant)
                 self._shard = Shard(order, host, workspace, self._name, self._tether, self._report_news)
                 self._work = asyncio.create_task(self._serve(self._shard, order.held.build))

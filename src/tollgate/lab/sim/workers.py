@@ -78,6 +78,7 @@ class Node:
     # Whether it left without closing its connection.
     silent: bool = False
     leaving: bool = False
+    why_unsealed: str = ""
     boots: int = 0
     serial: int = 0
     held: Held | None = None
@@ -93,6 +94,7 @@ class Node:
             serial=self.serial,
             held=self.held,
             leaving=self.leaving,
+            why_unsealed=self.why_unsealed,
         )
 
 

@@ -29,8 +29,11 @@ def lock_path() -> Path:
 
 def host_id(lock: Path) -> str:
     """The same for all workers that wait for each other at that lock."""
-    facts = lock.stat()
-    boot = Path("/proc/sys/kernel/random/boot_id").read_text()
+    descriptor = os.open(lock, os.O_RDONLY)
+    facts = os.fstat(descriptor)
+    os.close(descriptor)
+    # A service's own /proc may leave that file out.
+    boot = file.read_text() if (file := Path("/proc/sys/kernel/random/boot_id")).exists() else ""
     # Machines that were resumed from one snapshot differ in nothing else.
     name = os.uname().nodename if lock == Path("/") else ""
     return hashlib.sha256(f"{boot} {name} {facts.st_dev} {facts.st_ino}".encode()).hexdigest()[:16]

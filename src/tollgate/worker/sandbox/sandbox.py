@@ -40,7 +40,7 @@ from tollgate.worker.sandbox.caches import JobCaches, account_store
 from tollgate.worker.sandbox.credentials import HARMLESS_VARIABLES, WITHHELD_VARIABLES, Credentials
 from tollgate.worker.sandbox.gate_secrets import gate_secrets, holds_any
 from tollgate.worker.sandbox.home import give_own_home, home_of, homes_of, require_separate_homes
-from tollgate.worker.sandbox.host_lock import lock_path
+from tollgate.worker.sandbox.host_lock import HOST_LOCK_VARIABLE, host_id, lock_path
 from tollgate.worker.sandbox.isolation import (
     WITHOUT_ISOLATION,
     Isolation,
@@ -94,6 +94,12 @@ class Sandbox:
     def __init__(self, isolation: Isolation, dir: Path, tokens_dir: Path) -> None:
         self.user = isolation.user
         self.host_lock = lock_path()
+        try:
+            self.host_id = host_id(self.host_lock)
+        except OSError as error:
+            raise TollgateError(
+                f"can't lock {self.host_lock}: {error.strerror}. Correct {HOST_LOCK_VARIABLE}"
+            ) from None
         self.lets_jobs_signal_worker = not (isolation.enabled or isolation.user)
         self._isolation = isolation
         self._dir = dir = dir.resolve()
