@@ -174,6 +174,10 @@ def test_real_suite():
     assert (figures["changes"], figures["unfinished"], figures["audit_passed"]) == (20, 0, True)
 
 
+def test_every_file():
+    assert "102 names" in run("benchmarks.every_file", "--files=100", "--differing=1")
+
+
 def test_selective():
     assert "slow runs lost" in run("benchmarks.selective", "--seeds=1", "--jobs=1", "--policy=wide")
 

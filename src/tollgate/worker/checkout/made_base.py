@@ -25,7 +25,7 @@ class MadeObjects:
     most: int = 0
 
 
-class _Store:
+class MadeStore:
     def __init__(self, reader: ObjectReader, git_dir: Path, made: MadeObjects) -> None:
         self._reader, self._git_dir, self._made = reader, git_dir, made
 
@@ -59,7 +59,7 @@ def show_every_file(ticket: Ticket, base_tree: str, signature: str, loan: Loan, 
     make_folder(loan.folder / "info")
     (loan.folder / "info/alternates").write_text("made.git/objects\n")
     reader = ObjectReader(loan.git_dir, loan.environment())
-    store = _Store(reader, git_dir, made)
+    store = MadeStore(reader, git_dir, made)
     try:
         writer = EveryFile(store, made.entries)
         for _ in writer.write(base_tree, ticket.tree):
