@@ -1,5 +1,7 @@
 # Which base a build gets
 
+Release 0.7.0 replaced nearly all of this: see [three kinds of job](three-kinds-of-job.md).
+
 ## The problem
 
 A job may test only the packages that differ from `TOLLGATE_BASE`. An outside review showed what follows. A makes package `a` use a name in `b`, and B

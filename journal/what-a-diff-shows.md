@@ -1,5 +1,7 @@
 # What a job's diff shows
 
+Release 0.7.0 deleted all of this: see [three kinds of job](three-kinds-of-job.md).
+
 This replaces the rules for void failures and slow repeats in [selective jobs](selective-jobs.md).
 
 ## The rules

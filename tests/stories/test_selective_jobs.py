@@ -250,6 +250,14 @@ def test_once_a_slow_change_has_landed_only_a_tree_that_failed_runs_its_tests_ag
     ]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_not_even_that_tree_waits_for_them(gate):
+    start(gate, "AB")
+    gate.fails("AB")
+    land_a(gate)
+    assert "A" not in diff(gate, start(gate, "B"))
+
+
 def test_a_cancelled_build_binds_no_base(gate):
     gate.planner.cancel(start(gate, "ABC"), "its workers are needed")
     land_a(gate)
