@@ -1,16 +1,26 @@
 """The diff from the parent of a build's commit shows what it would on a worker."""
 
+import itertools
+from types import SimpleNamespace
+
 import pytest
 
 from tests.coordinator.rig import until
+from tests.git.conftest import leader, leaders  # noqa: F401
+from tests.git.rig import Host, run_git
+from tollgate.base.config import Ci
+from tollgate.ci import parents
+from tollgate.core.model import Build
 
 EVERY_FILE = "every file"
 
 
-def shown(host, pushed):
-    paths = set(host.git("diff", "--name-only", f"{pushed.commit}^", pushed.commit).split())
+def shown(origin, pushed):
+    paths = set(origin.git("diff", "--name-only", f"{pushed.commit}^", pushed.commit).split())
     return (
-        EVERY_FILE if paths >= set(host.git("ls-tree", "-r", "--name-only", pushed.commit).split()) else paths
+        EVERY_FILE
+        if paths >= set(origin.git("ls-tree", "-r", "--name-only", pushed.commit).split())
+        else paths
     )
 
 
@@ -58,3 +68,43 @@ async def test_a_ci_that_picks_tests_by_names_lands_no_change_that_breaks_anothe
     await site.approve(host.change("good"))
     assert await ci.finish(1, 2) == ["tests", "merged"]
     assert host.git("log", "--grep=A base that", "main") == ""
+
+
+@pytest.fixture
+def host(tmp_path):
+    return Host(tmp_path / "origin.git")
+
+
+@pytest.mark.parametrize("when", ["while it is made", "before its push"])
+async def test_a_made_parent_outlasts_a_sweep(host, leader, monkeypatch, when):  # noqa: F811
+    host.set_main(host.commit(host.first, {f"{number}/file": f"{number}" for number in range(3)}))
+    main, upkeep = await leader.origin.read_main(), leader.mirror.maintenance
+    turns = itertools.count(0 if when == "while it is made" else 2)
+    monkeypatch.setattr(upkeep, "_work_bytes", lambda: 2**50)
+
+    async def sweep(*_):
+        if next(turns) == 2:
+            await upkeep.tidy()
+            await upkeep.tidy()
+
+    async def plain_diff(*_):
+        return (main.commit,), False
+
+    if when == "while it is made":
+        monkeypatch.setattr(parents, "Turns", lambda: SimpleNamespace(take=sweep))
+    build = Build(
+        id=1,
+        kind="main",
+        candidate=1,
+        change=None,
+        base=main.commit,
+        base_depth=0,
+        job="",
+        shards=1,
+        planned_at=0,
+    )
+    maker = parents.Parents(Ci(checks=("test",)), leader.mirror, plain_diff)
+    made = await maker.make(build, main.tree)
+    await sweep()
+    assert upkeep.sweeps == 1
+    run_git(leader.mirror.git_dir, "rev-list", "--objects", made)

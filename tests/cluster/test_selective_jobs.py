@@ -272,6 +272,21 @@ def test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rul
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
+@pytest.mark.parametrize("declared", ["", pytest.param(SELECTS, marks=OPEN)])
+def test_a_change_that_undoes_a_queued_fix_of_main_fails(gate, project, declared):
+    """Its tree is main's again, and only the fix's build shows that main fails."""
+    project.branch("red", {"a/test.sh": "false\n"})
+    project.git("push", "origin", "red:main")
+    fix = project.branch("fix", {"a/test.sh": "true # mended\n"}, on="red")
+    undo = project.branch("undo", {"a/test.sh": "false\n"}, on=fix)
+    api = gate.up(settings=declared)
+    gate.hold()
+    changes = api.approve(fix), api.approve(undo)
+    gate.chain_builds(2)
+    gate.release()
+    assert api.endings(*changes) == ["merged", "failed"]
+
+
 @pytest.mark.parametrize("diff", [OWN, pytest.param(CHANGED, marks=OPEN)], ids=["true base", "origin/main"])
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, diff):
     gate.job += f"; ! {diff} | grep -q ^a/ || {diff} | grep -q ^news/"

@@ -27,6 +27,8 @@ LISTED = {
     ],
     ("ci/parents.py", "tests/ci/test_diffs.py"): [
         ("an undeclared CI sees every file", "(is_undeclared(self._ci) and", "(False and"),
+        ("a sweep spares its parents", "self._recent.append(base)", "pass"),
+        ("or they are made again", "if self._made_in == self._mirror_now():", "if True:"),
     ],
     ("coordinator/merging/job_bases.py", DIFFS): [
         ("a control shows its suspect's files", "if not edits:", "if True:"),
