@@ -18,9 +18,8 @@ from benchmarks.checkout_cost import megabytes, texts
 from tests.coordinator.rig import FakePool, open_site, until
 from tests.git.rig import Host
 from tollgate.base.config import Job
-from tollgate.git.every_file import EveryFile
+from tollgate.git.every_file import EveryFile, Made
 from tollgate.git.reader import ObjectReader
-from tollgate.git.trees import Entry
 from tollgate.worker.checkout.made_base import MadeObjects, MadeStore
 
 ROUNDS = 10
@@ -35,7 +34,7 @@ def fill(host: Host, files: int) -> None:
 
 def measure_worker(host: Host, commits: list[str], folder: Path) -> None:
     (folder / "objects").mkdir(parents=True)
-    store, made = MadeStore(ObjectReader(host.path), folder, MadeObjects()), dict[Entry, Entry]()
+    store, made = MadeStore(ObjectReader(host.path), folder, MadeObjects()), Made()
     base, seconds = host.tree(host.main), []
     for tree in map(host.tree, commits):
         writer, began = EveryFile(store, made), time.monotonic()

@@ -7,8 +7,8 @@ EVERY_FILE = "tests/worker/test_every_file.py"
 LUCK = "tests/stories/test_lucky_passes.py"
 LISTED = {
     ("git/every_file.py", EVERY_FILE): [
-        ("a plain file shows", "Entry(EXECUTABLE, entry.id)", "entry"),
-        ("a change of mode alone still shows", " and entry == tested.get(name):", ":"),
+        ("a plain file shows", "Entry(EXECUTABLE, base.id)", "base"),
+        ("a change of mode alone still shows", "if base != tested and", "if base.id != tested.id and"),
         ("a submodule shows", "SUBMODULE:\n        return ABSENT", "SUBMODULE:\n        return entry"),
         ("a script shows", 'content + b"\\n"', "content"),
         ("a script of the base still runs", 'content.startswith(b"#!") or ', ""),

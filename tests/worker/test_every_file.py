@@ -89,6 +89,16 @@ async def test_so_it_is_with_one_checkout_through_many_random_trees(machine, mon
             await machine.network.leader.land(change)
 
 
+async def test_a_path_may_be_deeper_than_pythons_stack(machine):
+    host, deep = machine.host, "d/" * 1100
+    await machine.network.leader.land(host.commit(host.main, {f"{deep}a": "", f"e/{deep}a": ""}))
+    try:
+        await machine.build(host.commit(host.main, {f"{deep}b": ""}))
+        assert paths(machine, "diff", "--name-only", "origin/main", "HEAD") >= {f"{deep}a", f"e/{deep}a"}
+    finally:
+        machine.workspace.erase()
+
+
 async def test_only_the_changes_add_lines(machine):
     await machine.build(machine.host.commit(machine.host.main, {"api": "one\ntwo\nthree\n"}))
     patch = machine.git("diff", "origin/main...HEAD", "--", ":!link", ":!absolute", ":!vendor").splitlines()

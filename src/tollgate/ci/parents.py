@@ -10,9 +10,8 @@ from collections.abc import Awaitable, Callable
 
 from tollgate.base.config import Ci, is_undeclared
 from tollgate.core.model import Build
-from tollgate.git.every_file import EveryFile
+from tollgate.git.every_file import EveryFile, Made
 from tollgate.git.mirror.mirror import Mirror
-from tollgate.git.trees import Entry
 from tollgate.runtime.turns import Turns
 
 # Takes a build and its tree. Returns `Ticket.bases` and `Ticket.every_file`.
@@ -23,7 +22,7 @@ class Parents:
     def __init__(self, ci: Ci, mirror: Mirror, diff_of: DiffOf) -> None:
         self._ci, self._mirror, self._diff_of = ci, mirror, diff_of
         # For `EveryFile`, and the mirror's generation and sweeps for which that holds.
-        self._made: dict[Entry, Entry] = {}
+        self._made: Made = {}
         self._made_in = (-1, -1)
         # A parent may wait long for its push. These also keep a sweep from finding the mirror mostly unused.
         self._recent = deque[str](maxlen=2 * ci.max_builds)

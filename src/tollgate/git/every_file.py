@@ -11,7 +11,7 @@ A script stays executable for a job that checks its base out and runs it. See jo
 """
 
 import stat
-from collections.abc import Generator
+from collections.abc import Iterator
 from typing import Protocol
 
 from tollgate.git.trees import ABSENT, EXECUTABLE, SUBMODULE, Entry, join_tree, parse_tree
@@ -19,8 +19,10 @@ from tollgate.git.trees import ABSENT, EXECUTABLE, SUBMODULE, Entry, join_tree, 
 # A larger file is not read, and differs only in its mode.
 MOST_COPIED_BYTES = 2**20
 
-# It yields after each folder, so that the caller can share its event loop.
-Writing = Generator[None, None, Entry]
+# The entries that the base and the tested tree have at one path.
+Pair = tuple[Entry, Entry]
+# What the made tree has for each.
+Made = dict[Pair, Entry]
 
 
 class Store(Protocol):
@@ -34,48 +36,56 @@ class Store(Protocol):
 class EveryFile:
     """Each folder is made once, so a later tree costs only what is new in it."""
 
-    def __init__(self, store: Store, made: dict[Entry, Entry]) -> None:
+    def __init__(self, store: Store, made: Made) -> None:
         """`made` is added to. All that it names must still be in the `store`."""
         self._store, self._made = store, made
         # It is set once `write` has run to its end.
         self.tree = ""
 
-    def write(self, base: str, tree: str) -> Generator[None]:
-        """Both are ids of trees."""
-        made = yield from self._unlike(*(Entry(stat.S_IFDIR, bytes.fromhex(each)) for each in (base, tree)))
-        self.tree = made.id.hex() or self._store.write_tree(b"")
+    def write(self, base: str, tree: str) -> Iterator[None]:
+        """Both are ids of trees. It yields after each folder, so that the caller can share its event loop."""
+        top = Entry(stat.S_IFDIR, bytes.fromhex(base)), Entry(stat.S_IFDIR, bytes.fromhex(tree))
+        # A path may have more parts than Python's own stack has room for.
+        stack = [top]
+        while stack:
+            if (folders := stack.pop()) not in self._made:
+                inside = self._pairs_in(*folders)
+                if unmade := [
+                    each for each in inside.values() if _are_folders(each) and each not in self._made
+                ]:
+                    stack += [folders, *unmade]
+                else:
+                    self._made[folders] = self._write_folder(inside)
+                yield
+        self.tree = self._made[top].id.hex() or self._store.write_tree(b"")
 
-    def _unlike(self, base: Entry, tested: Entry) -> Writing:
-        if base == tested:
-            if base not in self._made:
-                self._made[base] = yield from self._altered(base)
-            return self._made[base]
-        if base.mode == tested.mode == stat.S_IFDIR:
-            return (yield from self._folder(self._entries(base), self._entries(tested)))
-        return base
+    def _pairs_in(self, base: Entry, tested: Entry) -> dict[bytes, Pair]:
+        before = self._entries(base)
+        after = before if base == tested else self._entries(tested)
+        return {name: (entry, after.get(name, ABSENT)) for name, entry in before.items()}
 
-    def _altered(self, entry: Entry) -> Writing:
-        if entry.mode == stat.S_IFDIR:
-            return (yield from self._folder(entries := self._entries(entry), entries))
-        return near_copy(self._store, entry, only_scripts=True)
+    def _write_folder(self, inside: dict[bytes, Pair]) -> Entry:
+        if entries := {name: made for name, pair in inside.items() if (made := self._entry_for(pair)).id}:
+            return Entry(stat.S_IFDIR, bytes.fromhex(self._store.write_tree(join_tree(entries))))
+        return ABSENT
 
-    def _folder(self, base: dict[bytes, Entry], tested: dict[bytes, Entry]) -> Writing:
-        entries = {}
-        for name, entry in base.items():
-            if entry.mode == stat.S_IFREG and entry == tested.get(name):
-                # Nearly all are such, and too many to remember.
-                entries[name] = Entry(EXECUTABLE, entry.id)
-            elif (made := (yield from self._unlike(entry, tested.get(name, ABSENT)))).id:
-                entries[name] = made
-        yield
-        return (
-            Entry(stat.S_IFDIR, bytes.fromhex(self._store.write_tree(join_tree(entries))))
-            if entries
-            else ABSENT
-        )
+    def _entry_for(self, pair: Pair) -> Entry:
+        base, tested = pair
+        if base != tested and not _are_folders(pair):
+            return base
+        if base.mode == stat.S_IFREG:
+            # Nearly all are such, and too many to remember.
+            return Entry(EXECUTABLE, base.id)
+        if pair not in self._made:
+            self._made[pair] = near_copy(self._store, base, only_scripts=True)
+        return self._made[pair]
 
     def _entries(self, folder: Entry) -> dict[bytes, Entry]:
         return parse_tree(self._store.read_tree(folder.id))
+
+
+def _are_folders(pair: Pair) -> bool:
+    return pair[0].mode == pair[1].mode == stat.S_IFDIR
 
 
 def near_copy(store: Store, entry: Entry, *, only_scripts: bool = False) -> Entry:

@@ -4,9 +4,8 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from tollgate.git.command import write_loose
-from tollgate.git.every_file import EveryFile
+from tollgate.git.every_file import EveryFile, Made
 from tollgate.git.reader import ObjectReader
-from tollgate.git.trees import Entry
 from tollgate.packs.ticket import Ticket
 from tollgate.runtime.folders import make_folder
 from tollgate.worker.cache.loan import Loan
@@ -20,7 +19,7 @@ SPARE_OBJECTS = 10_000
 class MadeObjects:
     """What earlier bases of one checkout have left beside its borrowed packs."""
 
-    entries: dict[Entry, Entry] = field(default_factory=dict)
+    entries: Made = field(default_factory=dict)
     count: int = 0
     most: int = 0
 
