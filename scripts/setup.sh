@@ -116,6 +116,7 @@ install_pasta() {
 install_pypi_tools() {
     have buildbot || from_pypi buildbot buildbot{,-worker,-www}==4.3.0 buildbot-gitea==1.8.0 ||
         missing buildbot "the test with Buildbot is skipped"
+    have uv || from_pypi uv uv || missing uv "the tests of its cache are skipped"
     have oidc-provider-mock || from_pypi oidc-provider-mock oidc-provider-mock==0.3.4 authlib==1.6.5 ||
         missing oidc-provider-mock "the tests of sign-in are skipped"
 }

@@ -95,11 +95,15 @@ LISTED = {
             'mounts.temporary(Access.SCRATCH, [Path("/dev/shm")])',
             'mounts.allow(Access.WRITE, [Path("/dev/shm")])',
         ),
-        ("and writes nothing else for good", "Access.COPY if is_root else Access.READ", "Access.WRITE"),
+        ("and writes nothing else for good", "Access.COPY if is_root else Access.FOREIGN", "Access.WRITE"),
     ),
     "worker/sandbox/services.py": (
         (NETWORK,),
-        ("a neighbour's pasta is no service", "if not may_be_pastas:", "if True:"),
+        (
+            "a neighbour's pasta is no service",
+            "if not may_be_pastas or _is_a_service(port, inode):",
+            "if True:",
+        ),
         ("a socket that was linked into place is found", "if not os.path.lexists(name))", "if False)"),
     ),
     "worker/sandbox/sealing.py": (

@@ -1,10 +1,16 @@
-"""Jobs under real Gradle and Bazel, which are too large for the suite. See tests/README.md."""
+"""Jobs under real tools that are too large for the suite, such as Gradle and Bazel. See tests/README.md."""
+
+import asyncio
+import hashlib
+import json
 
 import pytest
 
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
 from tests.worker.test_result_caches import assert_only_main_sees_an_outage
+from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
+from tests.worker.test_tool_caches import pack, registry  # noqa: F401
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.isolation import Isolation
 
@@ -76,3 +82,70 @@ async def test_gradle_replays_nothing_on_main_from_a_home_of_the_jobs_own(tmp_pa
     (tmp_path / "outside.sh").write_text("export GRADLE_USER_HOME=$OUTSIDE/gradle")
     command = ". $OUTSIDE/outside.sh; gradle --$(test $TOLLGATE_KIND = main && echo no-)build-cache"
     await assert_only_main_sees_an_outage(tmp_path, f"rm -rf build; {command} --no-daemon t", Isolation())
+
+
+def project(folder, files):
+    for name, text in files.items():
+        write(folder / "worker/checkout" / name, text)
+    return folder
+
+
+def pom(name, rest=""):
+    return f"""<project><modelVersion>4.0.0</modelVersion><groupId>warm.example</groupId>
+        <artifactId>{name}</artifactId><version>1</version><packaging>pom</packaging>{rest}</project>"""
+
+
+async def test_a_second_build_of_maven_downloads_nothing(tmp_path, registry):  # noqa: F811
+    write(registry.folder / "warm/example/parent/1/parent-1.pom", pom("parent"))
+    needs = f"""<parent><groupId>warm.example</groupId><artifactId>parent</artifactId><version>1</version>
+        </parent><repositories><repository><id>own</id><url>{registry.url}</url></repository></repositories>"""
+    for worker in "ab":
+        registry.asked.clear()
+        await output_of(project(tmp_path / worker, {"pom.xml": pom("child", needs)}), "mvn -B validate")
+        assert bool(registry.asked) == (worker == "a")
+
+
+async def test_so_does_one_of_gradle_even_beside_another(tmp_path, registry):  # noqa: F811
+    write(registry.folder / "warm/example/lib/1/lib-1.pom", pom("lib"))
+    script = f"""repositories {{ maven {{ url = '{registry.url}'; allowInsecureProtocol = true }} }}
+        configurations {{ all_ }}
+        dependencies {{ all_ 'warm.example:lib:1' }}
+        tasks.register('t') {{ def files = configurations.all_; doLast {{ println files.files }} }}"""
+    folders = [project(tmp_path / worker, {"build.gradle": script}) for worker in "abcd"]
+    await asyncio.gather(*(output_of(folder, "gradle --no-daemon t") for folder in folders[:2]))
+    assert registry.asked
+    registry.asked.clear()
+    await asyncio.gather(*(output_of(folder, "gradle --no-daemon t") for folder in folders[2:]))
+    assert registry.asked == []
+
+
+async def test_and_one_of_cargo(tmp_path, registry, monkeypatch):  # noqa: F811
+    monkeypatch.delenv("CARGO_HOME", raising=False)
+    crate = write(registry.folder / "crates/lib1/1.0.0/download")
+    manifest = '[package]\nname = "{}"\nversion = "1.0.0"\n'
+    pack(crate, {"lib1-1.0.0/Cargo.toml": manifest.format("lib1"), "lib1-1.0.0/src/lib.rs": ""})
+    entry = {"name": "lib1", "vers": "1.0.0", "deps": [], "features": {}}
+    entry["cksum"] = hashlib.sha256(crate.read_bytes()).hexdigest()
+    write(registry.folder / "li/b1/lib1", json.dumps(entry))
+    write(registry.folder / "config.json", json.dumps({"dl": f"{registry.url}/crates"}))
+    files = {
+        "Cargo.toml": manifest.format("own") + '[dependencies]\nlib1 = { version = "1", registry = "own" }',
+        ".cargo/config.toml": f'[registries.own]\nindex = "sparse+{registry.url}/"',
+        "src/lib.rs": "",
+    }
+    await output_of(project(tmp_path / "a", files), "cargo build")
+    await output_of(project(tmp_path / "b", files), "cargo build --offline")
+
+
+async def test_a_second_build_of_bazel_runs_no_action_again(tmp_path):
+    rule = 'genrule(name = "a", outs = ["a.txt"], cmd = "echo the action ran; touch $@")'
+    folder = project(tmp_path, {"WORKSPACE": "", "BUILD": rule, "p/BUILD": 'platform(name = "p")'})
+    command = "bazel --batch build --noenable_bzlmod --host_platform=//p --spawn_strategy=local //:a"
+    assert ["the action ran" in await output_of(folder, command) for _ in range(2)] == [True, False]
+
+
+async def test_and_one_of_ccache_compiles_nothing(tmp_path):
+    for worker in "ab":
+        folder = project(tmp_path / worker, {"a.c": "int main() { return 0; }"})
+        statistics = await output_of(folder, "ccache -z; ccache cc -c a.c; ccache --print-stats")
+        assert f"\ncache_miss\t{int(worker == 'a')}\n" in statistics

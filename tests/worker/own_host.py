@@ -37,13 +37,14 @@ $ACCOUNT "$0" -m tests.worker.own_host run "$@"
 """
 
 
-def output_on_own_host(folder, command, route="a router", account="root", resolver=WORLD) -> str:
+def output_on_own_host(folder, *commands, route="a router", account="root", resolver=WORLD) -> str:
+    """Each job starts once the one before it has printed, or ended."""
     variables = {"ROUTE": ROUTES[route], "ACCOUNT": ACCOUNTS[account], "RESOLVER": resolver}
     variables["REPOSITORY"] = str(Path(__file__).parents[2])
     unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", "env"]
     unshare += [f"{name}={value}" for name, value in variables.items()]
     return subprocess.check_output(
-        [*unshare, "sh", "-c", _SET_UP, sys.executable, folder, command], cwd=folder, text=True
+        [*unshare, "sh", "-c", _SET_UP, sys.executable, folder, *commands], cwd=folder, text=True
     )
 
 
@@ -84,13 +85,22 @@ def _serve(host: str, *others: str) -> None:
     _serve_datagrams(host, 53, _world_has_that_name)
 
 
-def _run(folder: str, command: str) -> None:
-    from tests.worker.jobs import run, shell_runner
+async def _run(folder: str, *commands: str) -> None:
+    from tests.worker.jobs import shell_runner, start
 
-    runner = shell_runner(Path(folder), command)
-    assert runner.sandbox.why_unsealed is None, runner.sandbox.why_unsealed
-    asyncio.run(run(runner, sys.stdout.buffer.write))
+    assert (why := shell_runner(Path(folder), "").sandbox.why_unsealed) is None, why
+    jobs = []
+    for number, command in enumerate(commands):
+        jobs.append(started := start(Path(folder, str(number)), command))
+        while not (started[1] or started[0].done()):
+            await asyncio.sleep(0.01)
+    for job, output in jobs:
+        await job
+        sys.stdout.buffer.write(output)
 
 
 if __name__ == "__main__":
-    {"serve": _serve, "run": _run}[sys.argv[1]](*sys.argv[2:])
+    if sys.argv[1] == "serve":
+        _serve(*sys.argv[2:])
+    else:
+        asyncio.run(_run(*sys.argv[2:]))

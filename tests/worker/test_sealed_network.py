@@ -19,6 +19,7 @@ from tests.pool.rig import until
 from tests.worker import own_host
 from tests.worker.jobs import shell_runner, start
 from tests.worker.own_host import output_on_own_host
+from tollgate.local.ports import reserve_ports
 from tollgate.packs.faults import TreeFault
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox import sealing
@@ -77,8 +78,8 @@ def service(address, family=socket.AF_INET, answer=lambda client: client.sendall
 @pytest.mark.parametrize(
     "server",
     [
-        "socket.socket(), ('127.0.0.1', 9)",
-        "socket.socket(socket.AF_INET6), ('::', 9)",
+        "socket.socket(), ('127.0.0.1', PORT)",
+        "socket.socket(socket.AF_INET6), ('::', PORT)",
         "socket.socket(socket.AF_UNIX), '/tmp/server.sock'",
         "socket.socket(socket.AF_UNIX), '/var/tmp/server.sock'",
         "socket.socket(socket.AF_UNIX), os.path.expanduser('~/server.sock')",
@@ -86,7 +87,7 @@ def service(address, family=socket.AF_INET, answer=lambda client: client.sendall
     ],
 )
 async def test_jobs_hold_one_address_at_once_and_none_reaches_anothers_server(tmp_path, server):
-    server = server.replace(" 9)", " 4009)")
+    server = server.replace("PORT", str(reserve_ports(1)))
     serves = f"""
 server, address = {server}
 server.bind(address), server.listen(), print("up"), wait_for("{tmp_path}/done")
@@ -103,11 +104,11 @@ except BlockingIOError:
     assert [(await job, output) for job, output in jobs] == [(Verdict(True), b"up\n")] * 2
 
 
-async def test_a_job_that_has_sent_from_a_udp_port_does_not_take_it_from_a_neighbour(tmp_path):
-    """Its pasta has then bound that port on the machine, as this test does."""
-    with socket.socket(type=socket.SOCK_DGRAM) as pastas:
-        pastas.bind(("0.0.0.0", 0))
-        await output_of(tmp_path, f"socket.socket(type=socket.SOCK_DGRAM).bind({pastas.getsockname()})")
+async def test_a_job_reaches_a_service_on_a_udp_port_of_every_address(tmp_path):
+    with socket.socket(type=socket.SOCK_DGRAM) as server:
+        server.bind(("0.0.0.0", port := reserve_ports(1)))
+        threading.Thread(target=lambda: server.sendto(*server.recvfrom(99)), daemon=True).start()
+        assert await output_of(tmp_path, f"print(ask('127.0.0.1', {port}))") == "b'datagram'\n"
 
 
 @pytest.mark.parametrize(
@@ -174,12 +175,15 @@ client.sendall(bytes(range(256)) * 2**16), client.shutdown(socket.SHUT_WR), prin
 
 
 @pytest.mark.parametrize("sealed", [True, False])
-@pytest.mark.parametrize("place", ["home", "temporary folder", "linked", "abstract"])
+@pytest.mark.parametrize("place", ["home", "temporary folder", "linked", "relative", "abstract"])
 async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place, sealed):
     with tempfile.TemporaryDirectory() as folder:
-        if place == "home":
+        if place in ("home", "relative"):
             monkeypatch.setenv("HOME", folder)
         bound = called = f"\0{uuid.uuid4()}" if place == "abstract" else f"{folder}/db.sock"
+        if place == "relative":
+            monkeypatch.chdir(folder)
+            bound = "db.sock"
         with service(bound, socket.AF_UNIX):
             if place == "linked":
                 os.link(bound, called := f"{folder}/linked.sock")
@@ -210,7 +214,10 @@ print(fetch("any.example", {own_host.GREETING_PORT}), ask("{own_host.WORLD}", {o
 print(hashlib.sha256(fetch("{own_host.WORLD}", {own_host.DOWNLOAD_PORT})).hexdigest())
 socket.create_server(("{own_host.MACHINE}", 8000))"""
     digest = hashlib.sha256(own_host.DOWNLOAD).hexdigest()
-    assert output_on_own_host(tmp_path, python(code), route, account) == f"b'outside' b'datagram'\n{digest}\n"
+    assert (
+        output_on_own_host(tmp_path, python(code), route=route, account=account)
+        == f"b'outside' b'datagram'\n{digest}\n"
+    )
 
 
 @needs_root
@@ -221,6 +228,18 @@ print(socket.gethostbyname("any.example"), fetch("{own_host.WORLD_6}", {own_host
 print(fetch("127.0.0.53", {own_host.GREETING_PORT}), ask("127.0.0.53", {own_host.ECHO_PORT}))"""
     seen = output_on_own_host(tmp_path, python(code), account=account, resolver="127.0.0.53")
     assert seen == f"{own_host.WORLD} b'outside'\nb'machine' b'datagram'\n"
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
+def test_a_job_that_has_sent_from_a_udp_port_does_not_take_it_from_a_neighbour(tmp_path, account):
+    """Its pasta has then bound that port on the machine."""
+    code = f"""
+(server := socket.socket(type=socket.SOCK_DGRAM)).bind(("0.0.0.0", 5000))
+server.sendto(b"sent", ("{own_host.WORLD}", {own_host.ECHO_PORT})), print(server.recv(99))"""
+    first = python(f"{code}; open('{tmp_path}/sent', 'w'), wait_for('{tmp_path}/bound')")
+    second = python(f"{code.partition('server.sendto')[0]}print('bound')") + f"; touch {tmp_path}/bound"
+    assert set(output_on_own_host(tmp_path, first, second, account=account).split()) == {"b'sent'", "bound"}
 
 
 def pasta_of_this_test():

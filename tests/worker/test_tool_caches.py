@@ -1,4 +1,7 @@
-"""Second builds are warm, and get nothing by name that an earlier job has put in a cache."""
+"""Second builds are warm, and get nothing by name that an earlier job has put in a cache.
+
+`large_tools.py` has the same for tools that the suite does not install.
+"""
 
 import asyncio
 import functools

@@ -122,7 +122,9 @@ class JobCaches:
                 mounts.keep(home / name, Access.FRESH, always=True)
         for cache in CACHES:
             # Java finds the home by the account's entry, whatever HOME says.
-            homes = self._homes if cache.name.startswith(("maven", "gradle")) else [home]
+            homes = (
+                filter(os.path.isdir, self._homes) if cache.name.startswith(("maven", "gradle")) else [home]
+            )
             for number, path in enumerate(dict.fromkeys(_place(cache, each, environment) for each in homes)):
                 if cache.weed:
                     self._lend(mounts, f"{cache.name}-{number}", path)

@@ -316,7 +316,7 @@ def _imitate(original: Path, copy: Path) -> None:
     # Only root can, and only root runs jobs as another account.
     with contextlib.suppress(OSError):
         os.chown(copy, facts.st_uid, facts.st_gid)
-    if copy.stat().st_uid != facts.st_uid and not os.access(original, os.W_OK):
+    if os.getuid() and not os.access(original, os.W_OK):
         # The copy is the job's, which must not gain the right to write by that.
         mode &= ~stat.S_IWUSR
     copy.chmod(mode)

@@ -29,6 +29,9 @@ class Access(Enum):
     LAYERED = "layer"
     # The job may write it, but what it writes ends with it.
     COPY = "copy"
+    # Like `COPY`, of a folder that the job's account can't write. A write is then refused as in a clone, and
+    # not as on a read-only disk. The account's own folders in it need a `COPY` each.
+    FOREIGN = "foreign"
     READ = "read"
     WRITE = "write"
 
@@ -37,6 +40,7 @@ CONCEALED = (Access.HIDDEN, Access.SCRATCH)
 ON_OWN_DISK = (Access.FRESH, Access.OWN)
 EMPTIED = (*CONCEALED, *ON_OWN_DISK, Access.SWAPPED)
 STOOD_IN_FOR = (Access.SWAPPED, Access.LAYERED)
+_ACTIONS = {Access.FRESH: "own", Access.FOREIGN: "copy"}
 UNMOVABLE = ("/sys/", "/proc/")
 
 
@@ -50,6 +54,7 @@ class Mounts:
     def __init__(self, stage: Path, mount_points: Mapping[str, bool], disk: Path | None = None) -> None:
         self._stage = str(stage)
         self._mount_points = mount_points
+        self._with_mounts = {each for path in mount_points for each in _parents(path)}
         self._disk = disk
         # As text, since this is done for every job and `Path` is slow.
         self._access: dict[str, Access] = {}
@@ -205,12 +210,12 @@ class Mounts:
             self._settle_cache(path)
         for folder in sorted(self._frozen):
             if (inherited := self._access_to(folder)) == Access.COPY or (
-                inherited in (Access.WRITE, Access.READ) and folder not in access
+                inherited in (Access.WRITE, Access.READ, Access.FOREIGN) and folder not in access
             ):
                 self._freeze(folder, inherited)
         # Only root can copy a folder that has a mount in it, such as a container's volume for a cache.
-        for folder in sorted({each for path in self._mount_points for each in _parents(path)}):
-            needs_it = f"{folder}/".startswith(self._on_disk) or self._elsewhere == Access.READ
+        for folder in sorted(self._with_mounts):
+            needs_it = f"{folder}/".startswith(self._on_disk) or self._elsewhere == Access.FOREIGN
             if needs_it and self._access_to(folder) == Access.COPY:
                 self._freeze(folder, Access.COPY)
         # A copy does not show what is mounted in it, and a read-only folder leaves that writable.
@@ -218,7 +223,7 @@ class Mounts:
             if path not in access and (inherited := self._access_to(path)) in (Access.READ, Access.COPY):
                 self.allow(inherited if is_writable else Access.READ, [Path(path)])
         for path in sockets:
-            if self._access_to(path) in (Access.COPY, *ON_OWN_DISK):
+            if self._access_to(path) in (Access.COPY, Access.FOREIGN, *ON_OWN_DISK):
                 access[path] = Access.WRITE
         self._drop_what_hides_nothing()
 
@@ -235,6 +240,10 @@ class Mounts:
         self._freeze("/", self._elsewhere)
         del access["/"]
         self._at_root = Access.OWN
+        for path, own in access.items():
+            is_fixed = own in (Access.COPY, Access.FOREIGN) and not self._mount_points.get(path, True)
+            if is_fixed or (own == Access.FOREIGN and (path in self._with_mounts or path in self._files)):
+                access[path] = Access.READ
 
     def _settle_cache(self, path: str) -> None:
         if self._access_to(path) == Access.WRITE:
@@ -283,7 +292,7 @@ class Mounts:
             return ["copy"] if path in self._mount_points else []
         if access == inherited not in (Access.SCRATCH, *ON_OWN_DISK):
             return []
-        action = "own" if access in ON_OWN_DISK else access.value
+        action = _ACTIONS.get(access, access.value)
         action = "hide_around" if access == Access.HIDDEN and roomy else action
         if inherited == Access.FRESH:
             return ["make_parents_like", "make", action]

@@ -1,7 +1,7 @@
 """Gives a sealed job a root folder of its own, so that all it writes ends with it.
 
 Its checkout, /tmp and /var/tmp are plain folders there. So they are as fast as any, and files can be renamed
-between them. The machine's other folders are copies where the job's account can write, and else read-only.
+between them. The machine's other folders are copies, or else read-only.
 """
 
 import contextlib
@@ -40,7 +40,7 @@ def mount_points() -> dict[str, bool]:
 def give_own_root(mounts: Mounts, folder: Path, environment: Mapping[str, str]) -> None:
     """`environment` is the job's."""
     is_root = os.geteuid() == 0
-    mounts.own_root(folder, Access.COPY if is_root else Access.READ)
+    mounts.own_root(folder, Access.COPY if is_root else Access.FOREIGN)
     temporary = [Path("/tmp"), Path("/var/tmp"), Path(tempfile.gettempdir())]
     mounts.temporary(Access.FRESH, temporary)
     mounts.temporary(Access.SCRATCH, [Path("/dev/shm")])
@@ -50,6 +50,8 @@ def give_own_root(mounts: Mounts, folder: Path, environment: Mapping[str, str]) 
     mounts.by_default(Access.HIDDEN, map(Path, _ENGINES_FOLDERS))
     mounts.guard(_named_within(temporary, environment))
     if not is_root:
+        # A socket there then needs no mount, and is reached even if its service starts during the job.
+        mounts.by_default(Access.READ, [Path("/run"), Path("/var/lib")])
         # Its overlay can't copy root's folders on the way to its own, so each of those needs an overlay.
         points = mount_points()
         mounts.by_default(Access.COPY, _writable_below("/", SEARCH_DEPTH, points))

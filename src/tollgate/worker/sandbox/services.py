@@ -5,6 +5,7 @@ module, which therefore needs only the standard library.
 """
 
 import contextlib
+import functools
 import ipaddress
 import os
 import socket
@@ -18,7 +19,7 @@ NLMSG_ERROR, NLMSG_DONE, INET_DIAG_SKV6ONLY = 2, 3, 11
 LISTENING, UNCONNECTED = 10, 7
 _HEADER = struct.Struct("=IHHII")
 _REQUEST = struct.Struct("=BBxxI48x")
-_SOCKET = struct.Struct("=4x2s2x16s40xI4x")
+_SOCKET = struct.Struct("=4x2s2x16s40xII")
 _ATTRIBUTE = struct.Struct("=HH")
 DNS_PORT, FIRST_ORDINARY_PORT = 53, 1024
 # A container would be outside the seal.
@@ -36,15 +37,43 @@ class Service(NamedTuple):
 def port_services() -> set[Service]:
     found = set(_name_servers())
     for family in (socket.AF_INET, socket.AF_INET6):
-        for host, port, _, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
+        for host, port, _, _, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
             if port not in DOCKER_PORTS:
                 found.add(Service(family, socket.SOCK_STREAM, (host, port), is_ipv6_only))
-        for host, port, owner, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
+        for host, port, owner, inode, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
             # When another job sends a datagram, its pasta binds that job's port on every address.
             may_be_pastas = host in ("0.0.0.0", "::") and owner == os.getuid() and port >= FIRST_ORDINARY_PORT
-            if not may_be_pastas:
+            if not may_be_pastas or _is_a_service(port, inode):
                 found.add(Service(family, socket.SOCK_DGRAM, (host, port), is_ipv6_only))
     return found
+
+
+@functools.lru_cache(4096)
+def _is_a_service(port: int, inode: int) -> bool:
+    """Whether another program than pasta has that socket. The ports of clients are too many to look into."""
+    lowest, highest = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
+    if lowest <= port <= highest:
+        return False
+    for process in _processes():
+        with contextlib.suppress(OSError):
+            if not (process / "comm").read_bytes().startswith((b"pasta", b"passt")):
+                for descriptor in (process / "fd").iterdir():
+                    with contextlib.suppress(OSError):
+                        if descriptor.readlink().name == f"socket:[{inode}]":
+                            return True
+    return False
+
+
+def _processes() -> Iterator[Path]:
+    return (Path(entry) for entry in _entries(Path("/proc")) if entry.name.isdecimal())
+
+
+def _working_folders() -> set[Path]:
+    folders = set()
+    for process in _processes():
+        with contextlib.suppress(OSError):
+            folders.add((process / "cwd").readlink())
+    return folders
 
 
 def abstract_services() -> set[Service]:
@@ -58,10 +87,13 @@ def abstract_services() -> set[Service]:
 
 def socket_files() -> set[Path]:
     """The kernel knows those of this network. Another container's are found if they are in /run."""
-    names = {Path(os.fsdecode(name)) for name, _ in _unix_listeners() if name.startswith(b"/")}
+    bound = {Path(os.fsdecode(name)) for name, _ in _unix_listeners() if not name.startswith(b"@")}
+    names = {name for name in bound if name.is_absolute()}
     # Some servers bind a passing name, and then link the socket into its place beside that.
     folders = {Path("/run"), *(name.parent for name in names if not os.path.lexists(name))}
     folders |= {Path(entry) for entry in _entries(Path("/run")) if entry.is_dir(follow_symlinks=False)}
+    if relative := bound - names:
+        names |= {folder / name for folder in _working_folders() for name in relative}
     for folder in folders:
         names |= {Path(entry) for entry in _entries(folder) if not (entry.is_dir() or entry.is_file())}
     return set(filter(_is_socket, names))
@@ -99,18 +131,18 @@ def _name_servers() -> Iterator[Service]:
                     yield Service(family, socket.SOCK_STREAM, (host, DNS_PORT))
 
 
-def _bound(family: int, protocol: int, state: int) -> Iterator[tuple[str, int, int, bool]]:
-    """Each socket's address, port and owner, and whether it refuses IPv4. /proc/net/tcp is far slower."""
+def _bound(family: int, protocol: int, state: int) -> Iterator[tuple[str, int, int, int, bool]]:
+    """Each socket's address, port, owner and inode, and whether it refuses IPv4. /proc/net/tcp is slower."""
     request = _REQUEST.pack(family, protocol, 1 << state)
     with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
         kernel.send(
             _HEADER.pack(_HEADER.size + len(request), SOCK_DIAG_BY_FAMILY, DUMP_REQUEST, 0, 0) + request
         )
         for message in _answers(kernel):
-            port, address, owner = _SOCKET.unpack_from(message)
+            port, address, owner, inode = _SOCKET.unpack_from(message)
             host = socket.inet_ntop(family, address[:4] if family == socket.AF_INET else address)
             attributes = dict(_attributes(message[_SOCKET.size :]))
-            yield host, int.from_bytes(port), owner, attributes.get(INET_DIAG_SKV6ONLY) == b"\1"
+            yield host, int.from_bytes(port), owner, inode, attributes.get(INET_DIAG_SKV6ONLY) == b"\1"
 
 
 def _answers(kernel: socket.socket) -> Iterator[bytes]:
