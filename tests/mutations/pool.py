@@ -85,8 +85,7 @@ LISTED = {
             "self._results.append((placement, shard))",
             "self._to_compare += self.placements.vacate([(placement, shard)])",
         ),
-        ("a result names the worker's tree", "tree=ending.tree", "tree=placement.tree"),
-        ("an error loses the build", "if held.error is not None:", "if False:"),
+        ("an error loses the build", "self._note_loss(placement, held, outcome)", "return"),
         (
             "a start needs every shard",
             "if not placement.unseen:\n                self._start(",
@@ -105,7 +104,7 @@ LISTED = {
         ("each offer is a new run", "offer=next(self._offers)", "offer=1"),
         ("a worker without its shard loses the build", "if shard not in placement.unseen or", "if False or"),
         ("a worker that gave notice blames nothing", "if shard not in placement.leaving:", "if True:"),
-        ("nor does its abort", "held.error is not None and shard in placement.leaving", "False"),
+        ("nor does its abort", "elif shard in placement.leaving:", "elif False:"),
         ("a leaving worker gets no shard", " or is_leaving or ", " or "),
         ("a stand-in takes one shard", "self.roster.mark(worker, busy=True)", "pass"),
         (
@@ -187,6 +186,10 @@ LISTED = {
     "core/pauses.py": (
         "tests/stories/test_sealing_choice.py",
         ("an upgraded gate waits for `sealed`", "self._state.awaits_sealing_choice and", "False and"),
+    ),
+    "core/outcomes.py": (
+        RECONCILER,
+        ("a result names the worker's tree", "**asdict(self)", '**asdict(self) | {"tree": "a" * 40}'),
     ),
     "pool/hosts.py": (
         "tests/pool/test_hosts.py",

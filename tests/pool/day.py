@@ -5,9 +5,8 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from tests.pool.world import PLAIN, World
+from tests.pool.world import ENDS, PLAIN, World
 from tollgate.core.effects import Dispatch
-from tollgate.protocol.messages import Ending
 
 RUN = 30
 
@@ -47,8 +46,8 @@ class Day:
                 if at == self.minute:
                     for seat in world.heard.started[build]:
                         held = world.reports[seat.worker].held
-                        ending = Ending(tree=held.tree, outcome=outcome, seconds=1, test=test)
-                        world.report(seat.worker, held=replace(held, ending=ending))
+                        ending = ENDS[outcome](tree=held.tree, seconds=1, **{"test": test} if test else {})
+                        world.report(seat.worker, held=replace(held, outcome=ending))
                     world.release(build)
                     del self.ends[build]
             self.accused |= world.out_of_service | world.avoided

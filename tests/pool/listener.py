@@ -3,8 +3,19 @@
 import asyncio
 from collections import defaultdict
 
+from tollgate.core.gate import Gate
 from tollgate.core.model import Build
 from tollgate.core.verdicts.hangs import UNLEARNT
+
+
+class _Core:
+    """Has the real core say what an outcome means, and passes its calls on without their times."""
+
+    def __init__(self, recorder):
+        self._recorder = recorder
+
+    def __getattr__(self, name):
+        return lambda _, *facts, **more: getattr(self._recorder, name)(*facts, **more)
 
 
 class Recorder:
@@ -47,6 +58,9 @@ class Recorder:
 
     def seat(self, build, shard):
         return self.started[build][self.only[build].index(shard) if build in self.only else shard]
+
+    def shard_reported(self, build, shard, seat, outcome, greeted_by):
+        Gate.shard_reported(_Core(self), 0, build, shard, seat, outcome, greeted_by)
 
     def shard_ended(self, build, result):
         assert self.seat(build, result.shard).worker == result.worker

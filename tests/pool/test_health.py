@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.pool.day import Day
 from tests.pool.world import LEASE, PLAIN, TREE, World
 from tollgate.core.effects import Dispatch
+from tollgate.core.outcomes import Lost
 from tollgate.pool.machine_health import DOUBTFUL_STREAK, FIRST_REST_SECONDS, doubtful_machines
 from tollgate.pool.roster import VACANT_MACHINE_KEPT_SECONDS
 
@@ -216,14 +217,14 @@ def test_a_restart_does_not_cure_a_machine_but_one_that_stays_away_is_forgotten(
     assert (world.out_of_service, world.avoided, world.roster.live) == (out, set(), 32 - 4 * len(out))
 
 
-@pytest.mark.parametrize(("server_at_fault", "out"), [(False, {"m0"}), (True, set())])
-def test_a_workers_errors_take_its_machine_out_unless_a_server_is_at_fault(server_at_fault, out):
+@pytest.mark.parametrize(("fault", "out"), [("machine", {"m0"}), ("server", set())])
+def test_a_workers_errors_take_its_machine_out_unless_a_server_is_at_fault(fault, out):
     world = World(machines=8)
     for build in range(1, 200, 2):
         if "m0" not in world.out_of_service:
             start_on(world, "m0", build)
             held = world.reports[world.worker(build)].held
-            world.report(world.worker(build), held=replace(held, error="no", server_at_fault=server_at_fault))
+            world.report(world.worker(build), held=replace(held, outcome=Lost(fault=fault, why="no")))
             world.release(build)
         start_on(world, "m1", build + 1)
         world.finish(build + 1, "passed")

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from tests.pool.world import PLAIN, World
 from tollgate.core.effects import Dispatch
+from tollgate.core.outcomes import Lost
 from tollgate.pool.precautions import KEPT_SECONDS
 from tollgate.protocol.messages import ALL_THE_ROOM
 
@@ -14,7 +15,8 @@ def run(world, tree, lacked=(), **report):
     build = len(world.starts) + 1
     world.scheduler.dispatch(Dispatch(build, tree, 1, 1, 0), PLAIN)
     world.settle()
-    world.report("m0-0", held=replace(world.reports["m0-0"].held, error="no", lacked=lacked), **report)
+    lost = Lost(fault="nobody" if lacked else "machine", why="no", needs=lacked)
+    world.report("m0-0", held=replace(world.reports["m0-0"].held, outcome=lost), **report)
     world.release(build)
     world.report("m0-0", leaving=False, may_be_jobs_doing=False)
     return world.starts[-1].precautions

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.pool.rig import until
 from tests.pool.world import LEASE, TREE, World
-from tollgate.protocol.messages import Ending
+from tollgate.core.outcomes import Failed
 
 
 def running(**shape):
@@ -24,8 +24,8 @@ def test_a_worker_that_comes_back_with_its_result_is_stopped_and_not_heard():
     world = running()
     cut_off(world, first := world.worker(1))
     assert world.heard.moved == {(1, 0): True}
-    ending = Ending(tree=TREE, outcome="failed", seconds=1)
-    world.report(first, held=replace(world.reports[first].held, ending=ending))
+    ending = Failed(tree=TREE, seconds=1)
+    world.report(first, held=replace(world.reports[first].held, outcome=ending))
     world.settle()
     assert world.reports[first].held is None
     world.finish(1, "passed")

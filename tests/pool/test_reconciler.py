@@ -7,9 +7,9 @@ from tests.pool.world import LEASE, PLAIN, TREE, World
 from tollgate.base.config import Job
 from tollgate.core.effects import Dispatch
 from tollgate.core.model import Symptom
+from tollgate.core.outcomes import Lost, Passed
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit
 from tollgate.protocol.connection import silence_seconds
-from tollgate.protocol.messages import Ending
 
 
 def test_shards_count_across_the_jobs_in_order():
@@ -37,9 +37,7 @@ def test_a_result_holds_its_worker_until_it_is_stored_and_counts_once():
 def test_a_result_from_a_worker_that_was_not_asked_is_stopped_unheard():
     world = World()
     world.dispatch(1)
-    forged = replace(
-        world.reports[world.worker(1)].held, ending=Ending(tree=TREE, outcome="passed", seconds=1)
-    )
+    forged = replace(world.reports[world.worker(1)].held, outcome=Passed(tree=TREE, seconds=1))
     world.report("m1-3", held=forged)
     world.settle()
     assert world.heard.outcomes(1) == []
@@ -50,7 +48,7 @@ def test_a_result_from_a_worker_that_was_not_asked_is_stopped_unheard():
 def test_a_result_for_another_build_or_shard_is_no_pass(other):
     world = World()
     world.dispatch(1, 2)
-    held = replace(world.reports[world.worker(1)].held, ending=Ending(tree=TREE, outcome="passed", seconds=1))
+    held = replace(world.reports[world.worker(1)].held, outcome=Passed(tree=TREE, seconds=1))
     world.report(world.worker(1), held=replace(held, **other))
     assert world.heard.outcomes(1) == world.heard.outcomes(2) == []
     assert list(world.heard.lost) == [1]
@@ -67,7 +65,9 @@ def test_a_worker_that_gave_notice_is_held_against_no_tree_and_no_machine(end, f
     if end == "comes back empty":
         world.report(name, boot="2", held=None, leaving=False)
     elif end == "reports an abort":
-        world.report(name, held=replace(world.reports[name].held, error="cut short", aborted=True))
+        world.report(
+            name, held=replace(world.reports[name].held, outcome=Lost(fault="tree", why="cut short"))
+        )
     else:
         world.reconciler.gone("c1", name, silent=end == "falls silent")
     world.wait(LEASE)
@@ -196,8 +196,8 @@ def test_a_late_acknowledgement_leaves_the_workers_next_build_alone():
 def test_a_result_names_the_tree_that_the_worker_ran():
     world = World()
     world.dispatch(1)
-    name, ending = world.worker(1), Ending(tree="b" * 40, outcome="passed", seconds=1)
-    world.report(name, held=replace(world.reports[name].held, ending=ending))
+    name, ending = world.worker(1), Passed(tree="b" * 40, seconds=1)
+    world.report(name, held=replace(world.reports[name].held, outcome=ending))
     assert [result.tree for result in world.heard.results[1]] == ["b" * 40]
 
 
@@ -205,7 +205,7 @@ def test_a_workers_error_loses_the_build():
     world = World()
     world.dispatch(1)
     name = world.worker(1)
-    world.report(name, held=replace(world.reports[name].held, error="no disk"))
+    world.report(name, held=replace(world.reports[name].held, outcome=Lost(fault="machine", why="no disk")))
     assert world.heard.lost == {1: (f"worker {name}: no disk", None)}
 
 

@@ -10,8 +10,9 @@ from tests.pool.listener import Recorder
 from tests.pool.world import PLAIN
 from tollgate.base.config import Config, Job, Repo
 from tollgate.core.effects import Dispatch
+from tollgate.core.outcomes import Lost, Passed
 from tollgate.pool.scheduler import Scheduler
-from tollgate.protocol.messages import Ending, Report, Start
+from tollgate.protocol.messages import Report, Start
 
 CONFIG = Config(repo=Repo(url="x"), jobs=(Job(command="x", shards=2),))
 CELLS = ("c1", "c2")
@@ -100,10 +101,10 @@ class Chaos:
 
     def end(self, name=None, error=None):
         held = self.workers[name := name or self.any_worker()].held
-        if held and not held.ending and not held.error:
-            ending = None if error else Ending(tree="tree", outcome="passed", seconds=1)
+        if held and not held.outcome:
+            ending = None if error else Passed(tree="tree", seconds=1)
             self.finished |= {(held.build, held.shard, name)} if ending else set()
-            self.report(name, held=replace(held, ending=ending, error=error))
+            self.report(name, held=replace(held, outcome=ending or Lost(fault="machine", why=error)))
 
     def err(self):
         self.end(error="broken")

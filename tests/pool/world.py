@@ -7,10 +7,12 @@ from msgspec.structs import replace
 from tests.pool.listener import Recorder
 from tollgate.base.config import Config, Job, Queue, Repo
 from tollgate.core.effects import Dispatch
+from tollgate.core.outcomes import Failed, Passed, TimedOut
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.scheduler import Scheduler
-from tollgate.protocol.messages import Ending, Greet, Limit, Report, Start
+from tollgate.protocol.messages import Greet, Limit, Report, Start
 
+ENDS = {kind.name: kind for kind in (Passed, Failed, TimedOut)}
 LEASE = 10
 TREE = "a" * 40
 PLAIN = Ticket(TREE, root=TREE, stream="0", length=0, base="b")
@@ -82,8 +84,8 @@ class World:
 
     def end(self, build, shard, outcome="passed"):
         name = self.worker(build, shard)
-        ending = Ending(tree=TREE, outcome=outcome, seconds=1)
-        self.report(name, held=replace(self.reports[name].held, ending=ending))
+        ending = ENDS[outcome](tree=TREE, seconds=1)
+        self.report(name, held=replace(self.reports[name].held, outcome=ending))
 
     def finish(self, build, outcome):
         for shard in range(self.config.shards):

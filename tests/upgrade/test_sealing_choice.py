@@ -20,7 +20,9 @@ def test_the_pause_outlasts_leaders_and_resumes_and_ends_with_the_choice(old, ba
     gate.cli("resume", "--all")
     asyncio.run(gate.cluster.stop(gate.cluster.nodes("coordinator")))
     gate.cli("up")
-    queued = [change["id"] for change in old.answers["changes"] if change["state"] == "queued"]
+    # The old release had pushed that one already.
+    changes = [change for change in old.answers["changes"] if change["key"] != "in-doubt"]
+    queued = [change["id"] for change in changes if change["state"] == "queued"]
     status = until(lambda: (found := gate.api.status())["workers"]["live"] and found)
     assert ASKS in status["paused"] and not gate.runs()
     assert {gate.api.change(id)["state"] for id in queued} == {"queued"}

@@ -33,20 +33,20 @@ async def held_after(error):
 )
 async def test_a_known_cause_is_reported_as_it_was_raised(kind, fault):
     held = await held_after(kind("the cause"))
-    assert (held.error, held.fault) == ("the cause", fault)
+    assert (held.outcome.why, held.outcome.fault) == ("the cause", fault)
 
 
 @pytest.mark.parametrize("kind", [AttributeError, TollgateError, OSError])
 async def test_any_other_exception_is_the_machines_fault_and_is_logged_with_its_traceback(kind):
     with capture_logs() as logged:
         held = await held_after(kind("a bug"))
-    assert (held.error, held.fault) == (f"unexpected {kind.__name__}: a bug", "machine")
+    assert (held.outcome.why, held.outcome.fault) == (f"unexpected {kind.__name__}: a bug", "machine")
     assert [line["exc_info"] for line in logged] == [True]
 
 
 async def test_no_error_takes_a_login_to_the_leader():
     held = await held_after(ValueError("bad URL http://ci:made-up#2027@host/x"))
-    assert held.error == "unexpected ValueError: bad URL http://host/x"
+    assert held.outcome.why == "unexpected ValueError: bad URL http://host/x"
 
 
 def test_importing_the_worker_leaves_the_recursion_limit_alone():

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tests.pool.rig import until
 from tollgate.base.config import Job
 from tollgate.core.model import MAX_SYMPTOMS
+from tollgate.core.outcomes import Lost
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.protocol.messages import Greet, Held, Limit, Start, Stop
@@ -70,7 +71,7 @@ async def test_a_node_heeds_no_order_about_another_gates_build_of_the_same_id(no
     node.obey(Stop(build=1, gate="release"))
     node.may_end.set()
     await until(lambda: not node._work, 10)
-    assert node.report().held.ending.outcome == "passed"
+    assert node.report().held.outcome.name == "passed"
 
 
 async def test_a_node_heeds_no_order_about_another_build(node):
@@ -83,8 +84,7 @@ async def test_a_node_heeds_no_order_about_another_build(node):
 
 
 async def result_of(node):
-    held = await until(lambda: (held := node.report().held) and (held.ending or held.error) and held, 10)
-    return held.ending, held.error
+    return await until(lambda: (held := node.report().held) and held.outcome, 30)
 
 
 @pytest.mark.parametrize("job", ["is long", "catches SIGTERM"])
@@ -94,11 +94,11 @@ async def test_a_pass_waits_for_news_of_a_shutdown(node, monkeypatch, job):
     monkeypatch.setattr("tollgate.worker.node.NOTICE_SECONDS", 60)
     node.may_end.set()
     node.obey(start(1))
-    await until(lambda: node.report().held.ending or (node._shard and node._shard._ended), 10)
+    await until(lambda: node.report().held.outcome or (node._shard and node._shard.has_ended), 10)
     await asyncio.sleep(0.05)
     monkeypatch.setattr(Runner, "was_signalled", lambda _: True)
     node._leaving.set()
-    assert await result_of(node) == (None, "it was shut down")
+    assert await result_of(node) == Lost(fault="machine", why="it was shut down")
 
 
 async def test_the_pass_of_a_signalled_job_does_not_count_though_no_notice_comes(node, monkeypatch):
@@ -106,12 +106,12 @@ async def test_the_pass_of_a_signalled_job_does_not_count_though_no_notice_comes
     monkeypatch.setattr(Runner, "was_signalled", lambda _: True)
     node.may_end.set()
     node.obey(start(1))
-    assert await result_of(node) == (None, "it was shut down")
+    assert await result_of(node) == Lost(fault="machine", why="it was shut down")
 
 
 async def test_no_job_runs_on_another_tree(node):
     node.obey(start(1, "another"))
-    assert "not another" in await until(lambda: node.report().held.error, 10)
+    assert "not another" in (await result_of(node)).why
     assert not node.ran
 
 
@@ -130,7 +130,7 @@ async def test_the_first_failed_tests_are_reported_while_the_job_runs(node):
     node.obey(start(1))
     symptoms = await until(lambda: node.report().held.symptoms, 10)
     assert [each.test for each in symptoms] == [f"test {number}" for number in range(MAX_SYMPTOMS - 1)]
-    assert node.report().held.ending is None
+    assert node.report().held.outcome is None
     assert node.report().serial < 3 * MAX_SYMPTOMS
 
 
@@ -138,10 +138,10 @@ async def test_a_silent_job_shows_a_symptom_and_times_out_by_a_limit_that_came_w
     node.obey(start(1, limit=HangLimit(length=99, silence=99), hang_after_seconds=0.1))
     await until(lambda: node.ran, 10)
     node.obey(Limit(build=1, limit=HangLimit(length=1, silence=0.1)))
-    ending = await until(lambda: node.report().held.ending, 10)
+    ending = await until(lambda: node.report().held.outcome, 10)
     (symptom,) = node.report().held.symptoms
     assert symptom.test is None and 0.1 <= symptom.seconds < ending.seconds
-    assert ending.outcome == "timeout" and ending.silence >= 1 and "as hung" in ending.excerpt
+    assert ending.name == "timeout" and ending.silence >= 1 and "as hung" in ending.excerpt
 
 
 async def test_a_new_leaders_greeting_counts_only_while_the_job_runs(node):
@@ -149,7 +149,7 @@ async def test_a_new_leaders_greeting_counts_only_while_the_job_runs(node):
     await until(lambda: node.ran, 10)
     node.obey(Greet(build=1, epoch=5))
     node.may_end.set()
-    await until(lambda: node.report().held.ending, 10)
+    await until(lambda: node.report().held.outcome, 10)
     node.obey(Greet(build=1, epoch=6))
     assert node.report().held.greeted_by == 5
 
@@ -158,15 +158,15 @@ async def test_a_job_that_is_past_only_the_learnt_limit_shows_a_symptom_and_pass
     node.obey(start(1, limit=HangLimit(length=0.01, silence=0.01)))
     await until(lambda: node.report().held.symptoms, 10)
     node.may_end.set()
-    assert (await until(lambda: node.report().held.ending, 10)).outcome == "passed"
+    assert (await until(lambda: node.report().held.outcome, 10)).name == "passed"
 
 
 async def test_a_test_that_has_not_ended_is_a_symptom_while_the_job_prints_and_is_learnt_from(node):
     node.lines, node.test_seconds = 75, 1.2
     node.may_end.set()
     node.obey(start(1, limit=HangLimit(length=0.1, silence=1)))
-    ending = await until(lambda: node.report().held.ending, 10)
-    assert ending.outcome == "passed" and ending.silence >= 1.2
+    ending = await until(lambda: node.report().held.outcome, 10)
+    assert ending.name == "passed" and ending.silence >= 1.2
     assert [symptom.test for symptom in node.report().held.symptoms] == [None]
 
 
@@ -174,15 +174,15 @@ async def test_a_slow_job_that_still_prints_passes(node):
     node.lines = 75
     node.may_end.set()
     node.obey(start(1, limit=HangLimit(length=0.1, silence=0.7), hang_after_seconds=0.1))
-    ending = await until(lambda: node.report().held.ending, 10)
-    assert ending.outcome == "passed" and ending.seconds > 1.4 and 0.01 < ending.silence < 0.7
+    ending = await until(lambda: node.report().held.outcome, 10)
+    assert ending.name == "passed" and ending.seconds > 1.4 and 0.01 < ending.silence < 0.7
     assert not node.report().held.symptoms
 
 
 async def test_a_configured_timeout_replaces_the_learnt_limit(node):
     node.obey(start(1, limit=HangLimit(length=0.1, silence=0.1), timeout_seconds=1, hang_after_seconds=0.1))
-    ending = await until(lambda: node.report().held.ending, 10)
-    assert (ending.outcome, ending.silence) == ("timeout", None) and ending.seconds >= 0.99
+    ending = await until(lambda: node.report().held.outcome, 10)
+    assert (ending.name, ending.silence) == ("timeout", None) and ending.seconds >= 0.99
     assert [symptom.test for symptom in node.report().held.symptoms] == [None]
 
 
@@ -200,7 +200,7 @@ async def test_clearing_up_after_a_job_counts_towards_no_timeout(node, monkeypat
     node._quarters._host = dataclasses.replace(node._host, cache=SimpleNamespace(git_dir=tmp_path / "cache"))
     order = start(1)
     node.obey(replace(order, job=Job(command="true", timeout_seconds=3), ticket=Ticket("", "", "", 0, "")))
-    assert (await until(lambda: node.report().held.ending, 30)).outcome == "passed"
+    assert (await until(lambda: node.report().held.outcome, 30)).name == "passed"
 
 
 @pytest.mark.parametrize(("waits_for_cell", "fault"), [(False, "tree"), (True, "machine")])
@@ -209,8 +209,8 @@ async def test_a_checkout_that_is_late_by_itself_is_its_trees(node, monkeypatch,
         monkeypatch.setattr(shard.Workspace, "fetch", lambda _, supply: supply.through_cell(None))
     node.checked_out.clear()
     node.obey(replace(start(1), prepare_seconds=1))
-    assert "no checkout after 1 s" in await until(lambda: node.report().held.error, 30)
-    assert node.report().held.fault == fault
+    assert "no checkout after 1 s" in (await result_of(node)).why
+    assert node.report().held.outcome.fault == fault
 
 
 async def test_a_wait_for_a_turn_ends(node, monkeypatch):
@@ -223,7 +223,7 @@ async def test_a_wait_for_a_turn_ends(node, monkeypatch):
     monkeypatch.setattr(shard, "runner_named", lambda name: Unlucky)
     monkeypatch.setattr(shard, "TURN_SECONDS", 0)
     node.obey(start(1, timeout_seconds=1))
-    assert "kept the job waiting" in await until(lambda: node.report().held.error, 30)
+    assert "kept the job waiting" in (await result_of(node)).why
 
 
 async def test_a_job_waits_for_its_turn_for_as_long_as_others_take_theirs(node, monkeypatch):
@@ -242,7 +242,7 @@ async def test_a_job_waits_for_its_turn_for_as_long_as_others_take_theirs(node, 
     monkeypatch.setattr(shard, "runner_named", lambda name: Last)
     monkeypatch.setattr(shard, "TURN_SECONDS", 0)
     node.obey(start(1, timeout_seconds=1))
-    await until(lambda: node.ran or node.report().held.error, 30)
+    await until(lambda: node.ran or node.report().held.outcome, 30)
     assert node.ran
 
 
@@ -261,9 +261,9 @@ async def test_a_tree_that_was_tried_before_waits_longer_for_its_content(node, m
     if not writes:
         node.checked_out.clear()
     node.obey(replace(start(1), prepare_seconds=1, attempt=shard.WAITING_ATTEMPTS))
-    await until(lambda: node.ran or node.report().held.error, 30)
+    await until(lambda: node.ran or node.report().held.outcome, 30)
     if answers and writes:
         assert node.ran
     else:
-        assert ("writing its files" if answers else "still being fetched") in node.report().held.error
-        assert node.report().held.fault == "tree"
+        assert ("writing its files" if answers else "still being fetched") in node.report().held.outcome.why
+        assert node.report().held.outcome.fault == "tree"

@@ -36,6 +36,7 @@ from tollgate.core.model import (
     Step,
     Symptom,
 )
+from tollgate.core.outcomes import Lost, ShardOutcome
 from tollgate.core.pauses import MAIN_IN_DOUBT, Pauses
 from tollgate.core.planner import Planner
 from tollgate.core.policy import HearsExcuses, Idle, MakePolicy, Policy
@@ -454,6 +455,19 @@ class Gate:
         known = [each for each in build.symptoms if each.shard == symptom.shard]
         if symptom not in known and len(known) < MAX_SYMPTOMS:
             self._at(now).write(r.SymptomSeen(now, build_id, symptom))
+
+    def shard_reported(
+        self, now: float, build_id: int, shard: int, seat: Seat, outcome: ShardOutcome, greeted_by: int
+    ) -> None:
+        """The one place that says what a worker's outcome means for its build."""
+        if not isinstance(outcome, Lost):
+            self.shard_ended(now, build_id, outcome.as_result(shard, seat.worker, greeted_by))
+            return
+        why = f"worker {seat.worker}: {outcome.why}"
+        if outcome.fault == "tree":
+            self.build_aborted(now, build_id, why, seat.machine)
+        else:
+            self.build_lost(now, build_id, why, None, by_error=outcome.fault != "server")
 
     def shard_ended(self, now: float, build_id: int, result: ShardResult) -> None:
         build = self._at(now).build(build_id)

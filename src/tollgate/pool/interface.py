@@ -3,7 +3,8 @@
 from collections.abc import Sequence, Set
 from typing import Protocol
 
-from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
+from tollgate.core.model import LabelLimit, Seat, Symptom
+from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.verdicts.hangs import HangLimit
 
 
@@ -20,17 +21,16 @@ class PoolListener(Protocol):
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
         """May be late or repeated. It comes after `build_started`, and before its shard's result."""
 
-    def shard_ended(self, build: int, result: ShardResult) -> None:
+    def shard_reported(
+        self, build: int, shard: int, seat: Seat, outcome: ShardOutcome, greeted_by: int
+    ) -> None:
         """May be late or repeated. Report `build_started` first."""
 
     def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         """Its worker went away, and `died` if with no notice. Whether it is to run again on `seat`."""
 
-    def build_lost(self, build: int, why: str, machine: str | None, by_error: bool = False) -> None:
-        """`machine` is set only if a worker went away with no notice. See `Build.by_error`."""
-
-    def build_aborted(self, build: int, why: str, machine: str) -> None:
-        """That machine could not check the tree out, or the job destroyed its own run there."""
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        """A shard will never be reported. `machine` is set only if a worker went away with no notice."""
 
     def give_way(self, workers: int, among: set[int] | None = None) -> None:
         """Another gate is owed so many of this one's workers. Builds should be cancelled to free them."""

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Config, Job, is_undeclared
 from tollgate.base.gates import Tenant, aliases_of
 from tollgate.core.effects import Dispatch
+from tollgate.core.outcomes import Lost
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 from tollgate.pool.placement import Request
@@ -66,18 +67,18 @@ class Orders:
             request.groups.setdefault(self._labels[shard], []).append(shard)
         return request
 
-    def note_lack(self, held: Held, now: float) -> None:
-        self.precautions.learn(self._jobs[held.shard][0].name, held.tree, held.lacked, now)
+    def note_lack(self, held: Held, lost: Lost, now: float) -> None:
+        self.precautions.learn(self._jobs[held.shard][0].name, held.tree, lost.needs, now)
 
     def new_limit(self, held: Held) -> Limit | None:
         """The order that a running shard needs, if its limit is out of date."""
         limit = self._limits[held.shard]
-        if held.limit is None or held.ending or held.limit == limit or held.limit.is_close(limit):
+        if held.limit is None or held.outcome or held.limit == limit or held.limit.is_close(limit):
             return None
         return Limit(build=held.build, limit=limit, gate=held.gate)
 
     def greeting(self, held: Held) -> Greet | None:
-        if held.ending or held.error is not None or held.greeted_by >= self._epoch:
+        if held.outcome or held.greeted_by >= self._epoch:
             return None
         return Greet(build=held.build, epoch=self._epoch, gate=held.gate)
 

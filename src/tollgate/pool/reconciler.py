@@ -9,7 +9,8 @@ from collections.abc import Callable, Iterable, Sequence
 from itertools import count
 
 from tollgate.base.config import Config
-from tollgate.core.model import Build, Seat, ShardResult
+from tollgate.core.model import Build, Seat
+from tollgate.core.outcomes import Failed, Lost, Passed, Ran
 from tollgate.pool.choice import choose_stand_in
 from tollgate.pool.handover import Handover
 from tollgate.pool.interface import PoolListener
@@ -20,7 +21,7 @@ from tollgate.pool.roster import Roster
 from tollgate.pool.sharing import Labels
 from tollgate.pool.stock import Worker
 from tollgate.protocol.connection import silence_seconds
-from tollgate.protocol.messages import Ending, Held, Order, Report, Stop
+from tollgate.protocol.messages import Held, Order, Report, Stop
 
 # As shares of the worker lease: the time to accept an offer, and to come back after hanging up.
 ACCEPT_SHARE = 0.5
@@ -215,11 +216,7 @@ class WorkerReconciler:
         for seat in placement.seats.values():
             # What a quick shard reported before its build had started was not passed on.
             worker = self.roster.workers.get(seat.worker)
-            if (
-                worker
-                and (held := worker.report.held)
-                and (held.ending or held.symptoms or held.preparing or held.error is not None)
-            ):
+            if worker and (held := worker.report.held) and (held.outcome or held.symptoms or held.preparing):
                 self._to_compare.append(seat.worker)
 
     def _pass_on(self, placement: Placement, held: Held) -> None:
@@ -232,48 +229,38 @@ class WorkerReconciler:
             if symptom.test is None:
                 placement.silent_on.add(seat.machine)
             self._listener.symptom_seen(placement.build, symptom)
-        if held.error is not None and shard in placement.leaving:
-            self._worker_lost(placement, shard, held.error)
-        elif held.lacked:
-            self.orders.note_lack(held, self._now)
-            self._lose(placement, f"worker {seat.worker}: {held.error}", by_error=True)
-        elif held.error is not None:
-            self._shard_broke(placement, seat, held.error, held)
-        elif held.ending:
-            self._shard_ended(placement, shard, held.ending, held.greeted_by)
-
-    def _shard_broke(self, placement: Placement, seat: Seat, error: str, held: Held) -> None:
-        self._health.failed(placement.build, seat.machine, held.fault, error)
-        why = f"worker {seat.worker}: {error}"
-        if held.aborted:
-            self._mark_lost(placement)
-            self._listener.build_aborted(placement.build, why, seat.machine)
+        if (outcome := held.outcome) is None:
+            return
+        if not isinstance(outcome, Lost):
+            self._note_end(placement, shard, outcome)
+        elif shard in placement.leaving:
+            self._worker_lost(placement, shard, outcome.why)
+            return
         else:
-            self._lose(placement, why, by_error=not held.server_at_fault)
+            self._note_loss(placement, held, outcome)
+        self._listener.shard_reported(placement.build, shard, seat, outcome, held.greeted_by)
+        self._relearn_limits(shard)
 
-    def _shard_ended(self, placement: Placement, shard: int, ending: Ending, greeted_by: int) -> None:
-        build, seat = placement.build, placement.seats[shard]
+    def _note_loss(self, placement: Placement, held: Held, lost: Lost) -> None:
+        self._mark_lost(placement)
+        if lost.fault == "nobody":
+            self.orders.note_lack(held, lost, self._now)
+        else:
+            self._health.failed(placement.build, placement.seats[held.shard].machine, lost.fault, lost.why)
+
+    def _note_end(self, placement: Placement, shard: int, outcome: Ran) -> None:
+        build, machine = placement.build, placement.seats[shard].machine
         placement.ended.add(shard)
         self._results.append((placement, shard))
-        if ending.outcome == "passed":
-            self._health.shard_passed(build, seat.machine)
+        if isinstance(outcome, Passed):
+            self._health.shard_passed(build, machine)
         else:
+            names_a_test = isinstance(outcome, Failed) and outcome.test
             self._health.failed(
-                build, seat.machine, "test" if ending.test else "machine", f"build {build} failed"
+                build, machine, "test" if names_a_test else "machine", f"build {build} failed"
             )
-        result = ShardResult(
-            shard=shard,
-            worker=seat.worker,
-            tree=ending.tree,
-            outcome=ending.outcome,
-            seconds=ending.seconds,
-            test=ending.test,
-            excerpt=ending.excerpt,
-            silence=ending.silence,
-            confirmed=ending.confirmed,
-            greeted_by=greeted_by,
-        )
-        self._listener.shard_ended(build, result)
+
+    def _relearn_limits(self, shard: int) -> None:
         if changed := self.orders.relearn_limits(shard):
             self._to_compare += (
                 name for name, (_, held) in self.placements.by_worker.items() if held in changed
@@ -381,13 +368,11 @@ class WorkerReconciler:
         placement.stage = Stage.LOST
         self._unseen_until.pop(placement, None)
 
-    def _lose(
-        self, placement: Placement, why: str, machine: str | None = None, *, by_error: bool = False
-    ) -> None:
+    def _lose(self, placement: Placement, why: str, machine: str | None = None) -> None:
         """`machine` is given if its worker died. An offer is never made twice: some shard may have begun."""
         # A worker that failed to accept a build may have died long before.
         machine = machine if placement.stage is Stage.STARTED else None
         self._mark_lost(placement)
         if machine:
             self._health.failed(placement.build, machine, "machine", why, died=True)
-        self._listener.build_lost(placement.build, why, machine, by_error)
+        self._listener.build_lost(placement.build, why, machine)

@@ -11,13 +11,12 @@ Leaders of gates that share the cells also send each other a `Claim` through the
 All of them speak one protocol, which `version.py` names.
 """
 
-from typing import Literal
-
 from msgspec import Raw, Struct
 
 from tollgate.base.config import Job, Name
 from tollgate.base.gates import DEFAULT_GATE, Tenant
-from tollgate.core.model import Focus, Outcome, Symptom
+from tollgate.core.model import Focus, Symptom
+from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.ticket import Ticket
 
@@ -48,17 +47,6 @@ class Welcome(Message, frozen=True, kw_only=True):
     protocol: int
 
 
-class Ending(Message, frozen=True, kw_only=True):
-    # The tree hash that the worker verified.
-    tree: str
-    outcome: Outcome
-    seconds: float
-    test: str | None = None
-    excerpt: str = ""
-    silence: float | None = None
-    confirmed: tuple[str, ...] = ()
-
-
 class Held(Message, frozen=True, kw_only=True):
     """The shard that a worker has accepted. It holds it, ended or not, until it is told to stop."""
 
@@ -77,26 +65,13 @@ class Held(Message, frozen=True, kw_only=True):
     preparing: bool = False
     # All so far, oldest first.
     symptoms: tuple[Symptom, ...] = ()
-    ending: Ending | None = None
-    # Why the worker could not run it.
-    error: str | None = None
-    # The tree or its job may be the cause of `error`.
-    aborted: bool = False
-    # The cell, the leader or a server behind them is the cause of `error`.
-    server_at_fault: bool = False
-    # If nobody is the cause of `error`: what the job lacked, for a later `Start.precautions`.
-    lacked: tuple[str, ...] = ()
+    outcome: ShardOutcome | None = None
     gate: Name = DEFAULT_GATE
 
     @property
     def run(self) -> str:
         """Shared by the shards that were started together, and by no others."""
         return f"{self.gate}-{self.build}-{self.epoch}-{self.offer}"
-
-    @property
-    def fault(self) -> Literal["tree", "machine", "server"]:
-        """Whose fault `error` is."""
-        return "tree" if self.aborted else "server" if self.server_at_fault else "machine"
 
 
 class Report(Message, frozen=True, kw_only=True):

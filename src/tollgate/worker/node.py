@@ -7,15 +7,16 @@ import secrets
 import structlog
 from msgspec.structs import replace
 
+from tollgate.core.outcomes import Fault, Lost, Passed
 from tollgate.core.verdicts.hangs import HangLimit
 from tollgate.packs.faults import MachineFault, ServerFault, TreeFault
 from tollgate.protocol.connection import describe
-from tollgate.protocol.messages import Ending, Greet, Held, Limit, Order, Report, Start
+from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.quarters import Quarters
 from tollgate.worker.run_log import RunLog
 from tollgate.worker.runner import Disturbed
-from tollgate.worker.shard import Host, Shard
+from tollgate.worker.shard import Ended, Host, Shard
 
 log = structlog.get_logger()
 
@@ -26,6 +27,7 @@ LOG_LINGER_SECONDS = 30.0
 FIRST_REST_SECONDS = 0.1
 LONGEST_REST_SECONDS = 10.0
 ERROR_CHARACTERS = 500
+FAULTS: dict[type[Exception], Fault] = {TreeFault: "tree", ServerFault: "server", MachineFault: "machine"}
 # How long a draining node waits for its last result to be stored.
 LAST_RESULT_SECONDS = 60.0
 # How long a result waits for a shutdown's signal to reach this process. Unless its job seems to have been
@@ -52,7 +54,7 @@ class Node:
         self._released = asyncio.Event()
         self._shipments: set[asyncio.Task[None]] = set()
         self._rest_seconds = FIRST_REST_SECONDS
-        self._last_was_servers = False
+        self._last_fault: Fault | None = None
         self._quarters = Quarters(name, host)
 
     async def run(self, drain: asyncio.Event) -> None:
@@ -132,7 +134,7 @@ class Node:
 
     def _work_ended(self, _: asyncio.Task[None]) -> None:
         self._work = self._shard = None
-        settled = self._held and (self._held.ending or self._held.error)
+        settled = self._held and self._held.outcome
         self._hold(self._held if settled and not self._stopped else None)
 
     def _hold(self, held: Held | None) -> None:
@@ -164,11 +166,11 @@ class Node:
         shipment.add_done_callback(self._shipments.discard)
         try:
             await self._quarters.make_room()
-            self._amend(ending=await self._run(shard))
+            self._amend(outcome=await self._run(shard))
             self._rest_seconds = FIRST_REST_SECONDS
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
         except Disturbed as error:
-            self._amend(error=str(error)[:ERROR_CHARACTERS], lacked=error.lacked)
+            self._amend(outcome=Lost(fault="nobody", why=str(error)[:ERROR_CHARACTERS], needs=error.lacked))
             await asyncio.wait([shipment], timeout=LOG_WAIT_SECONDS)
         except (TreeFault, MachineFault, ServerFault) as fault:
             log.warning("can't run a shard", worker=self._name, build=build, error=describe(fault))
@@ -182,16 +184,16 @@ class Node:
                 limit = asyncio.get_running_loop().call_later(LOG_LINGER_SECONDS, shipment.cancel)
                 shipment.add_done_callback(lambda _: limit.cancel())
 
-    async def _run(self, shard: Shard) -> Ending:
+    async def _run(self, shard: Shard) -> Ended:
         try:
-            ending = await shard.run()
+            outcome = await shard.run()
         except TreeFault:
             await self._rule_out_shutdown(shard, has_passed=False, seconds_run=0)
             raise
         await self._rule_out_shutdown(
-            shard, has_passed=ending.outcome == "passed", seconds_run=ending.seconds
+            shard, has_passed=isinstance(outcome, Passed), seconds_run=outcome.seconds
         )
-        return ending
+        return outcome
 
     async def _rule_out_shutdown(self, shard: Shard, *, has_passed: bool, seconds_run: float) -> None:
         """A shutdown stops the job and what it needs, perhaps just before this process hears of it.
@@ -217,16 +219,13 @@ class Node:
             async with asyncio.timeout(seconds):
                 await self._leaving.wait()
 
-    async def _give_up(self, fault: TreeFault | MachineFault | ServerFault) -> None:
-        if self._last_was_servers and isinstance(fault, TreeFault):
+    async def _give_up(self, error: TreeFault | MachineFault | ServerFault) -> None:
+        fault = next(name for kind, name in FAULTS.items() if isinstance(error, kind))
+        if (self._last_fault, fault) == ("server", "tree"):
             # The leader has waited for that server long enough.
             self._rest_seconds = FIRST_REST_SECONDS
-        self._last_was_servers = isinstance(fault, ServerFault)
+        self._last_fault = fault
         if not (self._stopped or self._leaving.is_set()):
             await asyncio.sleep(self._rest_seconds)
         self._rest_seconds = min(2 * self._rest_seconds, LONGEST_REST_SECONDS)
-        self._amend(
-            error=describe(fault)[:ERROR_CHARACTERS],
-            aborted=isinstance(fault, TreeFault),
-            server_at_fault=self._last_was_servers,
-        )
+        self._amend(outcome=Lost(fault=fault, why=describe(error)[:ERROR_CHARACTERS]))

@@ -16,12 +16,12 @@ from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant, gate_path
 from tollgate.base.redaction import redact
 from tollgate.base.wording import duration
-from tollgate.core.model import Outcome
+from tollgate.core.outcomes import Failed, Passed, TimedOut
 from tollgate.packs.faults import CheckoutFailed, FetchFailed, MachineFault, ServerFault, TooLarge, TreeFault
 from tollgate.packs.room import free_bytes
 from tollgate.packs.ticket import Fetch, Supply
 from tollgate.protocol.connection import jittered
-from tollgate.protocol.messages import LOG_PATH, PREPARING_SECONDS, Ending, Start
+from tollgate.protocol.messages import LOG_PATH, PREPARING_SECONDS, Start
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import Tokens
 from tollgate.worker.cache.cache import ObjectCache
@@ -30,10 +30,12 @@ from tollgate.worker.job_log import JobLog
 from tollgate.worker.link.tether import Tether
 from tollgate.worker.masking import Mask
 from tollgate.worker.run_log import RunLog
-from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, Verdict, runner_named
+from tollgate.worker.runner import PATIENT_ATTEMPTS, Assignment, Disturbed, Runner, runner_named
 from tollgate.worker.sandbox.sandbox import Sandbox
 from tollgate.worker.symptoms import Symptoms, short_name
 from tollgate.worker.watchdog import Watchdog
+
+Ended = Passed | Failed | TimedOut
 
 FETCH_RETRY_SECONDS = 0.3
 UPLOAD_SECONDS = 30.0
@@ -99,7 +101,7 @@ class Shard:
         self._slow: asyncio.TimerHandle | None = None
         self._history = RunLog(host.dir / worker, worker)
 
-    async def run(self) -> Ending:
+    async def run(self) -> Ended:
         """An exception means that the shard has no result. `packs/faults.py` says whose fault each is."""
         try:
             self._runner = self._make_runner()
@@ -115,7 +117,7 @@ class Shard:
     def catches_sigterm(self) -> bool:
         return self._runner is not None and self._runner.catches_sigterm()
 
-    async def _run(self, runner: Runner) -> Ending:
+    async def _run(self, runner: Runner) -> Ended:
         await self._prepare_or_blame(runner)
         held = self._order.held
         facts = {"build": held.build, "shard": held.shard, "tree": held.tree, "attempt": self._order.attempt}
@@ -126,8 +128,8 @@ class Shard:
         runner.report_failure, runner.report_long_test = self._note_symptom, self._note_long_test
         self.watchdog.begin()
         try:
-            outcome, verdict, silence = await self._run_in_turn(runner)
-            logged = outcome
+            outcome = await self._run_in_turn(runner)
+            logged = outcome.name
         except asyncio.CancelledError:
             logged = "cancelled"
             raise
@@ -136,17 +138,11 @@ class Shard:
             self.has_ended = True
             self.log.close()
             self._history.note("end", **facts, outcome=logged, seconds=seconds)
-        if outcome == "passed":
+        if isinstance(outcome, Passed):
             await self._confirm_sources(runner.assignment.supply)
-        return Ending(
-            tree=held.tree,
-            outcome=outcome,
-            seconds=seconds,
-            test=short_name(self._mask.name(verdict.test)),
-            excerpt="" if outcome == "passed" else redact(self.log.excerpt()),
-            silence=silence,
-            confirmed=verdict.confirmed,
-        )
+            return outcome
+        # The log's last line is complete only now.
+        return replace(outcome, excerpt=redact(self.log.excerpt()))
 
     def _stop_waiting(self) -> None:
         if self._slow:
@@ -310,7 +306,7 @@ class Shard:
                     raise
             await asyncio.sleep(jittered(FETCH_RETRY_SECONDS))
 
-    async def _run_in_turn(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
+    async def _run_in_turn(self, runner: Runner) -> Ended:
         try:
             async with contextlib.AsyncExitStack() as turn:
                 await self._wait_for_turn(runner, turn)
@@ -342,9 +338,8 @@ class Shard:
         except TimeoutError:
             raise MachineFault(f"other jobs on this machine kept the job waiting for {seconds:g} s") from None
 
-    async def _run_job(self, runner: Runner) -> tuple[Outcome, Verdict, float | None]:
-        """The last is the silence, as `ShardResult` defines it."""
-        watchdog, hung_after = self.watchdog, None
+    async def _run_job(self, runner: Runner) -> Ended:
+        watchdog, hung_after, tree = self.watchdog, None, self._order.held.tree
 
         def print_output(data: bytes) -> None:
             if data:
@@ -377,10 +372,12 @@ class Shard:
             if hung_after is not None:
                 why = HUNG.format(seconds=watchdog.seconds, silence=hung_after)
             self.log.write(f"\n[tollgate: stopped {why}]\n".encode())
-            return "timeout", Verdict(False), hung_after
+            return TimedOut(tree=tree, seconds=watchdog.seconds, silence=hung_after)
         if verdict.passed:
-            return "passed", verdict, round(watchdog.longest_silence, 3)
-        return "failed", verdict, None
+            silence = round(watchdog.longest_silence, 3)
+            return Passed(tree=tree, seconds=watchdog.seconds, silence=silence, confirmed=verdict.confirmed)
+        test = short_name(self._mask.name(verdict.test))
+        return Failed(tree=tree, seconds=watchdog.seconds, test=test, confirmed=verdict.confirmed)
 
 
 def _under_new_ids(first: Assignment) -> Assignment:

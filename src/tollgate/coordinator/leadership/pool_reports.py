@@ -6,6 +6,7 @@ from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.ci_runs import CI_MACHINE, Check, CiRun
 from tollgate.core.gate import Gate
 from tollgate.core.model import LabelLimit, Seat, ShardResult, Symptom
+from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.records import Paused
 from tollgate.core.requests import Requests
 from tollgate.core.verdicts.hangs import HangLimit
@@ -55,14 +56,19 @@ class PoolReports:
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
         self._engine.submit(Gate.symptom_seen, build, symptom)
 
+    def shard_reported(
+        self, build: int, shard: int, seat: Seat, outcome: ShardOutcome, greeted_by: int
+    ) -> None:
+        self._engine.submit(Gate.shard_reported, build, shard, seat, outcome, greeted_by)
+
     def shard_ended(self, build: int, result: ShardResult) -> None:
         self._engine.submit(Gate.shard_ended, build, result)
 
     def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         return self._engine.submit(Gate.move_shard, build, shard, seat, why, died)
 
-    def build_lost(self, build: int, why: str, machine: str | None, by_error: bool = False) -> None:
-        self._engine.submit(Gate.build_lost, build, why, machine, by_error)
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        self._engine.submit(Gate.build_lost, build, why, machine)
 
     def build_aborted(self, build: int, why: str, machine: str) -> None:
         self._engine.submit(Gate.build_aborted, build, why, machine)

@@ -10,7 +10,8 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from tollgate.core.model import Focus, Outcome, Seat, ShardResult, Symptom
-from tollgate.protocol.messages import Ending, Greet, Held, Limit, Order, Report, Start
+from tollgate.core.outcomes import Failed, Lost, Passed, ShardOutcome, TimedOut
+from tollgate.protocol.messages import Greet, Held, Limit, Order, Report, Start
 
 
 @dataclass(eq=False, slots=True)
@@ -202,21 +203,21 @@ class Workers:
     ) -> None:
         job.run.end(job.shard, outcome, seconds, test)
         job.run.confirmed += confirmed
-        ending = Ending(
-            tree=job.run.tree,
-            outcome=outcome,
-            seconds=seconds,
-            test=test,
-            silence=silence,
-            confirmed=confirmed,
-        )
-        self._hold(job.node, replace(job.held, ending=ending))
+        tree = job.run.tree
+        ended: ShardOutcome = TimedOut(tree=tree, seconds=seconds, silence=silence)
+        if outcome == "passed":
+            ended = Passed(tree=tree, seconds=seconds, silence=silence, confirmed=confirmed)
+        elif outcome == "failed":
+            ended = Failed(tree=tree, seconds=seconds, test=test, confirmed=confirmed)
+        self._hold(job.node, replace(job.held, outcome=ended))
 
     def err(self, job: Job, error: str, *, aborted: bool = False) -> None:
         """`aborted`: the tree could not be checked out, or its job destroyed its own run."""
         if aborted:
             job.run.aborted_on.add(job.node.seat.machine)
-        self._hold(job.node, replace(job.held, error=error, aborted=aborted))
+        self._hold(
+            job.node, replace(job.held, outcome=Lost(fault="tree" if aborted else "machine", why=error))
+        )
 
     # What befalls a node.
 

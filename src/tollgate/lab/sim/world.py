@@ -20,9 +20,9 @@ from tollgate.core.model import (
     LandedWork,
     Landing,
     Seat,
-    ShardResult,
     Symptom,
 )
+from tollgate.core.outcomes import ShardOutcome
 from tollgate.core.policy import MakePolicy
 from tollgate.core.records import Record, encode_record, record_decoder
 from tollgate.core.requests import queued_as, same_approval
@@ -119,17 +119,16 @@ class Leader:
     def symptom_seen(self, build: int, symptom: Symptom) -> None:
         self.gate.symptom_seen(self._clock(), build, symptom)
 
-    def shard_ended(self, build: int, result: ShardResult) -> None:
-        self.gate.shard_ended(self._clock(), build, result)
+    def shard_reported(
+        self, build: int, shard: int, seat: Seat, outcome: ShardOutcome, greeted_by: int
+    ) -> None:
+        self.gate.shard_reported(self._clock(), build, shard, seat, outcome, greeted_by)
 
     def move_shard(self, build: int, shard: int, seat: Seat, why: str, died: bool) -> bool:
         return self.gate.move_shard(self._clock(), build, shard, seat, why, died)
 
-    def build_lost(self, build: int, why: str, machine: str | None, by_error: bool = False) -> None:
-        self.gate.build_lost(self._clock(), build, why, machine, by_error)
-
-    def build_aborted(self, build: int, why: str, machine: str) -> None:
-        self.gate.build_aborted(self._clock(), build, why, machine)
+    def build_lost(self, build: int, why: str, machine: str | None) -> None:
+        self.gate.build_lost(self._clock(), build, why, machine)
 
     def give_way(self, workers: int, among: set[int] | None = None) -> None:
         self.gate.give_way(self._clock(), workers, among)
