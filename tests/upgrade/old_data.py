@@ -5,9 +5,13 @@ import json
 import shutil
 import tarfile
 
+import msgspec
+
 from tests.cluster.harness import Gate, Project, tollgate, until
+from tests.git.rig import FENCE
 from tests.upgrade.make_fixture import events, fixture
 from tollgate.base.config import load_config
+from tollgate.coordinator.restore.homes import home_of
 from tollgate.local.cluster import LocalCluster
 from tollgate.local.manifest import Shape
 from tollgate.store import backup
@@ -22,7 +26,7 @@ OF_A_BUILD = ("id", "kind", "base", "ahead", "change", "tree", "state", "job")
 
 class OldData:
     def __init__(self, folder, stored_format, store, name=None):
-        self.files, self.store = folder / "kept", store
+        self.files, self.stored_format, self.store = folder / "kept", stored_format, store
         with tarfile.open(fixture(stored_format, name or store)) as archive:
             archive.extractall(self.files, filter="data")
         self.project = project = Project(folder)
@@ -38,12 +42,23 @@ class OldData:
         """Lays out a stopped gate whose store holds the old data."""
         cluster = LocalCluster.create(self.gate.folder, self.config, Shape(workers=6, store=self.store))
         asyncio.run(cluster.start(cluster.nodes("store")))
+        if self.stored_format >= 6 and not restored_from:
+            self._move_home(cluster.config)
         if restored_from:
             self.restore(restored_from)
         elif self.store == "sqlite":
             shutil.copy(self.files / "store.sqlite", cluster.config.cluster.sqlite_file)
         else:
             until(lambda: asyncio.run(copy_rows(self.files / "store.rows", cluster.config)))
+
+    def _move_home(self, config):
+        """From format 6 on, the fence says where the gate ran. An upgrade in place keeps those addresses."""
+        git = self.project.origin_git
+        subject, _, body = git("log", "-1", "--format=%B", FENCE).partition("\n\n")
+        fence = json.loads(body) | {"home": msgspec.to_builtins(home_of(config))}
+        parents = [f"-p{each}" for each in git("log", "-1", "--format=%P", FENCE).split()]
+        moved = git("commit-tree", *parents, "-m", subject, "-m", json.dumps(fence), f"{FENCE}^{{tree}}")
+        git("update-ref", FENCE, moved)
 
     def start_from_early_backup(self, origin, is_written=lambda: True, *, stops_all=False):
         """Unless the origin is "as it was", this release first runs on the old data until `is_written`."""
@@ -84,12 +99,16 @@ class OldData:
         queued = [change for change in self.answers["changes"] if change["state"] == "queued"]
         gate.cli("resume")
         assert set(api.endings(*(change["id"] for change in queued))) == {"merged"}
-        passed = next(change for change in queued if change["key"] == "passed")
-        assert api.change(passed["id"])["build"] == passed["current_build"], "a pass was not kept"
+        # The job declares nothing, and its old pass was shown only some files.
+        assert not self.has_kept_its_pass()
         assert self.project.origin_git("show", "main:shared") == "two"
         kinds = [event["type"] for event in events(api)]
-        assert (kinds.count("configured"), kinds.count("main_moved"), kinds.count("restored")) == (1, 1, 0)
+        assert (kinds.count("configured"), kinds.count("main_moved"), kinds.count("restored")) == (2, 1, 0)
         gate.check_promises()
+
+    def has_kept_its_pass(self):
+        passed = next(change for change in self.answers["changes"] if change["key"] == "passed")
+        return self.gate.api.change(passed["id"])["build"] == passed["current_build"]
 
     def check_that_it_has_caught_up(self):
         """After `early.backup` was restored. The queue then lands."""

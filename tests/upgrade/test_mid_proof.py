@@ -87,8 +87,7 @@ def test_half_a_proof_ends_in_the_right_verdict(old):
     old.check_changes_and_builds()
     assert [each["kind"] for each in api.status()["pauses"]] == ["restored", "deadly_builds", "admin"]
     check_that_the_queue_ends(old)
-    passed = next(each for each in old.answers["changes"] if each["key"] == "passed")
-    assert api.change(passed["id"])["build"] != passed["current_build"], "a pass on a narrow diff was kept"
+    assert not old.has_kept_its_pass(), "a pass on a narrow diff was kept"
 
 
 def test_a_backup_from_before_the_proofs_catches_up(old):
