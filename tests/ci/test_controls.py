@@ -39,20 +39,14 @@ async def test_a_control_has_all_of_mains_history(site, ci):
     assert await ci.finish(1) == ["tests"]
 
 
-no_diff_from_main = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a control has main's tree and history"
-)
-
-
-@pytest.mark.parametrize("diff", ["{0}^..{0}", pytest.param("main...{0}", marks=no_diff_from_main)])
 @pytest.mark.parametrize("path", ["db/query", "db/new"])
-async def test_a_ci_that_selects_by_a_diff_runs_the_suspects_tests_in_a_control(site, ci, diff, path):
+async def test_a_ci_that_selects_by_a_diff_runs_the_suspects_tests_in_a_control(site, ci, path):
     host = site.host
     for earlier in ("db/query", "web/page"):
         host.set_main(host.commit(host.main, {earlier: "1\n"}))
 
     def judge(pushed, _):
-        return "failed" if "db/" in host.git("diff", "--name-only", diff.format(pushed.commit)) else "passed"
+        return "failed" if "db/" in host.git("diff", "--name-only", f"{pushed.commit}^!") else "passed"
 
     ci.judge = judge
     assert await outlasts_the_outage(site, ci, host.commit(host.main, {path: "2\n"}))

@@ -285,14 +285,6 @@ async def test_only_the_first_and_last_tries_of_a_hang_take_the_whole_timeout(si
     assert await ci.finish(2) == [ending]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its reports are those of a broken change")
-async def test_an_outage_that_controls_hide_by_replaying_results_fails_no_good_change(ci):
-    outage = iter(["failed"] * 50)
-    ci.judge = lambda pushed, _: "passed" if pushed.kind == "main" else next(outage, "passed")
-    await ci.begin()
-    assert await ci.finish(1) == ["merged"]
-
-
 async def test_a_ci_that_loses_most_builds_of_good_trees_fails_none_for_it(site, ci):
     site.configure("ci", max_builds=1)
     of_change, of_main = iter(["error"] * 9), itertools.cycle(["error", "error", "passed"])

@@ -1,6 +1,7 @@
 """Every mutation, with the tests that should notice it."""
 
 from tests.mutations import (
+    appeals,
     checkout,
     coordinator,
     core,
@@ -46,6 +47,7 @@ MUTATIONS = {
         merging,
         leaders,
         ladders,
+        appeals,
     )
     for mutation, suites in listed.MUTATIONS.items()
 }

@@ -7,6 +7,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
+from tests.simulation.appeals import Appeals
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.refusing_host import RefusingHost
@@ -32,6 +33,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--slow-origin", is_flag=True, help="Instead: with pushes that each end many changes.")
 @click.option("--moves", is_flag=True, help="Instead: with lost shards that run again alone.")
 @click.option("--refusals", is_flag=True, help="Instead: on a host that refuses some changes for good.")
+@click.option("--appeals", is_flag=True, help="Instead: with verdicts that are overturned.")
 def main(
     seeds: int,
     first: int,
@@ -41,11 +43,12 @@ def main(
     slow_origin: bool,
     moves: bool,
     refusals: bool,
+    appeals: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
-    kind = RefusingHost if refusals else kind
+    kind = RefusingHost if refusals else Appeals if appeals else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])

@@ -2,6 +2,7 @@ from collections import Counter
 
 import pytest
 
+from tests.simulation.appeals import Appeals
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.refusing_host import RefusingHost
@@ -61,6 +62,12 @@ def test_they_hold_when_lost_shards_run_again_alone(policy):
 @pytest.mark.parametrize("policy", POLICY_NAMES)
 def test_they_hold_and_the_queue_drains_on_a_host_that_refuses_some_changes(policy):
     assert play(policy, 0, RefusingHost, "--refusals")["rejected for refused"] > SEEDS_PER_TEST / 2
+
+
+@pytest.mark.parametrize("policy", ["scouted", "classic", "hostile"])
+def test_they_hold_when_verdicts_are_overturned_and_changes_return(policy):
+    seen = play(policy, 0, Appeals, "--appeals")
+    assert min(seen[each] for each in ("overturned", "returned", "called_off")) > SEEDS_PER_TEST / 10
 
 
 @pytest.mark.parametrize("seed", [1030, 1436])

@@ -247,11 +247,16 @@ def test_one_failure_stands_for_every_round_that_a_busy_pool_put_off(begin):
     assert gate.world.state.appeals[failed.id].rounds == [pytest.approx(failed.ended_at + DAY)]
 
 
-def test_under_other_jobs_nothing_is_rebuilt_and_the_appeal_ends(gate):
+@pytest.mark.parametrize("opening_passes", [0, 1])
+def test_under_other_jobs_nothing_is_rebuilt_and_the_appeal_ends(gate, opening_passes):
     failed = fails_in_trouble(gate)
+    if opening_passes:
+        gate.next_round()
+        gate.passes("~B")
+    planned = len(rebuilds(gate))
     gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
     gate.wait(2 * DAY)
-    assert failed.id in gate.world.state.appeals and not rebuilds(gate)
+    assert failed.id in gate.world.state.appeals and len(rebuilds(gate)) == planned
     gate.wait(2 * DAY + 1)
     assert not gate.world.state.appeals
 

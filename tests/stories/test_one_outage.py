@@ -75,18 +75,12 @@ def test_a_good_change_lands(kind, setting, pool):
         gate.the_end()
 
 
-def new_test_meets_an_outage():
+@pytest.mark.parametrize("runs", [10, 30, 500])
+def test_one_whose_new_test_alone_needs_the_service_fails_and_then_returns_and_lands(runs):
     gate = TimedStory("scouted")
-    gate.is_down = lambda build: build.kind != "main" and gate.age < 10 * RUN
-    gate.approve("A")
+    gate.is_down = lambda build: build.kind != "main" and gate.age < runs * RUN
+    gate.approve("A", pull=True)
     gate.finish()
-    return gate.change("A")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-def test_so_does_one_whose_new_test_alone_needs_the_service():
-    assert new_test_meets_an_outage().state == "merged"
-
-
-def test_its_verdict_says_what_no_control_could_check():
-    assert "No control can run a test that this change adds" in new_test_meets_an_outage().evidence[-1]
+    assert "No control can run a test that this change adds" in gate.change("A").evidence[-1]
+    gate.hears_appeals_in_time()
+    assert gate.change("A").confirmation == "overturned" and gate.commits == ["Z", "A"]

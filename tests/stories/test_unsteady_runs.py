@@ -30,8 +30,7 @@ def test_a_change_that_hangs_ends_within_twelve_timeouts(trouble):
     assert gate.change("A").state != "queued"
 
 
-@OPEN
-def test_a_service_that_flaps_at_the_worst_moments_fails_no_good_change():
+def test_a_good_change_lands_in_the_end_though_a_service_flaps_at_the_worst_moments():
     """A rehearsal finds the moments. The service then goes by the time alone."""
     rehearsal, moments = TimedStory("scouted", workers=SHARDS), []
     rehearsal.is_down = lambda build: build.kind != "main" and not moments.append(rehearsal.age)
@@ -39,6 +38,7 @@ def test_a_service_that_flaps_at_the_worst_moments_fails_no_good_change():
     rehearsal.finish(runs=40)
     gate = TimedStory("scouted", workers=SHARDS)
     gate.has_outages(*((moment, moment + 1) for moment in moments))
-    gate.approve("A")
+    gate.approve("A", pull=True)
     gate.finish(runs=40)
-    assert gate.change("A").state == "merged"
+    gate.hears_appeals_in_time()
+    assert gate.change("A").confirmation == "overturned" and gate.commits == ["Z", "A"]

@@ -96,6 +96,11 @@ class TimedStory(Story):
     def finish(self, *, runs: float = 20) -> None:
         self.until(lambda: not (self.world.state.queue or self.workers.jobs), runs=runs)
 
+    def hears_appeals_in_time(self) -> None:
+        while self.world.state.appeals:
+            self.next_round()
+            self.finish(runs=40)
+
     # What a policy does, for stories that have none.
 
     def tree(self, names: str) -> Candidate:

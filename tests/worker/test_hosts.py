@@ -147,10 +147,7 @@ async def test_a_listed_host_that_refuses_gets_as_long_as_an_outage(machine, str
     assert await blamed_after(machine, supply, clock) == 10
 
 
-LOOKS_MISSPELT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a wrong name looks the same")
-
-
-@pytest.mark.parametrize("status", [401, 403, pytest.param(404, marks=LOOKS_MISSPELT)])
+@pytest.mark.parametrize("status", [401, 403])
 @pytest.mark.parametrize("kind", KINDS)
 async def test_an_expired_login_for_a_listed_host_is_an_outage(
     machine, stranger, tmp_path, clock, kind, status

@@ -184,7 +184,7 @@ class Leader:
 
             self.publisher.do_without_workers()
             parents = Parents(config.ci, mirror, lambda build, tree: self._assembler.diff_of(build, tree))
-            preparer = Preparer(parents, self.publisher.added.defect)
+            preparer = Preparer(state, mirror, parents, self.publisher.added.defect)
             late = LateReports(config.ci, state, reports, find_builds)
             return CiExecutor(
                 config.ci, state, reports, mirror, self.origin, self._holds_branch, preparer, late

@@ -35,6 +35,7 @@ class Rebuilds:
         # A heap of each appeal's next round with its change, and one of when its time is up.
         self._rounds: list[tuple[float, int]] = []
         self._deadlines: list[tuple[float, int]] = []
+        # By change that has its deadline there: the round that was scheduled last.
         self._scheduled: dict[int, float] = {}
         # The changes whose round has begun, and that may lack builds. Those that have passed once come first.
         self._trying: dict[int, None] = {}
@@ -87,6 +88,9 @@ class Rebuilds:
             elif build.live:
                 ledger.cancel(build, "its result could no longer overturn the verdict")
         self._trying.pop(id, None)
+        if appeal and appeal.rounds and id not in self._scheduled:
+            self._scheduled[id] = 0
+            heapq.heappush(self._deadlines, (appeal.rounds[-1] + state.thresholds.appeal_grace_seconds, id))
         if not appeal:
             self._opening.pop(id, None)
             self._scheduled.pop(id, None)
@@ -100,9 +104,6 @@ class Rebuilds:
             self._schedule(id, appeal)
 
     def _schedule(self, id: int, appeal: Appeal) -> None:
-        if id not in self._scheduled:
-            grace = self._state.thresholds.appeal_grace_seconds
-            heapq.heappush(self._deadlines, (appeal.rounds[-1] + grace, id))
         if appeal.rounds[0] <= self._ledger.now:
             self._opening[id] = None
         elif self._scheduled.get(id) != appeal.rounds[0]:

@@ -1,0 +1,55 @@
+"""What keeps luck from overturning a verdict, and anything from returning that must not."""
+
+from tests.mutations.mutation import Mutation
+
+STORIES, LEADER = "tests/stories/test_appeals.py", "tests/coordinator/test_appeals.py"
+FORGES, CI = "tests/forge/test_overturns.py", "tests/ci/test_overturns.py"
+
+LISTED = {
+    ("core/appeals/apply_appeals.py", STORIES): [
+        ("it takes many passes", "len(appeal.passes) >= limits.passes_to_overturn", "True"),
+        ("a pass that may be a replay does not count", "if build.is_uncached:", "if True:"),
+        ("a pass from before a failure does not count", "if build.id < appeal.first_build:", "if False:"),
+        ("a round has few tries", "if appeal.failed_tries >= limits.tries_a_round:", "if False:"),
+        ("a rebuild that is stopped in trouble counts", " or build.failure or build.symptoms", ""),
+        ("so does one that is overdue", "return bool(appeal.passes) and", "return False and"),
+        ("a newer approval bars a return", "if is_same_work and change.id", "if False and change.id"),
+        ("so does a fix-up on top", "alike | held", "alike"),
+    ],
+    ("core/appeals/model.py", STORIES): [
+        ("only a pull request returns", "change.pull is not None and ", ""),
+        ("a returned change does not", "(change.retry_of or change.no_return)", "change.no_return"),
+        ("nor one that is withdrawn", "(change.retry_of or change.no_return)", "change.retry_of"),
+    ],
+    ("core/appeals/rebuilds.py", STORIES): [
+        ("a rebuild gives way", "self._give_way(free_workers)", "pass"),
+        ("also to a build that no free worker suits", "if now >= crowded_at:", "if False:"),
+    ],
+    ("coordinator/approvals/admission.py", LEADER): [
+        (
+            "a withdrawal beats a return",
+            "if applicant.replaces and not self._state",
+            "if False and not self._state",
+        ),
+    ],
+    ("coordinator/service/returns.py", LEADER): [
+        ("a commit returns once", "raise Conflict(ONLY_ONCE)", "pass"),
+    ],
+    ("coordinator/restore/appeals.py", LEADER): [
+        ("a restore keeps a withdrawal", "if told.is_called_off and not", "if False and not"),
+        ("a return needs the origin's word", "if state.may_return(change) and", "if False and"),
+        ("a stopped return's pin queues nothing", "return bool(failed and", "return bool(False and"),
+    ],
+    ("coordinator/merging/probes.py", LEADER): [
+        ("what was forced off is not rebuilt", 'if build.purpose == "rebuild" and', "if False and"),
+    ],
+    ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
+    ("coordinator/service/commands.py", FORGES): [
+        ("a withdrawal passes on", "if change.retried_as else change", "if False else change"),
+    ],
+    ("forge/returns.py", FORGES): [
+        ("a return needs the same head", "terms.departure(judged.pull, failed) or why", "why"),
+    ],
+}
+
+MUTATIONS = {Mutation(file, *check): [suite] for (file, suite), checks in LISTED.items() for check in checks}
