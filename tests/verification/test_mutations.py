@@ -1,6 +1,7 @@
 """Every check of the independent verifier is quiet on an honest record, and fails on a doctored one."""
 
 import ast
+import itertools
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -107,6 +108,22 @@ def runs_all_tests(s: Sample, *, is_undone: bool) -> None:
         s.line[-1].difference.clear()
 
 
+def overturn(s: Sample, *, is_good: bool = True, passes: int = 11, kind: str = "main") -> None:
+    """Of the verdict on change 2."""
+    failure, builds = s.find("job", build=2, outcome="fail")[0], range(70, 70 + passes)
+    for build, shard in itertools.product(builds, (0, 1)):
+        passed = {"build": build, "shard": shard, "outcome": "pass", "build_kind": kind, "at": 200}
+        s.record.append(failure | passed | dict.fromkeys(("run", "place"), f"{build}/{shard}"))
+    s.verdicts[2].update(confirmation="overturned", overturned_by=list(builds))
+    if is_good:
+        s.find("commit", commit="work-2")[0].update(files={"p/2": "good"})
+
+
+def test_an_overturn_by_enough_passes_is_no_breach():
+    overturn(sample := Sample())
+    assert not checks.breaches(sample.run())["overturns"]
+
+
 def retried_child(s: Sample, named: list[int]) -> None:
     """Change 6 is built on the withdrawn 4, and came of a retry."""
     s.edit("commit", {"commit": "work-6"}, parent="work-4")
@@ -211,6 +228,12 @@ LIES = {
     "refused_push: a verdict": lambda s: s.refusal.update(first=15),
     "refused_push: built again": lambda s: s.refusal.update(refused="Tollgate-Change: 1 \nTollgate-Build: 9"),
     "one_flake: no retry": lambda s: s.edit("job", {"build": 2, "outcome": "fail"}, outcome="flake"),
+    "confirmations: a conflict": lambda s: s.verdicts[3].update(confirmation="confirmed"),
+    "confirmations: none": lambda s: s.verdicts[2].update(confirmation=None),
+    "confirmations: a return": lambda s: s.verdicts[2].update(confirmation="confirmed", retried_as=9),
+    "overturns: a broken change": lambda s: overturn(s, is_good=False),
+    "overturns: ten passes": lambda s: overturn(s, passes=10),
+    "overturns: replays": lambda s: overturn(s, kind="chain"),
     "void_stays_void: revived": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1] | {"state": "lost"}),
     "outside_push_voids: an old build": lambda s: s.edit("job", {"build": 7, "outcome": "started"}, at=33),
     "true_passes: early": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1]),

@@ -3,10 +3,20 @@
 from collections import Counter
 
 from verification import library
-from verification.checks import approvals, builds, failures, order, pauses, progress, requests, trees
+from verification.checks import (
+    approvals,
+    builds,
+    failures,
+    order,
+    overturns,
+    pauses,
+    progress,
+    requests,
+    trees,
+)
 from verification.evidence import Run, reverted
 
-MODULES = (trees, approvals, requests, order, failures, builds, pauses, progress)
+MODULES = (trees, approvals, requests, order, failures, overturns, builds, pauses, progress)
 CHECKS = [check for module in MODULES for check in module.CHECKS]
 
 
@@ -38,6 +48,7 @@ def coverage(run: Run) -> dict[str, object]:
         ),
         "outside pushes": len(run.outside),
         "retried changes": dict(Counter(c["state"] for c in run.changes.values() if run.retried_by(c))),
+        "verdicts overturned": sum(c.get("confirmation") == "overturned" for c in run.changes.values()),
         "reverts made": dict(Counter(c["state"] for c in run.changes.values() if reverted(c))),
         "leaders' terms": len({status["epoch"] for status in statuses if status["leader"]}),
         "longest queue": max((status["queued"] for status in statuses), default=0),

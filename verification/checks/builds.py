@@ -99,7 +99,7 @@ def job_base(run: Run):
         for report in reports:
             kind, base, true_base = report["build_kind"], report.get("base"), report.get("true_base")
             index, is_declared = run.index.get(true_base), run.start.get("runs_all_tests")
-            if not kind or (build and kind != build["kind"]):
+            if not kind or (build and kind not in _kinds_told(build)):
                 yield f"build {number} was told that its kind is `{kind}`"
             elif not run.start["at"] - CLOCK_SECONDS < int(report["date"]) < report["at"] + CLOCK_SECONDS:
                 yield f"the HEAD of build {number} is dated {report['date']}"
@@ -113,6 +113,11 @@ def job_base(run: Run):
                 continue
             elif build and not _is_on_the_way(run, build, index):
                 yield f"build {number} got the base {true_base}, which is not on the way from {build['base']}"
+
+
+def _kinds_told(build: dict) -> tuple[str, ...]:
+    """The rebuild of a failed tree runs as its verdict's build did, or with caches off."""
+    return ("chain", "main") if build.get("purpose") == "rebuild" else (build["kind"],)
 
 
 def _is_on_the_way(run: Run, build: dict, index: int) -> bool:
