@@ -45,8 +45,9 @@ async def test_the_verdict_stands_while_the_trouble_lasts_and_is_then_overturned
         rounds = len(appeal.rounds)
         await until(lambda: len(appeal.rounds) < rounds)
         assert failed.confirmation == "confirmed"
-        state = (await site.elect()).leader.engine.state
-        ci.judge = lambda *_: "passed"
+    state = (await site.elect()).leader.engine.state
+    ci.judge = lambda *_: "passed"
+    async with ci.serving():
         await until(lambda: state.changes[1].confirmation == "overturned")
     assert await ci.finish(1) == [failed.reason] and not site.titles()
 

@@ -13,7 +13,7 @@ def check_that_it_is_overturned(gate, good, end_trouble, reason="tests"):
     assert (verdict["reason"], verdict["confirmation"]) == (reason, "confirmed")
     end_trouble()
     until(lambda: api.change(verdict["id"])["confirmation"] == "overturned")
-    (retried,) = gate.json("retry", verdict["id"])["changes"]
+    (retried,) = gate.json("retry", verdict["id"])
     assert api.endings(retried["id"]) == ["merged"]
     gate.check_promises()
 
@@ -63,14 +63,12 @@ def test_a_new_host_of_content_that_answers_404(gate, project, tmp_path):
 
 
 def test_a_cache_does_not_turn_one_lucky_pass_into_an_overturn(gate, project, tmp_path):
-    """The change passes once. The job keeps that result, and replays it unless it is told not to."""
-    kept, lucky = f"{tmp_path}/$TOLLGATE_TREE", tmp_path / "lucky"
-    replay = f'test "$TOLLGATE_KIND" != main -a -e {kept}'
-    gate.job = f"{replay} || {{ {{ test ! -e broken || rm {lucky}; }} && touch {kept}; }}"
+    """The job has kept a pass of the failed tree, and replays that unless it is told not to."""
+    gate.job = f'test "$TOLLGATE_KIND" != main -a -e {tmp_path}/$TOLLGATE_TREE || test ! -e broken'
     api = gate.up("--workers", 4)
     assert api.endings(api.approve(project.branch("warm"))) == ["merged"]
     bad = api.verdict(api.approve(project.branch("broken")))["id"]
-    lucky.touch()
+    (tmp_path / api.get(f"/v1/builds/{api.change(bad)['build']}")["tree"]).touch()
 
     def rebuilds():
         builds = api.get(f"/v1/changes/{bad}/story")["builds"]
