@@ -108,11 +108,12 @@ async def test_status_gives_the_reason_though_the_queue_cannot_be_listed(ask):
     assert "PAUSED: can't fetch from the origin" in result.stdout and "catching up" in result.stdout
 
 
-async def test_confirming_ends_no_pause_of_a_leader_that_cannot_confirm(ask):
+async def test_confirming_ends_no_pause_of_a_leader_that_cannot_confirm(ask, posted):
     status = [(200, {"paused": "a freeze"})]
     answers = {"/v1/changes": [(200, {})], "/v1/status": status, "/v1/resume": [(200, {"paused": None})]}
+    answers["/openapi.json"] = [(200, {"info": {"version": "0.3.0"}})]
     result = await ask("resume --confirm 3", answers)
-    assert result.exit_code == 1 and "earlier release" in result.output
+    assert result.exit_code == 1 and "the gate runs Tollgate 0.3.0" in result.output and not posted
 
 
 async def test_the_hint_for_several_pauses_ends_those_of_no_other_gate(ask):

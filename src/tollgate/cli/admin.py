@@ -47,15 +47,11 @@ async def pause(gate: Gate, reason: str, start: float | None, until: float | Non
     repeats an unconfirmed run with the same home folder. A TIME is in ISO 8601, such as 2030-12-24T18:00Z.
     Without a zone, it is local time.
     """
-    # An earlier release refuses these fields.
     times = {name: at for name, at in (("from", start), ("until", until)) if at is not None}
     async with gate.client() as client:
         body = {"reason": reason, **times}
         with contextlib.nullcontext(key) if key else key_for((sorted(gate.urls), "pause", body)) as own_key:
             reply = await client.request("POST", "/v1/pause", body | {"key": own_key})
-        if reply.status == 400 and "`key`" in reply.error:
-            # An admin must be able to pause in the middle of an upgrade.
-            reply = await client.request("POST", "/v1/pause", body)
         status = reply.result()
     _print_merging(gate, status)
     for own in () if gate.as_json else status.get("pauses", ()):
@@ -125,12 +121,6 @@ async def _leaders_status(client: Client) -> Any:
 def _resumes(
     gate: Gate, status: Mapping[str, Any], id: int | None, confirm: str, *, every: bool
 ) -> list[dict[str, object]]:
-    if "pauses" not in status:
-        if id or every or (confirm and "pause_id" not in status):
-            raise TollgateError("the leader runs an earlier release: upgrade it, or use a plain `resume`")
-        body = {"pause": status.get("pause_id"), "confirm": confirm}
-        # It may refuse a field.
-        return [{name: value for name, value in body.items() if value}]
     pauses = {each["id"]: each for each in status["pauses"] if each.get("in_force", True) or each["id"] == id}
     listing = ", ".join(f"{each['id']} ({each['reason']})" for each in pauses.values())
     restored = [each["id"] for each in pauses.values() if confirm and each["kind"] == "restored"]

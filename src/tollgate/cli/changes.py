@@ -76,14 +76,8 @@ async def retry(gate: Gate, changes: tuple[int, ...], alone: bool, wait: bool) -
     failed because it did. Any that are still queued, and bound to fail, are withdrawn and approved again.
     """
     async with gate.client(patience=math.inf if wait else 120) as client:
-        request = {"changes": changes, "key": uuid.uuid4().hex, "alone": alone}
-        try:
-            reply = await client.call("POST", "/v1/retries", request | {"replace_queued": True})
-        except ApiError as error:
-            # A gate before 0.6.0 refuses that field.
-            if "replace_queued" not in str(error):
-                raise
-            reply = await client.call("POST", "/v1/retries", request)
+        request = {"changes": changes, "key": uuid.uuid4().hex, "alone": alone, "replace_queued": True}
+        reply = await client.call("POST", "/v1/retries", request)
     made = reply["changes"]
     for change in () if gate.as_json else made:
         say(f"Approved {change['commit'][:12]} again as change {change['id']}: {change['title']}")
