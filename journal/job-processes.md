@@ -1,6 +1,6 @@
 # Killing a job, whatever happens to its worker
 
-Since 0.6.0 the reaper also [traces the job](bugs/168-status-0-after-a-signal.md), to see signals from outside.
+In 0.6.0, and [no longer](signals.md), the reaper also [traced the job](bugs/168-status-0-after-a-signal.md), to see signals from outside.
 
 ## The problem
 

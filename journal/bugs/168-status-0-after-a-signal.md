@@ -1,5 +1,7 @@
 # A job that answered SIGTERM with status 0 passed
 
+The tracer was removed in 0.7.0, and the kernel now knows a job by descent. See [signals without a tracer](../signals.md).
+
 **Found by** the project's own review, as a known issue. An independent, model-run tester then showed it on a running gate.
 
 **How it showed.** A signal reached a test runner before its failing test, and the broken change landed.

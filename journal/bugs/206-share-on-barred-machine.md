@@ -15,3 +15,5 @@
 **What stays open.** A rival's foremost build never gives way, so a retry may wait up to one run for it (`test_a_retry_gets_the_only_machine_that_it_may_use_from_a_foremost_build`).
 We tried letting it give way, in the pool of those tests, with two machines for 1,800 simulated seconds. The rival's builds took 120 s, and each retry failed after 30 s and then avoided its machine. Retries rose from 15 to 45, but the rival finished no build where it had finished 15.
 A running shard can't move, so one of the two must lose time. Waiting is the choice in which one gate's failures can't stop another gate.
+
+Since 0.7.0 it [gives way once](../outside-losses.md).

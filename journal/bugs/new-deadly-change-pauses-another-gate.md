@@ -18,3 +18,5 @@ In one of two earlier runs of the new code, the guilty gate had not yet paused a
 
 **Still open.** Seclusion keeps away only the gates of one installation. Anything else that takes a change's machines down, build after build, pauses the gate and names that change. The gate gets the same losses as from a deadly change, and nothing fails.
 `test_machines_that_another_gates_change_takes_down_do_not_pause_this_gate` has such losses, and is an expected failure.
+
+Since 0.7.0 the gate [tries main alone](../outside-losses.md) during that pause, and that test is replaced by `test_outside_losses.py`.

@@ -1,5 +1,7 @@
 # A job's own signal lost every build
 
+The tracer was removed in 0.7.0, and the kernel now knows a job by descent. See [signals without a tracer](../signals.md).
+
 **Found by** an independent, model-run tester of [the kernel's watch on signals](168-status-0-after-a-signal.md). No release had the bug.
 
 **How it showed.** One job ran `kill 0` in a process namespace that it had made. Another set a POSIX timer to send SIGTERM. Under a root worker, each lost all its builds and turned main red.

@@ -1,5 +1,7 @@
 # Shards that wait for each other ran in turn, and turned main red
 
+Since 0.7.0, see [a job that is not sealed](../alone-on-a-host.md).
+
 **Found by** an independent, model-run tester who tried to break the fix of [171](171-lock-in-the-home.md).
 
 **How it showed.** Two shards wrote in the home and waited for each other. Every build failed, main's too.

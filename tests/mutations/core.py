@@ -151,7 +151,7 @@ LISTED = {
         ("a lost pool ends a pause once", " or pause.change == state.pool_lost_over", ""),
         ("one outage is one death", "if not rounds or build.started_index >", "if True or 0 >"),
         ("a tree that has passed is not deadly", " or _has_passed(state, candidate):", ":"),
-        ("losses must be beyond chance", "** len(streak) <= DEADLY_CHANCE", "<= 1"),
+        ("losses must be beyond chance", "** losses <= DEADLY_CHANCE", "<= 1"),
         ("builds on top speak for a tree", "state.subtree(candidate), streak[0]", "[candidate], streak[0]"),
     ],
     "core/verdicts/loss_rate.py": [

@@ -191,6 +191,18 @@ LISTED = {
         RECONCILER,
         ("a result names the worker's tree", "**asdict(self)", '**asdict(self) | {"tree": "a" * 40}'),
     ),
+    "core/verdicts/outside_losses.py": (
+        "tests/stories/test_outside_losses.py",
+        (
+            "only quick losses of main excuse a change",
+            "lost_builds.are_beyond_chance(state, deaths, ledger.now)",
+            "deaths",
+        ),
+    ),
+    "core/giving_way.py": (
+        "tests/stories/test_giving_way.py",
+        ("the foremost build moves only once", "not has_moved and ", ""),
+    ),
     "pool/hosts.py": (
         "tests/pool/test_hosts.py",
         ("a host has one seat", "return {worker for line in lines for worker in line}", "return set()"),

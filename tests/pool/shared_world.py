@@ -42,7 +42,7 @@ class Leader(Recorder):
         super().__init__()
         self.world, self.config, self.epoch = world, config, 0
         self.live, self.given_up, self._ids = [], [], itertools.count(1)
-        self._priorities = {}
+        self._priorities, self.has_moved_foremost = {}, False
         self.lead()
 
     def lead(self, drained=()):
@@ -98,9 +98,12 @@ class Leader(Recorder):
         self.capacity = limit.builds if limit else live_workers // self.config.shards
 
     def give_way(self, workers, among=None):
-        spare = [build for build in self.running[1:] if among is None or build in among]
+        # As the core does, it moves its foremost build too, but only once.
+        may_move = among is not None and not self.has_moved_foremost
+        spare = [build for build in self.running[not may_move :] if among is None or build in among]
         builds = spare[-workers // self.config.shards :]
         self.given_up += builds
+        self.has_moved_foremost |= self.running[:1] == builds[:1]
         self.finish(*builds)
 
 

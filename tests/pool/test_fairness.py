@@ -212,7 +212,6 @@ def test_gates_change_places_if_the_part_of_one_lies_on_a_machine_that_it_must_a
     assert other.started[1][0].machine != barred
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gate's foremost build never gives way")
 def test_a_retry_gets_the_only_machine_that_it_may_use_from_a_foremost_build():
     world = SharedWorld((1, 3), (1, 3), machines=((), ()))
     busy, other = world.leaders

@@ -2,7 +2,6 @@
 
 import pytest
 
-from tests.stories.story import Story
 from tests.stories.test_ladder_rules import fails_as_b
 from tests.stories.timed import HUNG_AT, LARGE, SHARDS, TimedStory
 from tollgate.core.model import Symptom
@@ -117,17 +116,6 @@ def test_the_state_does_not_grow_while_main_is_red(begin, workers):
     assert len(gate.world.state.builds) < 60
     gate.pushes_to_main("Y", repairs="X")
     gate.play()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the pool's seclusion prevents it")
-def test_machines_that_another_gates_change_takes_down_do_not_pause_this_gate():
-    gate = Story()
-    gate.approve("A")
-    for _ in range(10):
-        gate.wait(30)
-        if gate.running:
-            gate.loses("A")
-    assert not gate.paused
 
 
 @pytest.mark.parametrize("workers", [8 * SHARDS, LARGE])

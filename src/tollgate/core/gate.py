@@ -47,6 +47,7 @@ from tollgate.core.thresholds import THRESHOLDS
 from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit, widest
+from tollgate.core.verdicts.outside_losses import OutsideLosses
 from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
 
 RECORDS_BETWEEN_MEMORIES = 500
@@ -101,6 +102,7 @@ class Gate:
         self._ledger = Ledger(state)
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
+        self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
         say_sealed = not config.silent_on_sealing
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
@@ -519,7 +521,7 @@ class Gate:
 
     def give_way(self, now: float, workers: int, among: set[int] | None = None) -> None:
         """Another gate is owed so many of this one's workers. `among` are the builds that have any of use."""
-        for build in giving_way.most_speculative(self.state, workers, among):
+        for build in giving_way.to_cancel(self.state, now, workers, among):
             self._at(now).cancel(build, giving_way.WHY)
 
     def build_aborted(self, now: float, build_id: int, why: str, machine: str) -> None:
@@ -644,8 +646,9 @@ class Gate:
             self._ledger.write(self._unrevised(self._archived))
             self._archived = None
         planner.ladders.step()
+        trial_due = None if self._config.ci else self._outside_losses.step()
         if not self.pauses.may_build:
-            return []
+            return [trial_due]
         planner.refusals.follow_verdicts(planner.capacity)
         main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
@@ -746,6 +749,7 @@ class Gate:
         builds = [build.id for change in (*changes, *appealed) for build in state.builds_of(change)]
         of_main = [build for build in state.builds.values() if build.kind == "main" and not build.live]
         kept = [build.id for build in of_main if build.candidate == state.root_id][-RED_EVIDENCE:]
+        kept += (build.id for build in self._outside_losses.trials)
         builds += (
             each.id for each in of_main if each.id not in kept and not controls.may_decide(state, each)
         )

@@ -8,11 +8,13 @@ from tollgate.core.model import FIRST, Build
 from tollgate.core.planner import Planner
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.loss_rate import seconds_run
 
 WHY = "another gate needs its share of the workers"
 # In runs: how long a build for the first change waits for workers, and then between two cancellations.
 # Most builds end sooner by themselves.
 FRONT_WAITS, BETWEEN_CANCELLATIONS = 1.5, 0.1
+HALF_DONE = 0.5
 
 
 def _distance(state: State, build: Build) -> tuple[float, bool, int]:
@@ -22,7 +24,7 @@ def _distance(state: State, build: Build) -> tuple[float, bool, int]:
 
 
 def most_speculative(state: State, workers: int, among: set[int] | None = None) -> list[Build]:
-    """Enough to free so many workers, from the back of the queue. The foremost always goes on."""
+    """Enough to free so many workers, from the back of the queue. The foremost is never among them."""
     running = sorted(
         (build for build in state.live() if build.state == "running"), key=partial(_distance, state)
     )
@@ -32,6 +34,27 @@ def most_speculative(state: State, workers: int, among: set[int] | None = None) 
         chosen.append(spare.pop())
         workers -= chosen[-1].unfinished
     return chosen
+
+
+def to_cancel(state: State, now: float, workers: int, among: set[int] | None) -> list[Build]:
+    """With `among`, the gates only change places: the cancelled builds have idle workers to go to."""
+    chosen = most_speculative(state, workers, among)
+    running = [build for build in state.live() if build.state == "running"]
+    if among is not None and running and sum(build.unfinished for build in chosen) < workers:
+        foremost = min(running, key=partial(_distance, state))
+        if foremost.id in among and _may_move(state, now, foremost):
+            chosen.append(foremost)
+    return chosen
+
+
+def _may_move(state: State, now: float, foremost: Build) -> bool:
+    """Only once for a tree, or another gate's retries could keep it from ever ending.
+
+    Nor while it is likely to end in less time than it would lose.
+    """
+    runs = seconds_run(foremost, now) / stalls.usual_run_seconds(state)
+    has_moved = any(each.note == WHY for each in state.builds_of(state.candidates[foremost.candidate]))
+    return not has_moved and not HALF_DONE <= runs < FRONT_WAITS
 
 
 class RightOfWay:

@@ -236,6 +236,9 @@ class Pauses:
     def may_build(self) -> bool:
         return self._stops < Stops.BUILDS
 
+    def may_build_but_for(self, kind: PauseKind) -> bool:
+        return all(STOPS[other] < Stops.BUILDS for other in self._holding() if other != kind)
+
     def may_decide(self, *, urgent: bool) -> bool:
         return self._stops < (Stops.DECISIONS if urgent else Stops.ROUTINE_DECISIONS)
 

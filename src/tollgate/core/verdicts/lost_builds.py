@@ -204,7 +204,17 @@ def _has_passed(state: State, candidate: Candidate) -> bool:
 def _is_beyond_chance(state: State, candidate: Candidate, streak: Sequence[Build], now: float) -> bool:
     """The builds on top of it hold it too, so they also show how long a machine can last under it."""
     lasted = _longest_run(state, state.subtree(candidate), streak[0], now)
-    return state.loss_rate.chance_within(lasted, state.trend.run_seconds) ** len(streak) <= DEADLY_CHANCE
+    return _is_unlikely(state, lasted, len(streak))
+
+
+def are_beyond_chance(state: State, deaths: Sequence[Build], now: float) -> bool:
+    """Whether these builds, which ran one after another, lost their machines as a deadly tree's do."""
+    lasted = max((seconds_unharmed(build, now) for build in deaths), default=0.0)
+    return len(deaths) >= DEADLY_LOSSES and _is_unlikely(state, lasted, len(deaths))
+
+
+def _is_unlikely(state: State, lasted: float, losses: int) -> bool:
+    return state.loss_rate.chance_within(lasted, state.trend.run_seconds) ** losses <= DEADLY_CHANCE
 
 
 def _longest_run(state: State, candidates: Iterable[Candidate], since: Build, now: float) -> float:
