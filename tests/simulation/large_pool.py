@@ -27,7 +27,8 @@ class LargePool(Simulation):
 
     def _draw_config(self, seed: int, policy: str) -> Config:
         config = super()._draw_config(seed, policy)
-        return replace(config, jobs=(replace(config.jobs[0], runs_all_tests=seed % 3 == 1),))
+        declared = replace(config.jobs[0], runs_all_tests=True, selects_tests=False)
+        return replace(config, jobs=(declared,)) if seed % 3 == 1 else config
 
     def run(self) -> Counter[str]:
         seen = super().run()

@@ -76,7 +76,7 @@ class Simulation:
 
     def _draw_config(self, seed: int, policy: str) -> Config:
         config = draw_config(self._chance, policy)
-        return replace(config, jobs=(replace(config.jobs[0], selects_tests=seed % 6 == 5),))
+        return replace(config, jobs=(replace(config.jobs[0], selects_tests=seed % 2 == 1),))
 
     def run(self) -> Counter[str]:
         """Raises on any breach. Returns what happened, by kind."""

@@ -8,7 +8,7 @@ from tollgate.core import records as r
 from tollgate.core import rules
 from tollgate.core.apply import apply
 from tollgate.core.gate import Gate
-from tollgate.core.model import Ending, Landing, Step
+from tollgate.core.model import Change, Landing, Step
 from tollgate.core.state import State
 
 
@@ -30,10 +30,10 @@ def check_one_by_one(before: State, intent: r.LandingIntended, gate: Gate) -> No
             apply(state, r.Rejected(at=at, main=state.main, **asdict(part)))
 
 
-def check_foreseen(after: State, endings: Sequence[Ending]) -> None:
+def check_foreseen(after: State, endings: Sequence[Change]) -> None:
     """A restore takes these endings in place of the records."""
     for ending in endings:
-        real = after.changes[ending.change.id]
-        differing = {name for name, value in asdict(ending.change).items() if value != getattr(real, name)}
+        real = after.changes[ending.id]
+        differing = {name for name, value in asdict(ending).items() if value != getattr(real, name)}
         # Nothing reads these once a change has ended, or has merged.
         assert differing <= {"times_reached", *["needs"] * bool(real.merged_as)}, (real.id, differing)
