@@ -1,0 +1,61 @@
+# Three kinds of job, and no debts
+
+## The problem
+
+A job may choose its tests by its diff, and the gate can't see the choice. Releases 0.3.0 to 0.6.0 therefore remembered, for each change, which files its failed builds had shown, and landed it only on a pass that showed them all.
+That memory had to follow a change through retries, rebases, withdrawn neighbours, pushes from outside and restores. See [what a diff shows](what-a-diff-shows.md).
+
+An outside study of 0.6.0 found the following. None of it was measured again here.
+
+- The memory was behind 11 known issues and reached 63 files.
+- It took 71% of a profile of `target`, and cut admission on a busy leader from 54 a second to 8.
+- It still let a break land if its partner had landed before its first build, since nothing had then failed. No memory of failures can catch that.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More names by which to know a change again | Not built. It leaves the last case open. |
+| Show every file only to a change that was ever in a failed build | Not built. By the study, 99 to 100% of the merged changes of a `field` day had been in one. |
+| Show every file to every job | Safe, but it takes selection from teams whose tools follow dependencies. |
+| Refuse a job that declares no kind | It would stop every existing gate at the upgrade. It was the fallback if no base served both selectors and checks of contents, and [one does](every-file.md). |
+| **Every file by default, and two keys** | Chosen. |
+
+The change removed 3,097 lines of the product and added 757.
+
+## The rule
+
+`core/diffs.py` has the table. These are the decisions behind it.
+
+**The kind is each job's own.** A build has one ticket, and the pool narrows it for each shard. So a lint that declares `runs_all_tests` keeps a real base beside a script that declares nothing.
+
+**A diff is a function of what is stored anyway:** the jobs, the build's real base, its tree, its purpose and its subject. Nothing made is recorded, so a later build repeats a verdict's diff by having its base.
+
+**Only a policy's scouts select by default.** A ladder's rungs are scouts too, but their results count, so they see every file. A scout's pass no longer clears a tree that took machines down. One story caught that after the first draft had missed it.
+
+**Under `selects_tests` only the failed candidate keeps its base.** Release 0.6.0 also lent that base to carriers, to the changes ahead and to the next build in a long chain, which is how a slow change's tests spread. Now a carrier on a newer base can't land the failed tree, and that tree is built again at once.
+The kept base ends with the candidate: a promotion, a push from outside, a retry or a restore starts from main. With a selector that does what it declares, no kept base is needed at all. It only limits the harm of one that does not.
+
+**Controls have one diff.** The three widths went. Main used to be red once the widest control had failed, and is now red after two failed rounds, the second of three copies. That is the same four builds.
+
+**The upgrade is safe by construction.** `Configured` has two new flags, and an old record has neither. So the first leader of 0.7.0 finds that an undeclared job is configured differently, and voids every build, as after an edit of the jobs. The same holds for a restored backup of an earlier release.
+A job that gains `selects_tests` has a new digest. Only the passes of `runs_all_tests` are kept, and those never depended on a diff. Under `[ci]` all are void once, unless it declares that key.
+
+**Under `[ci]`** the gate controls only the commit's parent, so it makes that. A CI that goes by `origin/main` or by path filters can't be made to follow, and the manual says that the team trusts it.
+
+## Measured
+
+@@MEASURED@@
+
+**A real project.** Fourteen npm packages, `qs` and 13 of its dependencies with their own tests, were made one Nx 24.2 workspace. The job was `nx affected` with `selects_tests`, on a cluster of two coordinators and three workers.
+A change that broke only a package's dependents failed. So did one that removed what an earlier landing had begun to use. Four good changes landed, and two more, one of which added a file, waited out an outage of all tests and then landed. The audit found every promise kept. It was one run.
+
+**The cases of an independent, model-run tester** for bugs 1 to 4, 6, 110, 111, 148 and 201, and one of bug 7, hold with a job that declares nothing. Five needed copies, which only repeat a request that got 428, or read the manual's new recipe.
+
+## What is left
+
+- **A tree that failed before a slow change landed runs the slow tests again.** The aim was to end that for `selects_tests`, but it is what keeping a base means. In the tester's case one flake failed seven such trees, and nothing ended for 67 s, with 30 s of slow tests. Other trees no longer run them.
+- **A broken change that adds or deletes a file pauses the gate if another package is red.** Its control shows every file. Stand-ins were the earlier answer, and they failed good changes in outages.
+- **A selector trusts its base.** If main is red, a change that undoes the queued fix has no diff in that package, and lands. Showing every touched path would catch it, at the price of the deleted search for hidden paths.
+- **A rule about which files changed can't use a base that shows them all.** "Add a news file" then always passes. No base serves both that rule and a script that picks tests by the same command, so such rules use the true base, and `init`, `up` and `check` say so.
+- **A job that chooses by changed lines** sees only the true ones, so its controls run nothing. Release 0.6.0 gave those controls the suspect's edits undone, which failed checks of compatibility instead.
