@@ -15,7 +15,7 @@ SEEDS_PER_TEST = 50
 LANDMARKS = (
     *("landed", "landing_cancelled", "arrived", "archived", "promoted", "withdrawn", "voided", "key_added"),
     *(f"rejected for {reason}" for reason in ("tests", "conflict", "parent", "timeout", "unbuildable")),
-    *("stalled", "landed on an older base", "prioritized"),
+    *("stalled", "landed after a failure that selected its tests", "prioritized"),
 )
 LADDER_LANDMARKS = ("proved in the storm", "ladder passed", "ladder dropped", "rejected for timeout")
 
@@ -31,6 +31,11 @@ def play(policy, first, kind=Simulation, option=""):
             )
             raise
     return seen
+
+
+@pytest.mark.parametrize("policy", POLICY_NAMES)
+def test_some_storm_lands_a_tree_on_the_older_base_that_it_has_kept(policy):
+    assert any(simulate(seed, policy)["landed on an older base"] for seed in range(1, SEEDS, 2))
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

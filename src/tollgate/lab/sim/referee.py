@@ -472,6 +472,7 @@ class Referee:
             promise(
                 4, not lacking, f"build {passed.id} lacks {[*lacking]}, which failed build {failed.id} had"
             )
+            self.seen["landed after a failure that selected its tests"] += 1
             self.seen["landed on an older base"] += passed.base != self._main
 
     def _diff_of(self, build: Attempt) -> Content:
