@@ -310,8 +310,8 @@ class State(Struct, kw_only=True, dict=True):
     def passed(self, candidate: Candidate) -> Build | None:
         """A pass of its own that can land it."""
         for build in self.chain_builds(candidate):
-            if build.state == "passed" and self.can_land(build, candidate):
-                return build
+            if build.state == "passed" and self.selects_what_failed(build, candidate):
+                return build if self.can_land(build, candidate) else None
         return None
 
     def pass_in_trouble(self, candidate: Candidate) -> Build | None:
