@@ -140,7 +140,10 @@ async def test_and_one_of_cargo(tmp_path, registry, monkeypatch):  # noqa: F811
 async def test_a_second_build_of_bazel_runs_no_action_again(tmp_path):
     rule = 'genrule(name = "a", outs = ["a.txt"], cmd = "echo the action ran; touch $@")'
     folder = project(tmp_path, {"WORKSPACE": "", "BUILD": rule, "p/BUILD": 'platform(name = "p")'})
-    command = "bazel --batch build --noenable_bzlmod --host_platform=//p --spawn_strategy=local //:a"
+    # That is the usual place, which conda's wrapper would move.
+    command = "bazel --batch --output_user_root=$HOME/.cache/bazel/_bazel_$(id -un)"
+    command += " build --action_env=LD_LIBRARY_PATH --noenable_bzlmod --host_platform=//p"
+    command += " --spawn_strategy=local //:a"
     assert ["the action ran" in await output_of(folder, command) for _ in range(2)] == [True, False]
 
 
