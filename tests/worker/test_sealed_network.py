@@ -175,9 +175,9 @@ client.sendall(bytes(range(256)) * 2**16), client.shutdown(socket.SHUT_WR), prin
 
 
 @pytest.mark.parametrize("sealed", [True, False])
-@pytest.mark.parametrize("place", ["home", "temporary folder", "linked", "relative", "abstract"])
+@pytest.mark.parametrize("place", ["home", "temporary folder", "linked", "relative", "memory", "abstract"])
 async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place, sealed):
-    with tempfile.TemporaryDirectory() as folder:
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if place == "memory" else None) as folder:
         if place in ("home", "relative"):
             monkeypatch.setenv("HOME", folder)
         bound = called = f"\0{uuid.uuid4()}" if place == "abstract" else f"{folder}/db.sock"
@@ -190,6 +190,18 @@ async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place
                 Path(bound).unlink()
             code = f"print(fetch({called!r}, family=socket.AF_UNIX))"
             assert await output_of(tmp_path, code, sealed=sealed) == "b'service'\n"
+
+
+async def test_also_through_a_link_in_the_temporary_folder(tmp_path):
+    link = Path(f"/tmp/{uuid.uuid4().hex}.sock")
+    with tempfile.TemporaryDirectory() as folder, service(f"{folder}/db.sock", socket.AF_UNIX) as bound:
+        link.symlink_to(bound)
+        try:
+            assert (
+                await output_of(tmp_path, f"print(fetch('{link}', family=socket.AF_UNIX))") == "b'service'\n"
+            )
+        finally:
+            link.unlink()
 
 
 @pytest.mark.parametrize("name", ["ssh-{}/agent.1", "{}/docker.sock"])
@@ -240,6 +252,13 @@ server.sendto(b"sent", ("{own_host.WORLD}", {own_host.ECHO_PORT})), print(server
     first = python(f"{code}; open('{tmp_path}/sent', 'w'), wait_for('{tmp_path}/bound')")
     second = python(f"{code.partition('server.sendto')[0]}print('bound')") + f"; touch {tmp_path}/bound"
     assert set(output_on_own_host(tmp_path, first, second, account=account).split()) == {"b'sent'", "bound"}
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
+def test_a_job_finds_its_own_interfaces_ready(tmp_path, account):
+    command = "cd /sys/class/net; ls; ip -6 address show tentative; ip link | grep -c $(cat ours/address)"
+    assert output_on_own_host(tmp_path, command, account=account) == "lo\nours\n1\n"
 
 
 def pasta_of_this_test():

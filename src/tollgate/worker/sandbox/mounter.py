@@ -64,6 +64,8 @@ class Mounter:
             with contextlib.suppress(FileNotFoundError):
                 _make_read_only(path)
         if self._old_root:
+            # Tools such as lsof warn of a mount that they can't reach.
+            check(libc.umount2(b"empty", MNT_DETACH), "empty")
             check(libc.umount2(OLD_ROOT.encode(), MNT_DETACH), OLD_ROOT)
             Path(OLD_ROOT).rmdir()
 
@@ -87,6 +89,15 @@ class Mounter:
             Path(name).mkdir()
         _bind("empty", "empty")
         _make_read_only("empty")
+
+    def show_own_network(self, top: str) -> None:
+        """The machine's /sys lists the machine's interfaces. A container may not mount another."""
+        with contextlib.suppress(OSError):
+            (made := self._new_name()).mkdir()
+            _mount("sysfs", str(made), "sysfs", MS_RDONLY | MS_NOSUID | MS_NODEV | MS_NOEXEC)
+            for folder in ("class/net", "devices/virtual/net"):
+                _bind(f"{made}/{folder}", f"{top}/{folder}")
+            libc.umount2(bytes(made), MNT_DETACH)
 
     def use_disk(self, folder: str) -> None:
         """For `own` and `copy_on_disk`, which otherwise use memory."""

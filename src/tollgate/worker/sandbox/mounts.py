@@ -223,7 +223,7 @@ class Mounts:
             if path not in access and (inherited := self._access_to(path)) in (Access.READ, Access.COPY):
                 self.allow(inherited if is_writable else Access.READ, [Path(path)])
         for path in sockets:
-            if self._access_to(path) in (Access.COPY, Access.FOREIGN, *ON_OWN_DISK):
+            if self._access_to(path) in (Access.COPY, Access.FOREIGN, Access.SCRATCH, *ON_OWN_DISK):
                 access[path] = Access.WRITE
         self._drop_what_hides_nothing()
 
@@ -294,7 +294,7 @@ class Mounts:
             return []
         action = _ACTIONS.get(access, access.value)
         action = "hide_around" if access == Access.HIDDEN and roomy else action
-        if inherited == Access.FRESH:
+        if inherited in (Access.FRESH, Access.SCRATCH) and self._root:
             return ["make_parents_like", "make", action]
         return ["make", action] if inherited in EMPTIED else [action]
 

@@ -41,7 +41,7 @@ def greeter(line: socket.socket) -> int:
 
 def furnish(init: int, steps: Sequence[Step], errors: int) -> bool:
     """Returns whether all went well, and otherwise says why on `errors`. `INIT` then waits for a line."""
-    return _in_child(lambda: _join(init, steps, errors), errors)
+    return in_child(lambda: _join(init, steps, errors), errors)
 
 
 def owner_unless_ours(namespace: int) -> int | None:
@@ -54,7 +54,7 @@ def join(namespace: int) -> None:
     check(libc.setns(namespace, 0), "setns")
 
 
-def _in_child(work: Callable[[], bool], errors: int) -> bool:
+def in_child(work: Callable[[], bool], errors: int) -> bool:
     if child := os.fork():
         return os.waitpid(child, 0)[1] == 0
     worked = False
@@ -68,11 +68,14 @@ def _in_child(work: Callable[[], bool], errors: int) -> bool:
 
 def _join(init: int, steps: Sequence[Step], errors: int) -> bool:
     last_pid = os.open("/proc/sys/kernel/ns_last_pid", os.O_WRONLY)
-    mounts, processes = (os.open(f"/proc/{init}/ns/{kind}", os.O_RDONLY) for kind in ("mnt", "pid"))
+    kinds, ours = ("mnt", "pid", "net"), Path("/proc/self/ns/net").stat()
+    mounts, processes, network = (os.open(f"/proc/{init}/ns/{kind}", os.O_RDONLY) for kind in kinds)
     if (owner := owner_unless_ours(mounts)) is not None:
         join(owner)
     join(mounts)
     join(processes)
+    if not os.path.samestat(os.fstat(network), ours):
+        join(network)
 
     def inside() -> bool:
         Mounter(steps).run()
@@ -83,4 +86,4 @@ def _join(init: int, steps: Sequence[Step], errors: int) -> bool:
         return True
 
     # Only a new process is in the process namespace.
-    return _in_child(inside, errors)
+    return in_child(inside, errors)

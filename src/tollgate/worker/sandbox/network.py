@@ -18,7 +18,7 @@ from concurrent.futures.thread import ThreadPoolExecutor
 from pathlib import Path
 
 from tollgate.worker.sandbox.mounter import check, libc
-from tollgate.worker.sandbox.namespaces import join, owner_unless_ours
+from tollgate.worker.sandbox.namespaces import in_child, join, owner_unless_ours
 from tollgate.worker.sandbox.relay import Relay, listen_as
 from tollgate.worker.sandbox.services import abstract_services, port_services
 
@@ -90,6 +90,7 @@ def _keep_until_closed(line: socket.socket, init: int, pasta: Sequence[str], *, 
 def _keep(line: socket.socket, init: int, command: Sequence[str], *, as_worker: bool) -> None:
     network = os.open(f"/proc/{init}/ns/net", os.O_RDONLY)
     owner = owner_unless_ours(network)
+    in_child(lambda: _adjust(owner, network), line.fileno())
     # Pasta drops the capability to open a root process's namespace, and closes any further descriptor.
     pasta = subprocess.Popen(
         [*command, "--netns", "/proc/self/fd/0", "--pid", "/proc/self/fd/1"]
@@ -100,13 +101,13 @@ def _keep(line: socket.socket, init: int, command: Sequence[str], *, as_worker: 
         bufsize=0,
         preexec_fn=lambda: libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL),
     )
-    settings = {file: file.read_bytes() for name in COPIED_SETTINGS if (file := Path("/proc/sys/net", name))}
     if owner is not None:
         join(owner)
     # By that, the git server of `up` knows a job's connection. Pasta does the same by itself.
     check(libc.unshare(CLONE_NEWIPC), "unshare")
+    # Only this thread is in the job's network.
     inside = ThreadPoolExecutor(1)
-    inside.submit(_enter, network, settings).result()
+    inside.submit(join, network).result()
     relay = Relay(lambda services: inside.submit(listen_as, services).result())
     lasting = abstract_services() if as_worker else set()
     relay.offer(lasting | port_services())
@@ -139,10 +140,16 @@ def _wait_until_ready(output: Iterable[bytes]) -> None:
     raise OSError("pasta ended: " + "; ".join(said))
 
 
-def _enter(network: int, settings: dict[Path, bytes]) -> None:
-    """Only the calling thread does."""
+def _adjust(owner: int | None, network: int) -> bool:
+    folder = Path("/proc/sys/net")
+    settings = {name: (folder / name).read_bytes() for name in COPIED_SETTINGS}
+    # Or else nothing could bind the link's own IPv6 address for the first two seconds.
+    settings["ipv6/conf/default/accept_dad"] = b"0"
+    if owner is not None:
+        join(owner)
     join(network)
-    for file, value in settings.items():
+    for name, value in settings.items():
         # A container's /proc/sys is read-only.
         with contextlib.suppress(OSError):
-            file.write_bytes(value)
+            (folder / name).write_bytes(value)
+    return True

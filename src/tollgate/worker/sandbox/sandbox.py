@@ -245,6 +245,7 @@ class Sandbox:
             mounts.allow(Access.HIDDEN, slot.others)
             if has_own_root:
                 seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
+                steps += [("show_own_network", "/sys", "")] if pasta else []
             else:
                 seen_at, steps = slot.checkout, self._steps_in_slot(mounts, slot)
             launcher = bubblewrap_command(seen_at, own_network=bool(pasta), own_ipc=has_own_root)
@@ -282,7 +283,11 @@ class Sandbox:
             give_own_root(mounts, scratch / ROOT, self.environment())
         elif Path(tempfile.gettempdir()).resolve() not in homes_of(self.user):
             mounts.exempt([Path(tempfile.gettempdir())])
-        mounts.connect(path for path in socket_files() if not (has_own_root and path.name in ENGINE_SOCKETS))
+        sockets = socket_files()
+        if has_own_root:
+            sockets = {path for path in sockets if path.resolve().name not in ENGINE_SOCKETS}
+            mounts.fix_links(link for path in sockets for link in links_to(path))
+        mounts.connect(sockets)
         self._protect_account(mounts)
         mounts.allow(Access.HIDDEN, [*self._hidden, *private_paths(), account_store()])
         shown = self._isolation.shown

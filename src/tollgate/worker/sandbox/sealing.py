@@ -27,6 +27,7 @@ _PASTA_OPTIONS = (
 # For a machine that has no address but its loopback.
 _STAND_IN = ipaddress.IPv4Interface("169.254.2.1/24")
 WIDEST_PREFIX = 24
+_ROUTERS_MAC = "9a:55:9a:55:9a:55"
 
 
 def why_unsealed(isolation: Isolation) -> str | None:
@@ -84,7 +85,10 @@ def pasta_command() -> list[str]:
     command = [shutil.which("pasta") or "pasta", *_PASTA_OPTIONS, "--runas", f"{os.getuid()}:{os.getgid()}"]
     command += ["--interface", name, "--ns-ifname", "tap0" if name == "lo" else name]
     command += ["--address", str(own.ip), "--netmask", str(own.network.prefixlen), "--gateway", str(router)]
-    command += ["--mac-addr", "9a:55:9a:55:9a:55"]
+    command += ["--mac-addr", _ROUTERS_MAC]
+    for each in psutil.net_if_addrs().get(name, []):
+        if each.family == psutil.AF_LINK and name != "lo" and len(each.address) == len(_ROUTERS_MAC):
+            command += ["--ns-mac-addr", each.address]
     return command + (["--gateway", "fe80::1"] if name in _ipv6_uplinks() else ["--ipv4-only"])
 
 

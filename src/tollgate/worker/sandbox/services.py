@@ -94,6 +94,8 @@ def socket_files() -> set[Path]:
     folders |= {Path(entry) for entry in _entries(Path("/run")) if entry.is_dir(follow_symlinks=False)}
     if relative := bound - names:
         names |= {folder / name for folder in _working_folders() for name in relative}
+    # Clients may know a socket by a link there, such as /tmp/mysql.sock.
+    names |= {Path(entry) for entry in _entries(Path("/tmp")) if entry.is_symlink()}
     for folder in folders:
         names |= {Path(entry) for entry in _entries(folder) if not (entry.is_dir() or entry.is_file())}
     return set(filter(_is_socket, names))
