@@ -98,6 +98,7 @@ class Hub:
         if why := mismatch(f"machine {name}", protocol_in(request.headers), "the cells"):
             self._refusals.note_machine(name, why)
             return await _refuse_aloud(request, why)
+        self._refusals.forget_machine(name)
         query = msgspec.convert(dict(request.query), MachineQuery, strict=False)
         socket = await _accept(request)
         machine = Attachment(Connection(socket, self._lease), request.headers["Authorization"])

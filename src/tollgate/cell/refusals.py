@@ -23,6 +23,9 @@ class Refusals:
     def note_machine(self, name: str, why: str) -> None:
         self._note(self._machines, name, why)
 
+    def forget_machine(self, name: str) -> None:
+        self._machines.pop(name, None)
+
     def note_leader(self, url: str, why: str) -> None:
         self._note(self._leaders, url, why)
 

@@ -77,7 +77,8 @@ async def awaited_choices(manifest: Manifest) -> list[str]:
         async with client_of(manifest, manifest.api, gate) as client:
             with contextlib.suppress(TollgateError):
                 if "`sealed = true`" in (paused := (await client.get("/v1/status"))["paused"] or ""):
-                    found.append(f"{f'Gate {gate}' if gate else 'The gate'} is paused: {paused}")
+                    name = "The gate" if gate == DEFAULT_GATE else f"Gate {gate}"
+                    found.append(f"{name} is paused: {paused}")
     return found
 
 
