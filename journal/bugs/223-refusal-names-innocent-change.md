@@ -15,3 +15,5 @@
 **Found later.** A stale `main.lock` on the host still got good changes named, since a trial fails at that stage anyway. No trial now follows git's `cannot lock ref` (`test_a_stale_lock_on_main_names_no_change`). Another refusal at that stage, as by a `reference-transaction` hook, can still name one.
 
 **No fix exists within the promises.** The named change holds the queue until someone withdraws it, which `test_the_queue_goes_on_behind_a_change_that_the_host_refuses` shows. The queue could go on in three ways. To land others first breaks the queue's order. A withdrawal needs someone's request. And a change fails only by a failed build, while this one's build passed. A rule that an admin is about to mend, such as a signing key that has lost its trust, would also fail one good change after another.
+
+**Since 0.7.0** such a change [fails in the push that passes it](../refused-changes.md).

@@ -626,6 +626,7 @@ The numbers come from lists of the bugs of 0.3.0, 0.4.0 and 0.5.0 that outside, 
 
 - [235-ended-pause-explains-nothing](235-ended-pause-explains-nothing.md): The report laid a pause's wait at rebuilds once it had ended
 - [249-readers-exhaust-the-store](249-readers-exhaust-the-store.md): One viewer's reads took the store to 42 GB
+- [250-three-small-faults](250-three-small-faults.md): A failure shown late after a lost reply, an urgent change's parent, and Gitea's pages of jobs
 - [252-proof-called-a-stall](252-proof-called-a-stall.md): An ordinary proof was called a stall
 - [254-sign-out-at-a-stopped-gate](254-sign-out-at-a-stopped-gate.md): Signing out on a stopped gate's page left the sign-in valid
 - [255-flakes-in-controls](255-flakes-in-controls.md): A test that flaked in controls was not listed

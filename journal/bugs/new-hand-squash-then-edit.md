@@ -39,3 +39,5 @@ It is asked only for a change that was queued at a push from outside, or when th
 
 **Still open.** If the forge can't be read, the verdict goes ahead, since git's merge does conflict. `test_a_squash_by_hand_whose_lines_main_then_edits_does_not_end_as_failed` is the expected failure.
 **Left to try** is to wait under the forge's pause, as a landing does. An outage would then stop the queue at each such conflict, to change only the word for its ending. That was not built.
+
+**Since 0.7.0** [a simpler rule](../returns-after-a-check.md#squashes-by-hand) has replaced this, and its tests have changed with it.

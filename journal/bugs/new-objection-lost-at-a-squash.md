@@ -18,3 +18,5 @@ The tests are `test_a_cancel_that_was_lifted_stays_so_after_a_push` and the one 
 That rule let [void requests](new-void-request-lifts-cancel.md) through, and was replaced.
 
 A later tester noticed that the manual still counted a label that is removed after the merge. That withdraws a queued bottom with its tops, and a new request can queue a top again. The manual now says so, since to bar the top for good would bring the regression back.
+
+**Since 0.7.0** [a simpler rule](../returns-after-a-check.md#squashes-by-hand) has replaced this, and its tests have changed with it.

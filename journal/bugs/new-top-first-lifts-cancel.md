@@ -15,3 +15,5 @@
 **Cost.** A bottom that takes in an older commit after a lifted cancel, and is squashed by hand, may need its top to be rebased.
 
 **A regression that stays.** That tester showed this cost on real Gitea, with a stack's middle that was fast-forwarded into its bottom. The good top is refused, even after `/merge`. The older bug landed a cancelled commit, which is worse. Left to try: have a claim say when each pull request got the commit. `test_a_lifted_cancel_stays_lifted_when_the_middle_is_folded_into_the_bottom` is a strict expected failure.
+
+**Since 0.7.0** [a simpler rule](../returns-after-a-check.md#squashes-by-hand) has replaced this, and its tests have changed with it.

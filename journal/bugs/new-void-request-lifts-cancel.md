@@ -25,3 +25,5 @@ The tests are `test_a_request_for_a_rewrite_lifts_no_cancel_of_what_it_left_out`
 **Cost.** A `/merge` or label that the gate did not read before the next push, or that a restore has lost, lifts nothing. Nor does an unread review whose push a forced one has erased. The top must then be rebased.
 A commit counts as older by when the gate first saw it, so a rewrite that comes and is undone within one outage is not noticed.
 That is open, and `test_a_rewrite_that_is_reviewed_and_undone_in_one_outage_lifts_no_cancel` has the expected failure.
+
+**Since 0.7.0** [a simpler rule](../returns-after-a-check.md#squashes-by-hand) has replaced this, and its tests have changed with it.

@@ -11,3 +11,5 @@
 **Test.** `test_only_one_who_may_merge_lifts_a_cancel_just_before_the_squash`.
 
 **Cost.** Each look at the top of such a bottom reads that bottom and the rule once more.
+
+**Since 0.7.0** [a simpler rule](../returns-after-a-check.md#squashes-by-hand) has replaced this, and its tests have changed with it.
