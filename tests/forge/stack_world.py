@@ -125,6 +125,7 @@ class World:
         self.standing = Setup("gate", 0, [], frozenset({"main"}))
         self.proposals, self.parents, self.dates, self.on_main, self.queue = {}, {}, {}, set(), []
         self.rows, self.is_up, self.is_answering, self.pending = Rows(), False, True, set()
+        self.main_line = set()
         self.numbers, self.runner = itertools.count(1), asyncio.Runner()
         self.run = self.runner.run
 
@@ -175,6 +176,12 @@ class World:
         id = f"commit-{len(self.parents):03}"
         self.parents[id], self.dates[id] = parents, self.now
         return id
+
+    def fresh_commit(self):
+        """On a commit that has only just landed."""
+        self.main_line.add(landed := self.commit())
+        self.on_main.add(landed)
+        return self.commit(landed)
 
     def ancestors(self, commit):
         return {commit}.union(*map(self.ancestors, self.parents[commit]))
@@ -259,8 +266,8 @@ class World:
     async def has_work_of(self, commit, merged_as):
         return True
 
-    def made_at(self, commit):
-        return self.dates[commit]
+    async def forked_at(self, commit):
+        return max((self.dates[each] for each in self.ancestors(commit) & self.main_line), default=0)
 
     # As the queue, in which nothing ends.
 

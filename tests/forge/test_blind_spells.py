@@ -42,7 +42,10 @@ def test_what_may_be_a_lost_head_of_a_private_fork_is_queued_only_once_a_person_
     team.restart()
     assert UNSEEN in answer(top) and top.changes() == []
 
-    later = team.open("later", on=commit(team, "later-first"))
+    team.main()
+    team.force_main(newer := commit(team, "newer", on="FETCH_HEAD"))
+    until(lambda: team.api.status()["main"] == newer)
+    later = team.open("later", on=commit(team, "later-first", on=newer))
     assert [answer(each) for each in (known, single, later)] == [""] * 3
     seconds_pass()
     top.say("/merge")

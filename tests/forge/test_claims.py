@@ -81,7 +81,8 @@ def test_a_confirmation_outlasts_a_push_but_covers_no_other_commit(world):
     top.ask()
     top.push()
     top.push(second)
-    assert f"commit {second}, which" in top.ask()
+    # The two heads that it has had since are asked about too, as nothing shows when they were made.
+    assert f"commit {second} and 2 more, which" in top.ask()
     assert top.ask() == ""
 
 
@@ -91,7 +92,7 @@ def test_nobody_is_asked_about_a_head_or_a_commit_that_was_seen_before_made_late
     lost = lose_a_head(world)
     confirmed = world.open(lost)
     assert confirmed.ask() and not confirmed.ask()
-    others = (before, world.open_at(alone), world.open(world.commit()), world.open(confirmed.head))
+    others = (before, world.open_at(alone), world.open(world.fresh_commit()), world.open(confirmed.head))
     assert [each.ask() for each in others] == [""] * 4
 
 
@@ -163,7 +164,11 @@ def test_one_that_was_opened_and_retargeted_unseen_is_a_doubt_only_if_its_log_is
 
 
 def test_a_date_from_after_a_commit_was_seen_does_not_free_it(world):
-    world.dates[lost := lose_a_head(world)] += 3600
+    old = world.fresh_commit()
+    with world.down():
+        bottom = world.open(old, is_hidden=True)
+        lost, _, _ = bottom.head, bottom.amend(), bottom.amend()
+    world.dates[world.parents[old][0]] += 3600
     assert ASKED in world.open(lost).ask()
 
 
@@ -179,7 +184,7 @@ def test_one_that_cannot_be_read_is_a_doubt_until_its_past_is_whole(world, fault
         bottom.amend()
     top, innocent = world.open(lost), world.open(own)
     assert ASKED in top.ask() and ASKED in innocent.ask()
-    assert world.open(world.commit()).ask() == ""
+    assert world.open(world.fresh_commit()).ask() == ""
     bottom.fault = ""
     world.start() if fails_over else world.tick()
     assert (ASKED if is_hidden else "it is built on #1") in top.look()
@@ -193,7 +198,8 @@ def test_commits_that_the_forge_does_not_list_are_doubted_once(world):
     head = world.commit(middle := world.commit())
     bottom.note("comment", changes={"state": "open", "head": head})
     assert ASKED in world.open(middle).ask()
-    later = world.commit()
+    world.tick()
+    later = world.fresh_commit()
     bottom.say("Any news?")
     assert world.open(later).ask() == ""
 
@@ -311,11 +317,6 @@ def test_an_unseen_edit_counts_though_the_gate_had_never_read_that_comment(world
     assert read_comments(world, pull, {1: edited_at}) == edited_at
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="only its date tells it from a commit that was made after the outage",
-)
 def test_a_lost_head_is_doubted_though_it_is_dated_after_the_outage(world):
     lost = lose_a_head(world)
     world.dates[lost] = world.now
@@ -330,7 +331,7 @@ def test_a_new_gate_stops_the_refused_head_of_a_pull_request_that_was_closed_lon
     (bottom := world.open()).refuse()
     bottom.close()
     world.open()
-    newer = world.commit()
+    newer = world.fresh_commit()
     world.rows.clear()
     world.start()
     assert obstacle in world.open(bottom.head).ask()
@@ -346,7 +347,7 @@ def test_so_does_a_gate_whose_first_list_an_earlier_release_made(world, monkeypa
     world.rows["forge/forge/progress/heads"] = msgspec.json.encode({"since": world.now})
     world.start()
     assert ASKED in world.open(bottom.head).ask()
-    newer = world.commit()
+    newer = world.fresh_commit()
     world.open()
     world.start()
     assert world.open(newer).ask() == ""

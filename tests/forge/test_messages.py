@@ -41,7 +41,16 @@ def failure_of(*shards):
     views = [SimpleNamespace(shard=0, outcome="failed", tests=tests, excerpt="printed") for tests in shards]
     build = SimpleNamespace(id=7, test=shards[0][0], shards=views)
     change = SimpleNamespace(
-        id=2, state="failed", reason="tests", commit="c", build=7, because_of=[1], passes_alone=True, note=""
+        id=2,
+        state="failed",
+        reason="tests",
+        commit="c",
+        build=7,
+        because_of=[1],
+        passes_alone=True,
+        note="",
+        may_return=False,
+        confirmation=None,
     )
     messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
     return messages.ending(SimpleNamespace(change=change, builds=[build], evidence=[], causes=[]))

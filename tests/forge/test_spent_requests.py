@@ -326,6 +326,24 @@ def test_nor_does_one_bring_back_what_came_and_went_while_the_gate_was_down(new_
     assert pull.changes() == []
 
 
+def test_nor_does_a_retry(new_team):
+    team = new_team
+    team.start(connected=True)
+    (first := team.open("first")).review()
+    main = first.merged()["merged_as"]
+    team.main()
+    team.gate.hold()
+    secret = team.project.branch("secret", on=main, push=False)
+    withdrawn = team.api.approve(team.project.branch("feature", on=secret))
+    team.gate.cli("withdraw", withdrawn)
+    team.gate.kill("coordinator-1")
+    team.force_main(secret)
+    team.force_main(main)
+    team.gate.cli("up")
+    status, reply = team.api.ask("POST", "/v1/retries", {"changes": [withdrawn], "key": "again"})
+    assert status == 409 and f"bring back commit {secret[:10]}" in reply["error"]
+
+
 def test_a_restore_takes_back_no_cancel_no_refusal_and_no_past_head(new_team):
     team = new_team
     team.require(checks=("lint",))

@@ -20,7 +20,7 @@ from tollgate.forge.memory import Memory
 from tollgate.forge.timeline import may_ask
 
 MOST_KEPT = 500
-# A commit that is dated so long after it was seen has a date that says nothing.
+# A commit of main that is dated so long after its child was seen has a date that says nothing.
 SKEW_SECONDS = 60
 ASK_AGAIN = "it changed while the gate could not see it, and a /cancel may have been deleted: comment /merge"
 MERGED_UNSEEN = "it was merged by hand, and a /cancel may have been deleted while the gate could not see it"
@@ -32,8 +32,9 @@ class Spell(Struct, frozen=True):
     since: float
     until: float
 
-    def may_hide(self, made_at: float, first_seen_at: float) -> bool:
-        return first_seen_at >= self.since and not self.until < made_at <= first_seen_at + SKEW_SECONDS
+    def may_hide(self, forked_at: float, first_seen_at: float) -> bool:
+        """Of a commit that was first seen after its start. Only a later commit of main beneath it says no."""
+        return not self.until < forked_at <= first_seen_at + SKEW_SECONDS
 
 
 class _Spells(Struct, frozen=True):

@@ -192,6 +192,12 @@ class Bridge:
                 break
         return await self._entry.vet(request.commit)
 
+    async def require_not_taken_off(self, commits: Iterable[str], approved_at: float) -> None:
+        """For a retry. Only the forge's log shows what came and went between two readings of main."""
+        since = int(self._forge.clock.earliest(approved_at))
+        if obstacle := await self._rewinds.obstacle(sorted(commits), since):
+            raise Conflict(obstacle)
+
     async def require_unheld(self, commit: str) -> None:
         """For an admin. Approving a queued commit again would not free its change of the forge's rules."""
         change = await self._service.latest(commit)

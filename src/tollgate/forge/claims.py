@@ -121,11 +121,12 @@ class Claims:
         # This one ends without a trace, if their past is whole once it can be read.
         spells += [Spell(progress.unread_since, progress.unread_until)] * bool(progress.unread)
         claims = await self._memory.recall("commit", commits if spells else (), Claim)
-        return [
-            commit
-            for commit, claim in claims.items()
-            if any(each.may_hide(self._commits.made_at(commit), claim.first_seen_at) for each in spells)
-        ]
+        found = []
+        for commit, claim in claims.items():
+            if earlier := [each for each in spells if each.since <= claim.first_seen_at]:
+                forked_at = await self._commits.forked_at(commit)
+                found += [commit] * any(each.may_hide(forked_at, claim.first_seen_at) for each in earlier)
+        return found
 
     async def catch_up(self, *, may_wait: bool = False) -> None:
         """Returns once every head that the forge had at the call is known. Callers share a listing."""

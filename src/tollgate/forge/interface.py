@@ -330,8 +330,11 @@ class Commits(Protocol):
     async def covers(self, commit: str, /) -> tuple[str, ...]:
         """The commits that it would bring in, newest first."""
 
-    def made_at(self, commit: str, /) -> float:
-        """By its committer's clock. For one that `covers` has named."""
+    async def forked_at(self, commit: str, /) -> float:
+        """The date of the newest commit of main's own line that it descends from. It can be no older.
+
+        Its own date is whatever its author says. For one that `covers` has named.
+        """
 
     async def changed_paths(self, commit: str, /) -> list[str]:
         """Those of its own diff, and those that merging it would change."""

@@ -26,6 +26,8 @@ class Renewal(NamedTuple):
     within: frozenset[str]
     # One that was not named rests on its old request, so a /cancel since then still counts.
     asked_at: float | None
+    # Of the approval that it renews.
+    approved_at: float
 
 
 Approve = Callable[[Renewal], Awaitable[tuple[ChangeView, bool]]]
@@ -142,7 +144,9 @@ class Retry:
                 asked_at = (
                     None if change.id in self._request.changes else change.asked_at or change.approved_at
                 )
-                wave[change.commit] = Renewal(request, change.pull, needs, within, asked_at)
+                wave[change.commit] = Renewal(
+                    request, change.pull, needs, within, asked_at, change.approved_at
+                )
             except Conflict as error:
                 self._refusals.append(error)
         await self._send(wave, approve)

@@ -2,7 +2,7 @@
 
 import contextlib
 import secrets
-from collections.abc import Awaitable, Callable, Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from dataclasses import dataclass
 from functools import partial
 
@@ -100,8 +100,10 @@ class Approvals:
             return self._views.change(change), created
 
     async def retry(self, request: RetryRequest, by: Caller) -> Retried:
-        def renew(each: Renewal) -> Awaitable[tuple[ChangeView, bool]]:
-            return self.approve(
+        async def renew(each: Renewal) -> tuple[ChangeView, bool]:
+            if self.bridge and not await self._queries.by_key(each.request.key):
+                await self.bridge.require_not_taken_off(each.within, each.approved_at)
+            return await self.approve(
                 each.request, by, each.pull, needs=each.needs, within=each.within, asked_at=each.asked_at
             )
 

@@ -70,8 +70,11 @@ class CommitsForForge:
             raise span
         return span.covers
 
-    def made_at(self, commit: str) -> float:
-        return self._mirror.objects.commit(commit).committed_at
+    async def forked_at(self, commit: str) -> float:
+        main = self._assembler.require_main().commit
+        lacked = await self._mirror.ancestry.between([main], [commit], "--first-parent")
+        forks = [*lacked.values()][-1][:1] if lacked else [main]
+        return max((self._mirror.objects.commit(each).committed_at for each in forks), default=0)
 
     async def changed_paths(self, commit: str) -> list[str]:
         main = self._assembler.require_main()
