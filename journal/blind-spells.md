@@ -84,5 +84,14 @@ The stories that depend on a forge's own ways stay in `test_stacks.py` and `test
 - After a long outage, the queued pull requests that nobody answers for hold the queue for `hold_seconds`, together.
 - One write to the store for each webhook about a pull request. That, and [the holes that a tester found](bugs/new-blind-spells-missed.md), came later than the figures above.
 - The hope was for less code. The rules shrank, but asking is new work, and these files went from 2,413 lines to 2,448.
-- A commit whose date is later than the truth escapes the question, unless it is seen before that date. So does a `/cancel` that comes and goes in the second of a request.
+- Until 0.7.0, a commit whose date was later than the truth escaped the question, unless it was seen before that date. So does a `/cancel` that comes and goes in the second of a request.
 - On GitHub only the stand-in has shown that a deleted comment moves the date.
+
+## No author's date counts
+
+That escape was taken to have no fix, since asking about both kinds of commit would mean asking for ever. A second reader, also a model, saw that it need not: a commit can be no older than its parent. So a commit is now free of a spell only if it is built on a commit of main's own line that is dated after the spell.
+Trusting only the gate's own commits would be stricter. But the spell of a first connection comes before all of those, so every open pull request of several commits would be asked about. Main's dates come from those who may push to it, and not from any author.
+
+The cost was not measured. A pull request that forked before a spell is asked about for each commit beneath its head that the gate first sees after it, until it is rebased or merges main. If nothing has landed since, that includes a new one. Before, only those with an old date were.
+
+The same reader found that `retry` did not consult the forge's log of pushes to main, as a request on a pull request does. It now does, from the time of the approval that it renews. So with a forge, a retry gets 503 while that log can't be read.

@@ -149,7 +149,7 @@ def test_it_does_not_fail_if_the_host_refuses_the_push_that_says_so(gate):
     gate.expect(merged="AB")
 
 
-def test_no_policy_can_fail_it_without_a_push_or_by_an_earlier_flake(gate):
+def test_no_policy_can_land_it_or_fail_it_without_a_push_or_by_an_earlier_flake(gate):
     gate.origin.refuses = {"A"}
     gate.approve(*"AB")
     gate.fails("A")
@@ -160,6 +160,8 @@ def test_no_policy_can_fail_it_without_a_push_or_by_an_earlier_flake(gate):
         with pytest.raises(RuleViolation):
             gate.planner.reject(build)
     assert not gate.planner.land([refused])
+    with pytest.raises(RuleViolation):
+        gate.planner.land([next(each for each in gate.builds("A") if each.state == "passed")])
     goes_on(gate)
     assert gate.change("A").build == refused.id
 

@@ -140,6 +140,7 @@ def _step(
     require(build.state == "passed", "the build has not passed")
     candidate = state.candidates[build.candidate]
     require(not candidate.void, "the build is void")
+    require(not candidate.broken, "the host refuses that tree")
     require(path and path[0].parent == onto.id, "the build is not on top of what lands before it")
     changes = state.queue[ended : ended + len(path)]
     require([each.change for each in path] == changes, "a landing may not pass a queued change")
