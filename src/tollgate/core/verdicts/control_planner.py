@@ -20,6 +20,8 @@ EARLY_ROUNDS = 2
 REST_PER_ROUND = 0.04
 # Main is red only if so many controls of one round fail. A test that merely fails often passes in one.
 COPIES_IN_DOUBT = 3
+# One in so many retests of a red main has a copy, which is a second chance to get past a flapping service.
+TWO_RETESTS_EVERY = 3
 # After a control has failed on main, a short outage gets this long to end, or a run if that is less.
 RETRY_SECONDS = 5.0
 
@@ -75,9 +77,18 @@ class ControlPlanner:
         state = self._state
         suspect = state.child(state.root, change.id) if change else None
         base = diffs.base_for(state, suspect) if suspect else diffs.main_as_base(state)
-        is_in_doubt = change and change.id in state.doubt.failing and state.health != "red"
-        for _ in range(COPIES_IN_DOUBT if is_in_doubt else 1):
+        for _ in range(self._copies_of_main(change) if change else 1):
             self._start(state.root, change, FIRST, why, base)
+
+    def _copies_of_main(self, change: Change) -> int:
+        state = self._state
+        if not (failures := state.doubt.failing.get(change.id)):
+            return 1
+        if state.health != "red":
+            return COPIES_IN_DOUBT
+        # A copy that hung would hold its workers for a whole limit.
+        has_hung = any(each.reason == "timeout" for each in controls.of_main(state))
+        return 2 if (failures + 1) % TWO_RETESTS_EVERY == 0 and not has_hung else 1
 
     def check_fix(self, change: Change, passed: Build) -> None:
         """Has the red main run the tests that this change has passed."""
