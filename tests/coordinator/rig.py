@@ -31,6 +31,7 @@ from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.standing import Foreign
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
+from tollgate.core.records import AppealDropped
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
@@ -429,6 +430,12 @@ class Site:
             while (change := await self.change(id)).state == "queued":
                 await asyncio.sleep(0.02)
         return change
+
+    def let_appeals_lapse(self) -> None:
+        """As after some days, so that the archive can take the failed changes."""
+        engine = self.current.leader.engine
+        while id := next(iter(engine.state.appeals), None):
+            engine.submit(lambda gate, now: gate.write(AppealDropped(now, id)))
 
     async def paused(self) -> str | None:
         return (await self.ask(lambda service: service.status())).paused

@@ -31,6 +31,7 @@ async def all_archived(site):
     async with asyncio.timeout(PATIENCE_SECONDS):
         saved = done["save_snapshot"]
         while state.changes or done["save_snapshot"] < saved + 2:
+            site.let_appeals_lapse()
             saved = done["save_snapshot"] if state.changes else saved
             await site.ask(lambda service: service.pause("for a moment"))
             await site.ask(lambda service: service.resume())

@@ -1,25 +1,22 @@
 """A retry of a commit inherits its failures, wherever the gate has had to keep them."""
 
 import pytest
-from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, take_backup
 from tests.coordinator.rig import until
-from tollgate.core import gate
 from tollgate.core.verdicts.passes_owed import MOST_PASSES
 
 
 async def archive(site, id):
     leader = site.current.leader
     await until(lambda: not leader.engine.view.seeks_partner(id))
+    site.let_appeals_lapse()
     await leader._snapshots.save()
     assert id not in leader.engine.state.changes
 
 
 @pytest.mark.parametrize("restored", ["never", "before the retry", "after the retry"])
-async def test_a_retry_inherits_failures_through_the_archive_and_a_restore(site, monkeypatch, restored):
-    # A change that may yet be overturned is not archived.
-    monkeypatch.setattr(gate, "THRESHOLDS", replace(gate.THRESHOLDS, passes_to_overturn=0))
+async def test_a_retry_inherits_failures_through_the_archive_and_a_restore(site, restored):
     await site.elect()
     await site.ask(lambda service: service.changes())
     backup = await take_backup(site)
