@@ -6,16 +6,19 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.backups import catch_up_from, lead_until_caught_up, resume, take_backup
 from tests.coordinator.rig import until
 from tests.coordinator.test_outbox import REFUSE_FENCE
 from tests.coordinator.test_webhooks import hook  # noqa: F401
+from tests.git.rig import FENCE
 from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
 from tollgate.coordinator.landing import outbox
 from tollgate.coordinator.service import returns
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.core import gate
 
 pytestmark = pytest.mark.usefixtures("quick_appeals")
 
@@ -184,7 +187,35 @@ async def test_nothing_returns_after_a_restore_without_the_origins_word(site):
     await catch_up_from(site, backup)
     await resume(site)
     trouble_ends(site)
-    assert "can't tell whether it has been withdrawn" in await stays_out(site, failed)
+    assert "can't tell whether it is still wanted" in await stays_out(site, failed)
+
+
+async def test_nor_once_its_last_round_may_have_ended(site, monkeypatch):
+    """Whoever then tried to withdraw it was told that there was no need."""
+    thresholds = replace(gate.THRESHOLDS, rebuild_after_runs=(), last_rebuild_seconds=2.0)
+    monkeypatch.setattr(gate, "THRESHOLDS", thresholds)
+    state = (await site.elect()).leader.engine.state
+    failed = await fails(site)
+    backup, site.farm.holds_rebuilds = await take_backup(site), False
+    await until(lambda: not state.appeals)
+    with pytest.raises(Conflict, match="already ended"):
+        await withdraw(site, failed.id)
+    trouble_ends(site)
+    await catch_up_from(site, backup)
+    await resume(site)
+    assert "still wanted" in await stays_out(site, failed)
+
+
+async def test_a_new_leader_takes_a_withdrawal_to_the_origin_that_the_last_did_not(site):
+    leader = await site.elect()
+    failed = await fails(site)
+    backup, trap = await take_backup(site), leader.trap("after store called_off")
+    leader.leader.engine.request(returns.Requests.withdraw, leader.leader.engine.state.changes[failed.id])
+    await until(lambda: trap.sprung)
+    leader = await lead_until_caught_up(site)
+    await until(lambda: leader.leader._outbox.is_empty and "is_called_off" in site.host.git("log", FENCE))
+    await catch_up_from(site, backup)
+    assert (await site.change(failed.id)).no_return == "withdrawn on request"
 
 
 async def test_a_return_waits_for_a_forge_that_is_away(site, forge):

@@ -22,8 +22,8 @@ LISTED = {
         ("nor one that is withdrawn", "(change.retry_of or change.no_return)", "change.retry_of"),
     ],
     ("core/appeals/rebuilds.py", STORIES): [
-        ("a rebuild gives way", "self._give_way(free_workers)", "pass"),
-        ("also to a build that no free worker suits", "if now >= crowded_at:", "if False:"),
+        ("a rebuild gives way", "if held > max(0, free_workers):", "if False:"),
+        ("also to a build that no free worker suits", " if now < crowded_at else 0", ""),
     ],
     ("coordinator/approvals/admission.py", LEADER): [
         (
@@ -37,7 +37,8 @@ LISTED = {
     ],
     ("coordinator/restore/appeals.py", LEADER): [
         ("a restore keeps a withdrawal", "if told.is_called_off and not", "if False and not"),
-        ("a return needs the origin's word", "if state.may_return(change) and", "if False and"),
+        ("a return needs the origin's word", "refs_are_current and is_known and not", "not"),
+        ("an appeal that may have ended returns nothing", " and not may_have_ended", ""),
         ("a stopped return's pin queues nothing", "return bool(failed and", "return bool(False and"),
     ],
     ("coordinator/merging/probes.py", LEADER): [

@@ -222,6 +222,8 @@ def test_the_queue_takes_a_rebuilds_workers_at_once_and_the_round_is_not_lost(be
     gate.approve("C")
     assert gate.running == ["C"] and not gate.rebuilds
     gate.passes("C")
+    assert not gate.rebuilds
+    gate.wait(gate.world.state.trend.run_seconds)
     assert gate.rebuilds and len(gate.world.state.appeals[failed.id].rounds) == 4
 
 
@@ -235,6 +237,14 @@ def test_it_gives_way_too_if_free_workers_are_of_no_use_to_the_queue(gate, monke
         gate.wait(UNPLACED_SECONDS)
         assert not gate.rebuilds and not gate.builds("~B")[-1].live
     gate.play()
+
+
+def test_another_gate_gets_its_share_from_a_rebuild_though_no_other_build_runs(gate):
+    fails_in_trouble(gate)
+    gate.next_round()
+    (rebuild,) = gate.builds("~B")
+    gate.world.gate.give_way(gate.world.now, 2)
+    assert rebuild.state == "cancelled"
 
 
 def test_one_failure_stands_for_every_round_that_a_busy_pool_put_off(begin):

@@ -126,7 +126,7 @@ def apply(state: State, record: r.Record) -> None:
         case r.CalledOff():
             apply_appeals.called_off(state, record)
         case r.AppealDropped():
-            apply_appeals.close(state, record.change)
+            apply_appeals.dropped(state, record)
         case r.LadderOpened():
             _open_ladder(state, record)
         case r.Witnessed():

@@ -109,7 +109,7 @@ class Gate:
         finish_records(self._ledger)
         self._adopt_builds()
         self._partners = PartnerSearch(self._ledger, self.planner)
-        self._rebuilds = Rebuilds(self._ledger, config.shards)
+        self._rebuilds = Rebuilds(config, self._ledger)
         # The real one is made at the first step, where it may raise.
         self.policy: Policy = Idle(config, state, state.memories.get(config.queue.policy, {}))
         self._policy_is_stale, self._is_searching = True, False

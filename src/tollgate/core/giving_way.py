@@ -24,11 +24,12 @@ def _distance(state: State, build: Build) -> tuple[float, bool, int]:
 
 
 def most_speculative(state: State, workers: int, among: set[int] | None = None) -> list[Build]:
-    """Enough to free so many workers, from the back of the queue. The foremost is never among them."""
+    """Enough to free so many workers, from the back of the queue. Its foremost is never among them."""
     running = sorted(
         (build for build in state.live() if build.state == "running"), key=partial(_distance, state)
     )
-    spare = [build for build in running[1:] if among is None or build.id in among]
+    behind = running if running and running[0].is_spare else running[1:]
+    spare = [build for build in behind if among is None or build.id in among]
     chosen = []
     while workers > 0 and spare:
         chosen.append(spare.pop())
@@ -39,7 +40,7 @@ def most_speculative(state: State, workers: int, among: set[int] | None = None) 
 def to_cancel(state: State, now: float, workers: int, among: set[int] | None) -> list[Build]:
     """With `among`, the gates only change places: the cancelled builds have idle workers to go to."""
     chosen = most_speculative(state, workers, among)
-    running = [build for build in state.live() if build.state == "running"]
+    running = [build for build in state.live() if build.state == "running" and not build.is_spare]
     if among is not None and running and sum(build.unfinished for build in chosen) < workers:
         foremost = min(running, key=partial(_distance, state))
         if foremost.id in among and _may_move(state, now, foremost):

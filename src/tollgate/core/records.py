@@ -256,6 +256,7 @@ class AppealDropped(Fact, frozen=True):
     """Its last round found no workers in time, or it failed for its parents and can't follow them."""
 
     change: int
+    no_return: str = ""
 
 
 class Extended(Fact, frozen=True):

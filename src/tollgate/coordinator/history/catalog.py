@@ -231,6 +231,9 @@ def _remove_changes(db: sqlite3.Connection, where: str) -> None:
 def _compared_as(row: BuildRow) -> str | None:
     """Builds that have this and their selection in common ran the same tests on the same code."""
     build, tree = row.build, (row.tree or "")[:DIGITS]
+    if build.purpose == "rebuild":
+        # A failed tree that passes hours later has more likely met an outage than a flake.
+        return None
     if build.subject:
         # A control's job gets another base, and so may run other tests than the rest of its tree's builds.
         return f"{tree} {build.purpose} {build.subject} {build.only}"

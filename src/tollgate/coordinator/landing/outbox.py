@@ -15,6 +15,7 @@ from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Ending, Landing
 from tollgate.core.records import (
+    AppealDropped,
     Approved,
     CalledOff,
     EndingsSaved,
@@ -39,7 +40,7 @@ PACED_TURNS = 3
 ENDINGS_A_PUSH, FEW_ENDINGS = 500, 20
 RETRY_SECONDS = 5.0
 
-_Revision = Explained | Searched | KeyAdded | Overturned | CalledOff
+_Revision = Explained | Searched | KeyAdded | Overturned | CalledOff | AppealDropped
 
 
 class Parcel(NamedTuple):

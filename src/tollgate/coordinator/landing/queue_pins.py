@@ -67,6 +67,8 @@ class QueuePins:
     async def adopt(self, pins: Iterable[Pin]) -> None:
         """At a takeover, with the origin's pins."""
         self.outbox.write_again(pin.approval.id for pin in pins)
+        # The last leader may have gone before the origin took these withdrawals.
+        self.outbox.write_again(id for id in self._state.appeals if self._state.changes[id].is_called_off)
         await self._replace_missing()
 
     def sweep_soon(self) -> None:

@@ -3,31 +3,40 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from tollgate.core import records as r
+from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Approval, Change, Ending
 from tollgate.core.state import State
 
-MAY_HAVE_BEEN_WITHDRAWN = "the gate was restored, and can't tell whether it has been withdrawn"
+MAY_BE_UNWANTED = "the gate was restored, and can't tell whether it is still wanted"
 
 
 def revisions(state: State, endings: Sequence[Ending], now: float) -> Iterator[r.Record]:
     """An ending is written again when its change is withdrawn or cleared. Write each before the next."""
-    for told in (ending.change for ending in endings if ending.change.id in state.appeals):
-        own = state.changes[told.id]
-        if told.is_called_off and not own.is_called_off and told.commit == own.commit:
+    for told in (ending.change for ending in endings):
+        if told.id not in state.appeals or told.commit != state.changes[told.id].commit:
+            continue
+        if told.is_called_off and not state.changes[told.id].is_called_off:
             yield r.CalledOff(now, told.id, told.no_return, told.withdrawn_by)
-        if told.confirmation == "overturned" and told.commit == own.commit:
+        if told.confirmation == "overturned":
             yield r.Overturned(now, told.id, told.overturned_by, told.no_return, told.retried_as)
+        elif told.reason == "parent" and told.no_return:
+            yield r.AppealDropped(now, told.id, told.no_return)
 
 
 def doubts(state: State, endings: Sequence[Ending], now: float, *, refs_are_current: bool) -> list[r.Record]:
-    """Only the origin's present ending of a change shows that nobody has withdrawn it."""
-    vouched = {(each.change.id, each.change.commit) for each in endings if refs_are_current}
+    """Calls off each return that somebody may have withdrawn, or been told was no longer possible."""
+    vouched = {(each.change.id, each.change.commit) for each in endings}
+
+    def is_sure(change: Change, appeal: Appeal) -> bool:
+        # Nobody could withdraw a failure that was never shown.
+        is_known = (change.id, change.commit) in vouched or change.id in state.unsaved
+        may_have_ended = appeal.rounds and appeal.rounds[-1] < now
+        return refs_are_current and is_known and not may_have_ended
+
     return [
-        r.CalledOff(now, change.id, MAY_HAVE_BEEN_WITHDRAWN)
-        for change in map(state.changes.__getitem__, state.appeals)
-        # Nothing could be done about a failure that was never shown.
-        if state.may_return(change) and (change.id, change.commit) not in vouched
-        if not (refs_are_current and change.id in state.unsaved)
+        r.CalledOff(now, id, MAY_BE_UNWANTED)
+        for id, appeal in state.appeals.items()
+        if state.may_return(change := state.changes[id]) and not is_sure(change, appeal)
     ]
 
 

@@ -129,6 +129,12 @@ def _overturn(state: State, change: Change, passes: tuple[int, ...]) -> None:
     change.owed = NOTHING_OWED
 
 
+def dropped(state: State, record: r.AppealDropped) -> None:
+    change = state.changes[record.change]
+    change.no_return = change.no_return or record.no_return
+    close(state, change.id)
+
+
 def called_off(state: State, record: r.CalledOff) -> None:
     change = state.changes[record.change]
     change.is_called_off, change.no_return, change.withdrawn_by = True, record.note, record.by

@@ -6,12 +6,14 @@ No policy hears of them. A new leader carries on from `State.appeals`.
 import heapq
 import math
 
+from tollgate.base.config import Config
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.appeals.returns import without_return
 from tollgate.core.effects import Assemble
 from tollgate.core.ledger import Ledger
 from tollgate.core.model import Build, Probe
+from tollgate.core.stalls import usual_run_seconds
 from tollgate.core.verdicts.partner_search import LAST, RESERVE
 
 # A try has this many builds under way for each that has passed, the opening one included. So a broken tree
@@ -20,13 +22,19 @@ BUILDS_PER_PASS = 3
 # Another build that has no workers after so long may want the very ones that rebuilds hold, though others
 # are free: as in this gate's share of a pool, or on a CI that takes one build at a time.
 UNPLACED_SECONDS = 10.0
+# A CI may not stop a run that the gate has cancelled, so this share of its room is left to the queue.
+CI_RESERVE = 0.5
+# Once rebuilds have given way, none starts for this share of a run. Each start costs its workers a checkout.
+REST_SHARE = 0.25
 # Of rebuilds, in one step.
 MOST_STARTS = 50
 
 
 class Rebuilds:
-    def __init__(self, ledger: Ledger, shards: int) -> None:
-        self._ledger, self._state, self._shards = ledger, ledger.state, shards
+    def __init__(self, config: Config, ledger: Ledger) -> None:
+        self._ledger, self._state, self._shards = ledger, ledger.state, config.shards
+        self._reserve = CI_RESERVE if config.ci else RESERVE
+        self._rest_until = 0.0
         # By change, oldest first.
         self._live: dict[int, list[Build]] = {}
         for build in self._state.live():
@@ -54,13 +62,11 @@ class Rebuilds:
         while self._rounds and self._rounds[0][0] <= now:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
-        if now >= crowded_at:
-            self._give_way(0)
-        else:
-            self._give_way(free_workers)
-            if may_start:
-                # A pool with room for one build has no reserve.
-                self._start_some(free_workers - min(int(RESERVE * workers), max(0, workers - self._shards)))
+        self._give_way(free_workers if now < crowded_at else 0)
+        if may_start and self._rest_until <= now < crowded_at:
+            # A pool with room for one build has no reserve.
+            reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
+            self._start_some(free_workers - reserve)
         return self._next_moment(crowded_at if self._live else math.inf)
 
     def _next_moment(self, crowded_at: float) -> float | None:
@@ -68,7 +74,8 @@ class Rebuilds:
         for heap in heaps:
             while heap and heap[0][1] not in self._state.appeals:
                 heapq.heappop(heap)
-        moment = min([crowded_at, *(heap[0][0] for heap in heaps if heap)])
+        rested_at = self._rest_until if self._rest_until > self._ledger.now else math.inf
+        moment = min([crowded_at, rested_at, *(heap[0][0] for heap in heaps if heap)])
         return moment if moment < math.inf else None
 
     def _follow_news(self) -> None:
@@ -117,6 +124,7 @@ class Rebuilds:
             while builds and held > free_workers:
                 held -= (build := builds.pop()).shards
                 self._ledger.cancel(build, "the queue needs its workers")
+            self._rest_until = self._ledger.now + REST_SHARE * usual_run_seconds(self._state)
             self._follow_news()
 
     def _start_some(self, free_workers: int) -> None:

@@ -33,7 +33,5 @@ def in_place_of(failed: Change, approval: Approval) -> Approval:
 def without_return(state: State, id: int, now: float, why: str = "") -> r.Overturned | r.AppealDropped:
     """The record that ends a won appeal, if the change stays out of the queue."""
     change, appeal = state.changes[id], state.appeals[id]
-    if not appeal.tree:
-        return r.AppealDropped(now, id)
     why = change.no_return or why or (ONLY_ONCE if change.retry_of else NO_PULL_REQUEST)
-    return r.Overturned(now, id, tuple(appeal.passes), why)
+    return r.Overturned(now, id, tuple(appeal.passes), why) if appeal.tree else r.AppealDropped(now, id, why)
