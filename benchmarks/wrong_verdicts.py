@@ -37,7 +37,6 @@ def cell(tally: Tally) -> str:
 @click.option("--group", "groups", type=click.Choice(list(GROUPS)), multiple=True, default=list(GROUPS))
 @click.option("--worlds", default="", help="Only those whose names match this regular expression.")
 @click.option("--rule", "rules", type=click.Choice(list(RULES)), multiple=True, default=list(RULES))
-@click.option("--capacity", type=int, help="How many builds the pool runs at once, in place of the rule's.")
 @click.option("--queue", type=click.Choice(["busy", "quiet"]), default="busy")
 @click.option(
     "--suspects", default=150_000, help="For each cell. With none failed, 150,000 show 20 a million."
@@ -47,13 +46,12 @@ def cell(tally: Tally) -> str:
 @click.option("--first-seed", default=0)
 @click.option("--method", type=click.Choice(get_args(Method)), default="gate", help="See `Method`.")
 @click.option("--jobs", default=7)
-def main(groups, worlds, rules, capacity, queue, suspects, seconds, named, first_seed, method, jobs) -> None:
+def main(groups, worlds, rules, queue, suspects, seconds, named, first_seed, method, jobs) -> None:
     chosen = {
         name: each for group in groups for name, each in GROUPS[group].items() if re.search(worlds, name)
     }
     chosen = {name: replace(world, named=named or world.named) for name, world in chosen.items()}
     settings = [replace(RULES[rule], busy=queue == "busy") for rule in rules]
-    settings = [replace(each, capacity=capacity or each.capacity) for each in settings]
     seeds = range(first_seed, first_seed + suspects)
     print("| World | " + " | ".join(rules) + " |\n|" + " --- |" * (len(rules) + 1))
     with ProcessPoolExecutor(jobs) as pool:

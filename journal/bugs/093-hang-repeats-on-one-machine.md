@@ -17,3 +17,7 @@
 The case allows three hangs, and the [plain proof](146-small-pools-weak-proof.md) takes six. We worked out whether more controls could stand in for the other three.
 Take a good change that has hung once, in a test that hangs by chance at the worst rate. Five more hangs and six passed controls, with no other result, have a chance of 1 in 2,000. Two more hangs and six controls have 1 in 90.
 Three hangs are as safe only with 32 controls. In a pool of one build that is slower, unless a hang lasts nine runs. So we kept six, and the expected failure stays.
+
+## Since 0.7.0
+
+A wrong verdict is overturned, so [three hangs in turn](../three-hangs.md) are enough.

@@ -15,3 +15,7 @@ Two drafts failed. Counting only ended builds let a change that hangs in seven r
 **Cost.** A flake can cost one more build. A change that fails half of its runs held a simulated queue for seven runs. One whose first build passes still lands.
 
 The tester's case gives 80 changes 250 seconds, and the longer proofs need 349 on a loaded machine. A copy with only that limit raised holds.
+
+## Since 0.7.0
+
+A failure [takes two passes](../lucky-passes.md) under every policy, and a retry inherits the count.

@@ -17,3 +17,9 @@
 **Left.** If part of the job is not traced, or it calls Docker or ssh, a line is believed if the checkout has that tool's sources. It is also believed if Gradle runs and another program of the job prints its line at the margin, which has a strict xfail. A Gradle daemon's line comes through the same pipe, and a settings script can turn its cache on again, so no switch proves the line false. Left to try: have the gate's init script report each task that Gradle takes from its cache. A tool that the worker does not know [can still replay](../same-job.md#why-no-fix-covers-every-tool).
 
 A cache that the worker does not know can also replay results in a control, and so hide an outage. `test_a_cache_that_the_worker_does_not_know_hides_no_outage_from_main` is the expected failure.
+
+## Since 0.7.0
+
+The worker no longer reads a job's output for Go's and Gradle's replays, nor follows the tools that it starts. Each rule for telling a real line from a quoted one had left a way to turn main red.
+The tools' switches stay. A script outside the tree that moves a cache and sets its own flags is now like any cache that the worker does not know: it can hide an outage from a control, and that verdict is overturned later.
+Only the two lines that the gate's own switches for a short run cause are still read, since a whole run that replays a short one could land a break.

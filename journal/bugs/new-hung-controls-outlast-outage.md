@@ -16,3 +16,7 @@ That seed drains now only because other edits changed its storm again. So we com
 **Test.** `tests/stories/test_hung_controls.py` fails without the fix. Its case for a pool of one build is an expected failure.
 
 **Cost.** One more build runs while main's tests seem to hang.
+
+## Since 0.7.0
+
+Main's tests [take turns at the usual limit and the growing one](../hung-main.md).

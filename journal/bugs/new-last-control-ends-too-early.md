@@ -15,3 +15,7 @@ Left to try: bound both jobs' ends by their workers' own run times, or have a se
 **Cost.** Not timed. On a CI, a verdict may take one more control.
 
 **Test.** `test_a_last_control_does_not_count_for_being_reported_late` in `tests/ci/test_controls.py`, and `test_that_holds_after_two_failovers_though_the_first_leaders_clock_was_fast` in `tests/stories/test_control_rules.py`. The first failed without the fix, and the second is an expected failure.
+
+## Since 0.7.0
+
+[No two leaders' clocks are compared](../two-clocks.md), and the expected failure passes.

@@ -23,3 +23,8 @@ The gate then sees a tree that gets no verdict six times while main passes, as i
 
 **What is left to try.** A CI may also cancel in silence, which on a shared CI is just what a hang looks like. Taking each timeout after a neighbour's push for a cancel would end that wrong verdict.
 It was not built, since nearly every change that hangs would then pause a gate that has a neighbour.
+
+## Since 0.7.0
+
+That guess is gone. It paused the gate for a change that the CI could never run whenever another gate was busy, and missed every push elsewhere. It also cost a listing of the origin's branches at each error.
+Such a change now fails as `unbuildable`. So may a good one whose runs another gate keeps cancelling, until a rebuild overturns that. `ci/crowding.py` still goes by the gate's own pushes, which it knows of.

@@ -1,0 +1,36 @@
+# Three hangs in a pool of one build
+
+    python -m benchmarks.wrong_verdicts --group hangs --rule small --capacity 1 --queue quiet
+
+## The problem
+
+The plain proof takes six timeouts. A pool of one build runs them in turn, so a change that always hangs held the queue for six hours and six runs. [Release 0.6.0 kept that](bugs/093-hang-repeats-on-one-machine.md), since a wrong verdict was then for good.
+
+## The rule
+
+Three timeouts are enough if a control passed between each two, no control failed alike, the change never passed, and none of the last 100 runs of good trees hung. It still takes six passed controls, and two machines.
+So each hang would need an outage of its own. A pool of under three builds starts such a proof's builds one at a time, and a larger one starts six side by side as before.
+
+## The options
+
+The chance is arithmetic. It is that of failing a good change which has hung once, in a test that hangs by chance at the worst rate, and that the gate has not yet seen hang.
+
+| Option | Chance | Outcome |
+| --- | --- | --- |
+| Six hangs and six controls | 1 in 2,000 | Six limits. |
+| Three hangs, with 32 clean passes of any good trees, made up by controls if that is quicker | About the same, unless the trouble has just begun | Built, and dropped. On a young gate the choice went by a control's length, so a busy machine brought the six hangs back. On any other it was the next row. |
+| Three hangs in turn and six controls | 1 in 90 | Chosen. The first good tree that hangs and then passes turns it off, so a gate runs that risk about once for each new cause. |
+| Set the change aside, and prove it later | | It would land out of the queue's order. |
+
+## Measured
+
+These are wrong first verdicts in a million good changes that have hung once, with their upper bounds, from 100 suspects each at tilted odds. The model gives every suspect a gate that has seen no hang.
+
+WVTABLE
+
+One outage failed none of 4,100 suspects, and two outages none of 300.
+
+## What it costs
+
+A good change that hangs three times in a row in such a pool is now failed, where it took six. Its verdict is overturned once its tree keeps passing, and `test_a_good_change_that_hangs_four_times_in_a_row_is_failed_and_then_overturned` shows both.
+A change that hangs only sometimes, or beside controls that flake, takes as long as before.
