@@ -58,7 +58,9 @@ def play(chance: float, seed: int, header=(), config=(), kind="test", behind=0) 
     day = Simulation(workload, sim_config(workload, **dict(config)))
     records = list[r.Record]()
     day.on_record = records.append
-    has_landed = day.run().merged > behind
+    report = day.run()
+    assert not (report.unfinished or report.violations), day.violations
+    has_landed = report.merged > behind
     has_failed = any(isinstance(each, r.BuildEnded) and each.state == "failed" for each in records)
     failed_at = next((each.at for each in records if isinstance(each, r.Rejected)), 0)
     return Day(has_landed, has_failed, failed_at / 60)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from benchmarks.unsteady_changes import CASES, failed_after
+from benchmarks.unsteady_changes import CASES, failed_after, play
 
 
 @pytest.mark.parametrize("case", ["ladder", "one shard", "declared"])
@@ -15,3 +15,9 @@ def test_a_lucky_rung_does_not_land_a_change_that_fails_nine_runs_in_ten(case, s
 def test_a_change_that_fails_seven_runs_in_ten_lands_no_more_often_than_in_turn(case, in_turn):
     landed = [failed_after(0.7, seed, **CASES[case]) is None for seed in range(30)]
     assert sum(landed) <= in_turn * len(landed)
+
+
+@pytest.mark.parametrize("case", ["ladder", "small pool", "classic"])
+def test_a_change_that_fails_half_of_its_runs_lands_or_gets_its_verdict(case):
+    days = [play(0.5, seed, **CASES[case]) for seed in range(6)]
+    assert all(each.has_landed or each.minutes for each in days)

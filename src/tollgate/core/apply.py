@@ -629,7 +629,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
 
 def _note_good_tree(state: State, candidate: Candidate, passed: Build) -> None:
     """A lucky pass shows nothing. Nor may one pass make a known flake of the failure that outvotes it."""
-    if passed.kind == "main" or state.mostly_passes(candidate):
+    if passed.kind == "main" or not state.may_pass_by_luck(candidate):
         apply_doubt.note_good_run(state, None)
         shows_flakes = passed.kind != "chain" or not state.is_outvoted(candidate)
         apply_doubt.tree_passed(state, candidate, passed, shows_flakes=shows_flakes)

@@ -337,11 +337,9 @@ class State(Struct, kw_only=True, dict=True):
         owed = max(0, counted.owed + change.inherited.given(counted.longest_pass) - counted.passes)
         return owed - self.passes_on_top(candidate, owed)
 
-    def mostly_passes(self, candidate: Candidate) -> bool:
-        """Whether it and the trees on top have passed as often as it has failed, which may not land it."""
-        counted = self._tally(candidate)
-        behind = max(0, counted.failures - counted.passes)
-        return candidate.landed or behind == self.passes_on_top(candidate, behind)
+    def may_pass_by_luck(self, candidate: Candidate) -> bool:
+        """Whether it has failed more than once, and has yet to make up for that."""
+        return self._tally(candidate).failures > 1 and self.is_outvoted(candidate)
 
     def passes_left_by(self, failed: Iterable[Candidate]) -> PassesOwed:
         """What a change that ends leaves owed, if nothing but it can have failed these trees."""

@@ -78,11 +78,11 @@ def _test_beside_hung_controls(state: State, planner: Planner) -> float | None:
 
 
 def _make_up_passes(state: State, planner: Planner, head: Candidate) -> None:
-    """A policy would try one build at a time, and a proof would wait for its controls."""
+    """A policy would try one build at a time. A tree that fails again after a pass is left to its proof."""
     own = state.chain_builds(head)
-    if head.broken or not any(each.state == "passed" for each in own):
-        return
-    if state.mostly_passes(head) or all(each.excused for each in own if each.failure):
+    first_pass = min((each.ended_index for each in own if each.state == "passed"), default=0)
+    is_unsteady = any(each.failure and not each.excused and each.started_index > first_pass for each in own)
+    if first_pass and not (head.broken or is_unsteady):
         running = sum(each.may_pass for each in own)
         for _ in range(min(state.passes_lacking(head), planner.capacity) - running):
             planner.start(head, "chain", FIRST, "It needs more passes, since it has failed before")
