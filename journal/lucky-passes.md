@@ -62,14 +62,20 @@ The waits of whole days, in minutes, on seeds that nothing was tuned on. Each is
 | `field` | 6 | 106, 106 | 140.7 (166.9) | 140.7 (166.9) |
 | `field-outage` | 3 | 107, 107 | 151.1 (164.0) | 149.0 (163.8) |
 | `field-opaque`, whose job names no tests | 3 | 162, 151 | 222.8 (226.2) | 220.6 (225.3) |
-| `small` | 3 | 18, 17 SMALL
+| `small` | 3 | 17, 18 | 45.7 (84.5) | 45.7 (85.4) |
 
-`field` was played with the rule's first draft, and its worst seed lost 1.4 minutes. The other rows compare one commit with the rule on and off, where off also lacks the old policy's second pass.
+All were played before the last fix below. One seed of `field` lost 1.4 minutes of p99, and five none. The other rows compare one commit with the rule on and off, where off also lacks the old policy's second pass.
 We expected carried changes to hold up a busy queue while they waited for a second pass. They do not, since the chain above them passes many times within minutes.
+
+## What went wrong on the way
+
+A tree's pass also excuses a row of like failures as an outage's, and a failure that is so excused counts towards no proof. A draft still did that once the tree had passed as often as it had failed, which used to be the moment that it landed.
+A change that fails half of its runs then sat between the two rules. The referee found one that had been first for 18 runs, with 340 failures and 376 passes. Now a tree that has failed more than once excuses nothing until it may land.
+The same draft started all the lacking passes at once whenever the tree was level. That now stops at the first failure that begins after a pass.
 
 ## What it costs, and what is left
 
 - A retry of a failed commit takes two runs where the pool has room, and seven in a pool of one build. A new commit starts afresh, and so does a failure whose prefix has since changed.
 - A change that makes a known flaky test fail most runs still needs only as many passes as failures.
-- A good change in heavy trouble is cleared later. Of 120 suspects in the model's world "lost builds: flaky 50%", 17 were failed against 16, at tilted odds, and two were undecided against one. The weighted rate rose from 0.0005 to 0.008 in a million.
+- A good change in heavy trouble is cleared later. In a draft, the model's world "lost builds: flaky 50%" failed 17 of 120 suspects against 16, at tilted odds, and left two undecided against one. Both weighted rates were under 0.01 in a million.
 - The referee checks the simplest case, one pass after a failure that nothing else can explain. The audit does not check this rule.

@@ -1,7 +1,5 @@
 # Three hangs in a pool of one build
 
-    python -m benchmarks.wrong_verdicts --group hangs --rule small --capacity 1 --queue quiet
-
 ## The problem
 
 The plain proof takes six timeouts. A pool of one build runs them in turn, so a change that always hangs held the queue for six hours and six runs. [Release 0.6.0 kept that](bugs/093-hang-repeats-on-one-machine.md), since a wrong verdict was then for good.
@@ -24,11 +22,9 @@ The chance is arithmetic. It is that of failing a good change which has hung onc
 
 ## Measured
 
-These are wrong first verdicts in a million good changes that have hung once, with their upper bounds, from 100 suspects each at tilted odds. The model gives every suspect a gate that has seen no hang.
-
-WVTABLE
-
-One outage failed none of 4,100 suspects, and two outages none of 300.
+In stories of a pool of one build, a quarter of all builds hung by chance, on a gate that had seen no hang. Of the good changes whose first build hung, 0.6.0's rule failed none of 286, and this one failed 3 of 113.
+`benchmarks.wrong_verdicts` can't measure this rule. Its workers are always free, so the second try never waits for a control, and its three worlds of hangs that we played gave the same rates as before.
+On a real cluster of one build with 16 shards, a change that always hangs was failed after three timeouts and six controls.
 
 ## What it costs
 
