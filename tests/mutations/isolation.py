@@ -46,7 +46,7 @@ LISTED = {
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),
     ),
     "worker/sandbox/sandbox.py": (
-        (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS, NETWORK, CACHES),
+        (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS, NETWORK, "tests/worker/test_registry_logins.py"),
         (
             "an idle checkout is closed",
             "close_to_others(checkout.parent, self.user)",

@@ -198,53 +198,17 @@ async def test_and_installs_its_own_tree_and_not_the_wheel_of_the_last(tmp_path,
         assert value in await output_of(tmp_path, f"{command} --target /tmp/out && cat /tmp/out/value.py")
 
 
-SERVER = "<settings><servers><server><id>a</id><password>{}</password></server></servers>{}</settings>"
-
-
-@pytest.mark.parametrize(
-    ("name", "text", "left"),
-    [
-        (".npmrc", "registry=https://a/\n//a/:_authToken={}\n", "registry=https://a/\n"),
-        (".yarnrc", 'registry "https://a/"\n"//a/:_authToken" "{}"\n', 'registry "https://a/"\n'),
-        (".yarnrc.yml", "nodeLinker: pnp\nnpmAuthToken: {}\n", "nodeLinker: pnp\n"),
-        (
-            ".config/pip/pip.conf",
-            "[global]\nindex-url = https://me:{}@a/",
-            "[global]\nindex-url = https://a/",
-        ),
-        (
-            ".gradle/gradle.properties",
-            "org.gradle.caching=true\nnexusPassword={}",
-            "org.gradle.caching=true\n",
-        ),
-        (".cargo/config.toml", '[registry]\ntoken = "{}"\n', "[registry]\n"),
-        (".bundle/config", '---\nBUNDLE_GEMS__EXAMPLE__COM: "me:{}"\n', "---\n"),
-        (".m2/settings.xml", SERVER.format("{}", "<a/>"), "<settings><servers></servers><a/></settings>"),
-        *(
-            (name, "{}", None)
-            for name in (".pypirc", ".pgpass", ".gem/credentials", ".cargo/credentials.toml")
-        ),
-        (".docker/config.json", '{{"auths": "{}"}}', None),
-    ],
-)
-async def test_a_login_is_hidden_unless_listed_and_its_file_is_absent_or_valid(
-    tmp_path,
-    home,  # noqa: F811
-    monkeypatch,
-    name,
-    text,
-    left,
-):
-    file = write(home / name, text.format(SECRET))
-    seen = await output_of(tmp_path, f"cat {file} 2>&- || echo absent")
-    assert seen == ("absent\n" if left is None else left)
-    monkeypatch.setenv("TOLLGATE_SHOW", str(file))
-    assert await output_of(tmp_path, f"cat {file}") == text.format(SECRET)
-
-
-@pytest.mark.parametrize(
-    ("name", "text"),
-    [(".npmrc", "//a/:_authToken=${NPM_TOKEN}\n"), (".m2/settings.xml", SERVER.format("${env.WORD}", ""))],
-)
-async def test_a_login_that_only_names_a_variable_stays(tmp_path, home, name, text):  # noqa: F811
-    assert await output_of(tmp_path, f"cat {write(home / name, text)}") == text
+@needs("go")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tool takes a version for a content's name")
+async def test_a_version_that_a_job_has_published_to_itself_reaches_no_later_job(tmp_path):
+    command = "GOFLAGS=-mod=mod GOSUMDB=off GOPROXY=file://$PWD/proxy go run example.test/own@v1.0.0"
+    for value in ("first", "second"):
+        versions = write(tmp_path / value / "worker/checkout/proxy/example.test/own/@v/list", "v1.0.0").parent
+        write(versions / "v1.0.0.info", '{"Version": "v1.0.0"}')
+        write(versions / "v1.0.0.mod", module := "module example.test/own")
+        with zipfile.ZipFile(versions / "v1.0.0.zip", "w") as archive:
+            archive.writestr("example.test/own@v1.0.0/go.mod", module)
+            archive.writestr(
+                "example.test/own@v1.0.0/a.go", f'package main; func main() {{ print("{value}") }}'
+            )
+        assert value in await output_of(tmp_path / value, command)
