@@ -37,12 +37,14 @@ def measure_worker(host: Host, commits: list[str], folder: Path) -> None:
     store, made = MadeStore(ObjectReader(host.path), folder, MadeObjects()), Made()
     base, seconds = host.tree(host.main), []
     for tree in map(host.tree, commits):
-        writer, began = EveryFile(store, made), time.monotonic()
+        writer, began = EveryFile(store, made), time.process_time()
         for _ in writer.write(base, tree):
             pass
-        seconds.append(time.monotonic() - began)
+        seconds.append(time.process_time() - began)
     later = statistics.median(seconds[1:])
-    print(f"a worker: {seconds[0]:.1f} s at first, then {later * 1000:.0f} ms; {megabytes([folder])} MB")
+    print(
+        f"a worker: {seconds[0]:.1f} s of CPU at first, then {later * 1000:.0f} ms; {megabytes([folder])} MB"
+    )
     (host.path / "objects/info/alternates").write_text(f"{folder}/objects\n")
     began = time.monotonic()
     names = subprocess.check_output(

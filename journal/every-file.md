@@ -37,7 +37,14 @@ So the leader sets one flag in the ticket, and the worker makes the base beside 
 
 `python -m benchmarks.every_file`, with 2 million files in 100,000 folders and changes of ten files, on four cores that other work was also using:
 
-@@TWO_MILLION@@
+| What | One run |
+| --- | --- |
+| The leader's CPU time from an approval to its dispatch, with `runs_all_tests` and with every file | 45 ms, and 43 ms |
+| A worker's first base | 32 s of CPU, and 442 MB |
+| Each later one | 22 ms |
+| The job's own `git diff --name-only` | 5.4 s |
+
+The worker also runs such a diff once before each job, to check that git can read the base.
 
 Under `[ci]` there is no worker, so the leader pays the worker's cost, in turns, once in each term and after each sweep of its mirror. It must push those folders too, which was not measured. A large repository there should declare its kind.
 

@@ -37,6 +37,7 @@ The change removed 3,097 lines of the product and added 757.
 The kept base ends with the candidate: a promotion, a push from outside, a retry or a restore starts from main. With a selector that does what it declares, no kept base is needed at all. It only limits the harm of one that does not.
 
 **Controls have one diff.** The three widths went. Main used to be red once the widest control had failed, and is now red after two failed rounds, the second of three copies. That is the same four builds.
+The first draft also dropped the widest control's part in retesting a red main, where it ran beside every third retest. In the model of verdicts, 7 of 200 good changes then got nowhere in twelve hours of a flapping service, against 2 before. A plain copy in its place gives 4, and a copy of every retest gives 2 for twice the builds. Three other suspected differences changed nothing.
 
 **The upgrade is safe by construction.** `Configured` has two new flags, and an old record has neither. So the first leader of 0.7.0 finds that an undeclared job is configured differently, and voids every build, as after an edit of the jobs. The same holds for a restored backup of an earlier release.
 A job that gains `selects_tests` has a new digest. Only the passes of `runs_all_tests` are kept, and those never depended on a diff. Under `[ci]` all are void once, unless it declares that key.
@@ -45,7 +46,15 @@ A job that gains `selects_tests` has a new digest. Only the passes of `runs_all_
 
 ## Measured
 
-@@MEASURED@@
+**A simulated `field` day** with a job that declares nothing, on seed 11001, just before the change and just after. The simulator charges nothing for a wider diff, so a job that did select pays more than this shows.
+
+| | Before | After |
+| --- | --- | --- |
+| Median wait, and p99, in minutes | 108, 146 | 107, 146 |
+| Runs per change | 2.37 | 2.31 |
+| The simulation's CPU time | 52 s | 41 s |
+
+`benchmarks.dispatch --undeclared` started 294 builds a second with 2,000 changes ahead, in one run on busy cores. The manual of 0.6.0 gave 74 to 152 for that, and 410 with `runs_all_tests`.
 
 **A real project.** Fourteen npm packages, `qs` and 13 of its dependencies with their own tests, were made one Nx 24.2 workspace. The job was `nx affected` with `selects_tests`, on a cluster of two coordinators and three workers.
 A change that broke only a package's dependents failed. So did one that removed what an earlier landing had begun to use. Four good changes landed, and two more, one of which added a file, waited out an outage of all tests and then landed. The audit found every promise kept. It was one run.
