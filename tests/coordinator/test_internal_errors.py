@@ -60,7 +60,7 @@ async def test_an_error_in_making_a_build_holds_up_only_that_change(site, monkey
         monkeypatch.setattr(Merger, "plan", poisoned)
     else:
         monkeypatch.setattr(
-            JobBases, "base_of", raising_if(lambda build, *_: build.change == 2, JobBases.base_of)
+            JobBases, "diff_of", raising_if(lambda build, *_: build.change == 2, JobBases.diff_of)
         )
     site.configure("queue", max_carry=1)
     leader = await site.elect()

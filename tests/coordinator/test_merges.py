@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.rig import Site, until
 from tests.git.rig import LINES, run_git
+from tollgate.base.config import Job
 from tollgate.base.errors import Conflict
 from tollgate.coordinator.merging import assembler
 from tollgate.coordinator.merging.assembler import Assembler
@@ -205,9 +206,12 @@ async def test_or_one_that_was_forced_off_main_and_that_one_ahead_brings_back(si
 
 
 async def test_scouts_on_one_base_share_its_merges_and_a_batch_of_controls_shares_a_pack(site, monkeypatch):
+    site.config = replace(site.config, jobs=(Job(command="test", selects_tests=True),))
     site.configure("queue", window_floor=1, window_start=1, window_ceiling=1)
+    host, paths = site.host, [f"c{number}" for number in range(14)]
+    host.set_main(host.commit(host.first, dict.fromkeys(paths, "old")))
     leader, site.farm.held = (await site.elect()).leader, True
-    ids = [(await site.approve(site.host.change(f"c{number}"))).id for number in range(14)]
+    ids = [(await site.approve(host.commit(host.main, {path: "new"}))).id for path in paths]
     engine, state = leader.engine, leader.engine.state
 
     def scout(gate, _, id):
