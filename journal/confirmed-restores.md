@@ -51,7 +51,7 @@ The outside review proposed 503. But `status` is where people look for the reaso
 
 The review proposed never to replay an order that got 503, and to pause and list it instead. But a failover that takes over 5 s also answers 503. The client repeats its order and succeeds, and the gate would still have paused for an admin.
 
-The two bugs came only from replaying across a restore. So an order is carried out if it can mean nothing else: a withdrawal whose commit the store knew, or a pause in a store that has not been restored since. Any other is listed in a pause. That removed the barred ids and three rules about epochs. The cost is that an admin must repeat a pause, or the withdrawal of a newer change, that was given to a restored store before it had caught up.
+The two bugs came only from replaying across a restore. So an order is carried out if it can mean nothing else: a withdrawal whose commit the store knew, or a pause that can't have come from a backup. Any other is listed in a pause, which is the restore's own if there is one. That removed the barred ids and three rules about epochs. The cost is that an admin may have to repeat a pause, or the withdrawal of a newer change, that was given to a restored store before it had caught up.
 
 ### Addresses still count, in one case
 
@@ -67,8 +67,19 @@ Stores from before 0.6.0 don't. `FETCH_HEAD` is no longer read. A mirror has the
 
 Nobody knows what a replaced gate had delivered, so a take-over posts the last day's endings again. Their ids follow from the change, so receivers drop the repeats. An earlier one that was still undelivered is not sent.
 
-A store that can't reach the origin may post that one fact, unless it is known to be waiting for an admin. An earlier fix was undone because the pause's index changes in a restore. So that notice's id now goes by when the outage began, and not by its index.
+A store that can't reach the origin may post that one fact, unless it is known to be waiting for an admin. An earlier fix was undone because the pause's index changes in a restore. So an outage's id is now the millisecond at which it began, and not its index.
 
 ## Skipped ids
 
-A restore with a silent coordinator skips 100,000 ids, and the search for lost merges read each one. An outside tester measured 32 and 37 s with no answers on etcd, and 2.3 s with a patch that passed over `lost_ids`. That patch is wrong, since those ranges also hold the merges that a restore brings back. The search now asks the store whether a range has any row, and doubles the range while it has none.
+A restore with a silent coordinator skips 100,000 ids, and the search for lost merges read each one. An outside tester measured 32 and 37 s with no answers on etcd, and 2.3 s with a patch that passed over `lost_ids`. That patch is wrong, since those ranges also hold the merges that a restore brings back. The search now asks the store whether a range has any row, and doubles the range while it has none. With that, the tester's case got its first answer as soon as the restore's pause showed, in one run on a busy machine.
+
+## What the independent checker found
+
+An independent, model-run tester's history checker ran under faults on new seeds, with 24 workers on four cores. It was adapted to follow a 428, to take a null `queued` as no answer, and for sealed jobs and rebuilds.
+
+| Seed | Setting | Result |
+| --- | --- | --- |
+| 7101 | etcd, three restores, 104 approvals, 45 faults | Held. A first try could not be judged, since the checker did not know a sealed job's path. |
+| 7102 | SQLite, squash, a second gate, two restores each in outages of the origin, pauses | Failed, as below. |
+
+The second run found two mistakes of mine. I had listed held orders in a second pause of the restore's kind, which webhooks never posted, since they follow such pauses by kind. And the early notice of an outage had 0 for the pause's id, so a receiver could not pair it with its end.

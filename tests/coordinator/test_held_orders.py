@@ -175,6 +175,16 @@ async def test_a_pause_that_only_the_backup_has_is_shown_after_a_restore(site):
     bring_origin_back(site)
     await lead_until_caught_up(site)
     assert await shown(site) == ['pause for "a freeze"']
+    assert [each.kind for each in site.current.leader.engine.state.pauses] == ["restored"]
+
+
+async def test_a_pause_that_a_restored_store_is_given_in_the_term_that_catches_up_holds(site):
+    await one_queued(site)
+    await restore_into(site, await take_backup(site))
+    await elect_without_origin(site)
+    assert await is_held(site.current.service.pause("a freeze"))
+    bring_origin_back(site)
+    assert (await reasons(site), await shown(site)) == (["a freeze"], [])
 
 
 @pytest.mark.parametrize(

@@ -358,6 +358,7 @@ async def test_a_restored_gate_tells_that_the_origin_is_down(site, hook, monkeyp
     await until(lambda: "origin" in pauses_heard(receiver, "resumed"))
     ids = {each["id"] for each in receiver.taken if each["pause"] and each["pause"]["kind"] == "origin"}
     assert ids == {told, told.replace("paused", "resumed")}
+    assert len({each["pause"]["id"] for each in receiver.taken if each["id"] in ids}) == 1
 
 
 async def test_but_not_before_an_admin_has_confirmed_it(site, hook, monkeypatch):

@@ -44,7 +44,7 @@ class HeldPause(Struct, frozen=True, tag="pause"):
     start: float | None
     until: float | None
     key: str
-    # The store has been restored since, and the lost records may have begun and ended this pause.
+    # It may be from the backup of a restored store, whose lost records may have begun and ended this pause.
     is_restored: bool = False
 
 
@@ -59,6 +59,8 @@ class HeldOrders:
     def __init__(self, store: Store, term: Term, engine: Engine) -> None:
         self._store, self._term, self._engine = store, term, engine
         self._orders: list[HeldOrder] = []
+        # Those that this term was given. They can't be from a backup.
+        self._fresh: set[HeldOrder] = set()
         self._saved = self._row
         self._saving = asyncio.Lock()
         self._is_loaded = False
@@ -80,12 +82,15 @@ class HeldOrders:
 
     async def note_restore(self) -> None:
         self._orders = [
-            replace(order, is_restored=True) if isinstance(order, HeldPause) else order
+            replace(order, is_restored=True)
+            if isinstance(order, HeldPause) and order not in self._fresh
+            else order
             for order in self._orders
         ]
         await self.save()
 
     def add(self, order: HeldOrder) -> None:
+        self._fresh.add(order)
         if order not in self._orders:
             self._orders.append(order)
 
@@ -102,11 +107,13 @@ class HeldOrders:
         self._orders = list(filter(_is_certain, self._orders))
         if not wanted:
             return
-        reason = _listing(wanted)
-        if all(pause.detail != reason for pause in self._engine.state.pauses):
-            self._engine.submit(
-                lambda gate, now: gate.write(Paused(now, reason, restored=True, replaces=False))
-            )
+        reason, now = _listing(wanted), self._engine.now()
+        record = Paused(now, reason, restored=True)
+        # A restore's pause takes them along, so that one resume ends both.
+        if pause := self._engine.state.pause_of("restored"):
+            whole = pause.detail if reason in pause.detail else f"{pause.detail} Also, {reason}"
+            record = Paused(now, whole, restored=True, first_id=pause.id, first_at=pause.since)
+        self._engine.submit(lambda gate, _: gate.write(record))
 
     def _would_matter(self, order: HeldOrder) -> bool:
         state = self._engine.state

@@ -175,8 +175,7 @@ class Feed:
         items = [item for index, record in self._unread for item in news.read(index, record)]
         for item in [*items, *news.lasting(self._now())]:
             if item.pause and item.pause.kind == "origin" and item.pause in news.pauses:
-                # Its index may yet change.
-                self.outage.set_result(replace(item, pause=replace(item.pause, id=0)))
+                self.outage.set_result(item)
                 return
 
     def _read(self, index: int, record: Record) -> None:

@@ -108,7 +108,9 @@ class News(Struct):
         self.young = [each for each in self.young if each.kind not in over]
         for pause in holding:
             if pause.kind not in (*PASSING, *_UNTOLD, *(each.kind for each in self.pauses + self.young)):
-                self.young.append(Pause(pause.kind, pause.detail, id=pause.id or index, since=record.at))
+                # An outage may be told before a restore gives this record another index.
+                id = round(record.at * 1000) if pause.kind == "origin" else pause.id or index
+                self.young.append(Pause(pause.kind, pause.detail, id=id, since=record.at))
         yield from self._end([each for each in self.pauses if each.kind in over], record.at)
 
     def _end(self, pauses: list[Pause], at: float) -> Iterator[Item]:

@@ -117,7 +117,4 @@ class Sender:
 def _subject(item: Item) -> str:
     if not item.pause:
         return str(item.change)
-    if item.pause.kind == "origin" and item.is_dated:
-        # It may be told before the pause has its final id.
-        return "origin"
     return f"{item.pause.id}-inherited" if item.is_inherited else str(item.pause.id)
