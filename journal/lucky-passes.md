@@ -14,7 +14,7 @@ An independent, model-run tester landed a change that fails nine runs in ten, on
 
 ## The rule
 
-A failure calls for two passes, or for one if every test that it names is known to flake (`core/verdicts/tally.py`). Passes of trees on top count, and a control's like failure still forgives four failures.
+A failure calls for two passes, or for one if every test that it names is known to flake, or a control has failed alike (`core/verdicts/tally.py`). Passes of trees on top count, and a control's like failure still forgives four failures.
 A hang, or a failure that names no test, is never a known flake. Otherwise one unsteady change that landed would excuse all later ones of a job that prints no names.
 One pass no longer teaches the gate that its own tree's failure was a flake, or that would halve the price at once. A scout's failure counts. Its pass makes up only for another scout's failure, since it may run fewer tests.
 
@@ -37,13 +37,13 @@ The second and third rows cost the same in the common case. The fourth would cos
 
 ## Measured
 
-Of 60 simulated days, these are the shares on which the change landed after one of its builds had failed, before and then after. About 50, 45 and 25 days of each cell have such a failure, so the last column is good to about 20 points.
+Of 60 simulated days, these are the shares on which the change landed after one of its builds had failed, before and then after. About 50, 45 and 25 days of each cell have such a failure, so the last column is good to about 20 points. No control fails on these days.
 
 | Case | Fails 90% | Fails 70% | Fails 50% |
 | --- | --- | --- | --- |
-| A pool of 8 builds | 0%, 0% | 12%, 2% | 79%, 25% |
+| A pool of 8 builds | 0%, 0% | 12%, 2% | 79%, 29% |
 | 45 builds, `classic` | 6%, 0% | 19%, 0% | 71%, 4% |
-| 45 builds, the default policy | LADDER |
+| 45 builds, the default policy | 0%, 0% | 0%, 0% | 62%, 4% |
 
 Over all days it still lands 10%, 30% and 60 to 70% of the time, nearly always because its first build passes. Only running every change twice would help with that.
 
@@ -64,7 +64,7 @@ The waits of whole days, in minutes, on seeds that nothing was tuned on. Each is
 | `field-opaque`, whose job names no tests | 3 | 162, 151 | 222.8 (226.2) | 220.6 (225.3) |
 | `small` | 3 | 17, 18 | 45.7 (84.5) | 45.7 (85.4) |
 
-All were played before the last fix below. One seed of `field` lost 1.4 minutes of p99, and five none. The other rows compare one commit with the rule on and off, where off also lacks the old policy's second pass.
+All were played before the fixes below. One seed of `field` lost 1.4 minutes of p99, and five none. The other rows compare one commit with the rule on and off, where off also lacks the old policy's second pass.
 We expected carried changes to hold up a busy queue while they waited for a second pass. They do not, since the chain above them passes many times within minutes.
 
 ## What went wrong on the way
@@ -73,9 +73,17 @@ A tree's pass also excuses a row of like failures as an outage's, and a failure 
 A change that fails half of its runs then sat between the two rules. The referee found one that had been first for 18 runs, with 340 failures and 376 passes. Now a tree that has failed more than once excuses nothing until it may land.
 The same draft started all the lacking passes at once whenever the tree was level. That now stops at the first failure that begins after a pass.
 
+A control's flake excuses such rows too, and always could without end. In the model's world "lost builds: flaky 50%", the higher price made that show. These are 120 good suspects, at tilted odds:
+
+| Rule | Undecided after 250 builds | Wrong verdicts in a million, weighted |
+| --- | --- | --- |
+| 0.6.0 | 0 | 0.0004 |
+| Two passes for each failure | 2 | 0.008 |
+| One, once a control has failed alike | 4 | 0.0006 |
+| That, and rows excuse at most 24 builds of one tree (chosen) | 0 | 0.0006 |
+
 ## What it costs, and what is left
 
 - A retry of a failed commit takes two runs where the pool has room, and seven in a pool of one build. A new commit starts afresh, and so does a failure whose prefix has since changed.
 - A change that makes a known flaky test fail most runs still needs only as many passes as failures.
-- A good change in heavy trouble is cleared later. In a draft, the model's world "lost builds: flaky 50%" failed 17 of 120 suspects against 16, at tilted odds, and left two undecided against one. Both weighted rates were under 0.01 in a million.
 - The referee checks the simplest case, one pass after a failure that nothing else can explain. The audit does not check this rule.

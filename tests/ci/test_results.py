@@ -374,7 +374,8 @@ def test_losses_and_passes_count_only_if_they_take_turns(order, is_confirmed):
     def builds(letter: str, **facts: object) -> list[SimpleNamespace]:
         places = ([n for n, each in enumerate(order, 1) if each == case] for case in (letter, letter.lower()))
         return [
-            SimpleNamespace(started_index=a, ended_index=b, **facts) for a, b in zip(*places, strict=True)
+            SimpleNamespace(started_index=a, ended_index=b, is_uncached=False, **facts)
+            for a, b in zip(*places, strict=True)
         ]
 
     erred = CiRun("commit", "branch", (Check("test", "error"),))

@@ -191,9 +191,9 @@ async def test_a_test_that_fails_half_the_time_is_listed(tmp_path, monkeypatch, 
 
 async def test_a_failure_that_a_later_pass_carried_is_only_a_guess(history):
     gate = Story("wide")
-    gate.approve(*"AB")
+    gate.approve(*"ABC")
     gate.fails("A", test="test_clock")
-    gate.passes("AB")
+    gate.passes("AB", "ABC")
     gate.play()
     (flake,) = (await history(gate).flakes(10)).flakes
     assert (flake.test, flake.proven, flake.same_tree_passed) == ("test_clock", False, 0)
@@ -261,6 +261,7 @@ async def test_scouts_and_hung_builds_are_not_useful_time(history):
     }
     assert (next(iter(delays)), delays["hangs"], sum(delays.values())) == ("hangs", 300, 350)
     gate.passes(*gate.workers.runs)
+    gate.passes("A")
     gate.expect(merged="A")
 
     work = (await history(gate).report(gate.world.now, 1, 10, [])).projects[0].worker_seconds

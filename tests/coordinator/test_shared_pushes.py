@@ -185,7 +185,7 @@ async def test_enough_passes_that_come_before_the_push_call_the_failure_off(site
     site.farm.held, suspect = True, state.candidates[state.changes[2].candidates[-1]]
     late = [
         engine.submit(lambda gate, _: gate.planner.start(suspect, "chain", 0, "one more try"))
-        for _ in list(state.chain_builds(suspect))
+        for _ in range(state.passes_lacking(suspect))
     ]
 
     async def passes_meanwhile(self, steps):

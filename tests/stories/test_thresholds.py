@@ -75,6 +75,7 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "outage_failures": 6,
         "outage_further_factor": 1.25,
         "outage_neighbours": 5000,
+        "most_guessed_excuses": 0,
         "recent_runs": 100,
         "run_time_weight": 0.1,
         "remembered_flaky_tests": 500,

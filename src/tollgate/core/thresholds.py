@@ -22,6 +22,8 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # Builds meet an outage at about the same point of their run. One that got this much further did not.
     outage_further_factor: float = 1.25
     outage_neighbours: int = 5000
+    # Such rows excuse so many builds of one tree at most, or its proof might never end. With 0, any number.
+    most_guessed_excuses: int = 0
 
     # Run times, and the rates of flakes and losses, are learnt from so many.
     recent_runs: int = 100
@@ -65,6 +67,7 @@ THRESHOLDS = Thresholds(
     whole_results=True,
     outvoted_from=1,
     passes_per_failure=2,
+    most_guessed_excuses=24,
     long_pass_seconds=7200.0,
     passes_to_overturn=11,
 )

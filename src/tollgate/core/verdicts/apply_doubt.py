@@ -115,11 +115,17 @@ def tree_passed(state: State, candidate: Candidate, passed: Build, *, shows_flak
         is_counted = not build.excused and not build.is_of_ladder
         if same_tests and is_counted and build.failure and build.kind == passed.kind:
             for struck in outages.struck_with(state, build):
-                _mark(state, struck, is_a_guess=state.thresholds.whole_results)
+                if _may_be_excused(state, struck):
+                    _mark(state, struck, is_a_guess=state.thresholds.whole_results)
             is_flake = build.reason == "tests" or not controls.was_only_slow(state, build)
             if is_flake and shows_flakes and not build.flaked:
                 build.flaked = True
                 note_good_run(state, build.failure.cause)
+
+
+def _may_be_excused(state: State, struck: Build) -> bool:
+    own, most = state.chain_builds(state.candidates[struck.candidate]), state.thresholds.most_guessed_excuses
+    return struck.kind != "chain" or not 0 < most <= sum(each.excused_by_guess for each in own)
 
 
 def note_good_run(state: State, failed_test: str | None) -> None:

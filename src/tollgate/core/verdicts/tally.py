@@ -63,8 +63,11 @@ def tally(
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
     excuses = sum(each.is_explained and bool(each.failure) for each in tries)
-    excuses += len(_alike((each for each in controls if not each.is_explained), failed))
-    weights = sorted(1 if _is_known_flake(each, flaky) else limits.passes_per_failure for each in failed)
+    failed_controls = _alike((each for each in controls if not each.is_explained), failed)
+    excuses += len(failed_controls)
+    # What has failed a control too is no new failure.
+    weight = 1 if failed_controls else limits.passes_per_failure
+    weights = sorted(1 if _is_known_flake(each, flaky) else weight for each in failed)
     del weights[: limits.forgiven_failures * excuses]
     has_only_hung = not any(each.failed_index for each in failed)
     stopped_after = max((each.seconds for each in failed if has_only_hung), default=0.0)
