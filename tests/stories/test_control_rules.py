@@ -320,7 +320,7 @@ def test_a_pass_of_other_tests_on_main_ends_no_doubt(gate):
     assert gate.paused
 
 
-def test_main_is_not_red_while_a_narrower_control_of_that_round_may_yet_pass(gate):
+def test_main_is_not_red_while_another_control_of_that_round_may_yet_pass(gate):
     fail(gate, start(gate, "A"))
     gate.fails("-A")
     gate.wait(RETRY_SECONDS)
@@ -332,7 +332,7 @@ def test_main_is_not_red_while_a_narrower_control_of_that_round_may_yet_pass(gat
     assert gate.paused
 
 
-def test_a_control_that_fails_after_a_wider_one_has_passed_casts_no_doubt(gate):
+def test_a_control_that_fails_after_its_copy_has_passed_casts_no_doubt(gate):
     fail(gate, start(gate, "A"))
     gate.fails("-A")
     gate.wait(RETRY_SECONDS)
