@@ -1,13 +1,13 @@
 """Remembers what a job needed to run undisturbed, so that the build which replaces a lost one has it.
 
-A worker names each precaution, such as a port that the job must have to itself. See journal/one-start.md.
+A worker names each precaution, such as having its host to itself. See journal/one-start.md.
 """
 
 from collections.abc import Iterable
 
 from tollgate.protocol.messages import ALL_THE_ROOM
 
-# What so many trees have needed is the job's habit, and no chance meeting on a port that was picked freely.
+# What so many trees have needed is the job's habit, and no chance.
 HABITUAL_TREES = 3
 # A job that has a precaution never shows that it no longer needs it.
 KEPT_SECONDS = 4 * 3600.0
