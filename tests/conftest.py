@@ -5,6 +5,7 @@ import os
 import shutil
 import tempfile
 from collections import deque
+from importlib import import_module
 from pathlib import Path
 
 import pytest
@@ -109,6 +110,7 @@ def own_temporary_folder(tmp_path_factory):
         patch.setenv("TMPDIR", folder)
         # Tests talk to their jobs through files.
         patch.setenv("TOLLGATE_SHOW", str(shared))
+        patch.setitem(import_module("tests.cluster.harness").ENVIRONMENT, "TOLLGATE_SHOW", str(shared))
         patch.setattr(tempfile, "tempdir", folder)
         yield
 
