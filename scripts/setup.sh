@@ -107,12 +107,6 @@ install_bubblewrap() {
     }
 }
 
-# It connects a sealed job's network. Without it, each job runs alone.
-install_pasta() {
-    have pasta || install_from_debian passt || unpack_from_debian pasta passt ||
-        missing "pasta, of the package passt," "each job runs alone on this machine"
-}
-
 install_pypi_tools() {
     have buildbot || from_pypi buildbot buildbot{,-worker,-www}==4.3.0 buildbot-gitea==1.8.0 ||
         missing buildbot "the test with Buildbot is skipped"
@@ -129,7 +123,6 @@ install_npm_tools() {
 # One at a time, since apt and conda each lock their own files.
 install_system_tools() {
     install_bubblewrap
-    install_pasta
     have "${TOLLGATE_ETCD:-etcd}" || unpack_from_debian etcd etcd-server || from_conda_forge etcd 'etcd>=3.4.20' || {
         echo "Can't install etcd here. Put etcd 3.4.20 or later on PATH." >&2
         return 1

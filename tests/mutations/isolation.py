@@ -71,7 +71,7 @@ LISTED = {
         ("control groups are read-only", 'Path("/sys/fs/cgroup"), ', ""),
         ("a job runs as its user", 'f"--reuid={account.pw_uid}", ', ""),
         ("other slots are hidden", "mounts.allow(Access.HIDDEN, slot.others)", "pass"),
-        ("a sealed job has its own network", "own_network=bool(pasta)", "own_network=False"),
+        ("a sealed job has its own network", "own_network=has_own_network", "own_network=False"),
         ("a service's socket stays in reach", "mounts.connect(sockets)", "pass"),
         ("but not an engine's", "path.resolve().name not in ENGINE_SOCKETS", "True"),
         ("a registry's login is hidden", "in settings_without_logins():", "in ():"),
@@ -99,12 +99,11 @@ LISTED = {
     ),
     "worker/sandbox/services.py": (
         (NETWORK,),
-        (
-            "a neighbour's pasta is no service",
-            "if not may_be_pastas or _is_a_service(port, inode):",
-            "if True:",
-        ),
         ("a socket that was linked into place is found", "if not os.path.lexists(name))", "if False)"),
+    ),
+    "worker/sandbox/outbound.py": (
+        (NETWORK,),
+        ("a closed port outside is refused", "if error != errno.ETIMEDOUT:", "if False:"),
     ),
     "worker/sandbox/sealing.py": (
         (NETWORK,),
@@ -208,7 +207,7 @@ LISTED = {
     ),
     "worker/shell/reaper.py": (
         (SANDBOX, NETWORK),
-        ("nor is a job that lost its network", "CUT_OFF if network.has_failed else ending", "ending"),
+        ("nor is a job that lost its network", "network.close() else CUT_OFF", "network.close() else ending"),
         (
             "a failed sandbox is no verdict",
             "greeter(line)):\n                    return NOT_STARTED",
@@ -216,7 +215,8 @@ LISTED = {
         ),
     ),
     "worker/sandbox/network.py": (
-        (CLUSTER,),
+        (CLUSTER, NETWORK),
+        ("a job's last words leave", "(events.poll(0) or is_sending())", "False"),
         ("nor through the relay", 'check(libc.unshare(CLONE_NEWIPC), "unshare")', "pass"),
     ),
     "local/git_server.py": (

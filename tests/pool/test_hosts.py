@@ -6,21 +6,21 @@ from tests.pool.shared_world import SharedWorld
 from tests.pool.world import LEASE, World
 from tollgate.base.config import Job
 
-NO_PASTA = {"why_unsealed": "pasta is not installed"}
+NO_TUNNEL = {"why_unsealed": "it can't open /dev/net/tun"}
 
 
 def one_host(shards=1, **more):
     """As `up` lists it: eight workers on four machines."""
-    return World(machines=4, each=2, shards=shards, host="the host", **NO_PASTA, **more)
+    return World(machines=4, each=2, shards=shards, host="the host", **NO_TUNNEL, **more)
 
 
 @pytest.mark.parametrize(
     ("job", "traits", "live", "why"),
     [
         (Job(command="x"), {}, 8, None),
-        (Job(command="x"), NO_PASTA, 2, "pasta is not installed"),
+        (Job(command="x"), NO_TUNNEL, 2, "it can't open /dev/net/tun"),
         (Job(command="x", sealed=False), {}, 2, "job test has sealed = false"),
-        (Job(command="x", runner="other"), NO_PASTA, 8, None),
+        (Job(command="x", runner="other"), NO_TUNNEL, 8, None),
         (Job(command="x", runner="other", sealed=False), {}, 2, "job test has sealed = false"),
     ],
 )
@@ -61,7 +61,7 @@ def test_a_new_leader_seats_the_worker_that_is_busy():
 
 @pytest.mark.parametrize(("hosts", "live", "most_on_a_host"), [(1, 4, 4), (2, 4, 2), (3, 4, 2), (5, 5, 1)])
 def test_shards_share_a_host_only_if_there_are_too_few(hosts, live, most_on_a_host):
-    world = World(machines=hosts, each=8, shards=4, **NO_PASTA)
+    world = World(machines=hosts, each=8, shards=4, **NO_TUNNEL)
     world.dispatch(1, 2)
     machines = [seat.machine for seat in world.heard.started[1]]
     assert (world.roster.live, world.held_builds()) == (live, {1: 4})
@@ -80,7 +80,7 @@ def test_a_label_confines_a_job_that_is_not_sealed_to_its_own_hosts():
 
 def test_a_host_gets_a_seat_for_each_label_that_a_build_needs():
     jobs = tuple(Job(name=label, command="x", labels=(label,)) for label in ("arm", "gpu"))
-    world = World(machines=1, each=6, jobs=jobs, **NO_PASTA)
+    world = World(machines=1, each=6, jobs=jobs, **NO_TUNNEL)
     for number, label in enumerate(["arm", "arm", "arm", "gpu", "gpu"]):
         world.report(f"m0-{number}", labels=(label,))
     world.dispatch(1, 2)

@@ -6,7 +6,7 @@ from tests.stories.timed import LARGE, RUN, SHARDS, SMALL, TimedStory
 def unsealed(workers):
     gate = TimedStory("scouted", workers=workers, machines=1)
     for node in gate.workers.nodes.values():
-        node.why_unsealed = "no pasta"
+        node.why_unsealed = "no tunnel"
     gate.fail_over()
     gate.tick()
     return gate

@@ -1,17 +1,20 @@
 """A machine and the world outside it, in namespaces of their own. Nothing there reaches a real network.
 
-The world answers on `WORLD`: with `outside` and a download on TCP, an echo on UDP, and any name on port 53.
+The world answers on `WORLD`: at each of the ports below, and to any name.
 """
 
 import asyncio
+import hashlib
 import socket
+import struct
 import subprocess
 import sys
 import threading
+import time
 from pathlib import Path
 
 MACHINE, WORLD, WORLD_6 = "10.9.0.2", "10.9.0.1", "fd09::1"
-GREETING_PORT, DOWNLOAD_PORT, ECHO_PORT = 80, 81, 7
+GREETING_PORT, DOWNLOAD_PORT, DIGEST_PORT, RESET_PORT, CLOSED_PORT, ECHO_PORT = 80, 81, 82, 83, 84, 7
 DOWNLOAD = bytes(range(256)) * 2**17
 ROUTES = {
     "a router": f"ip route add default via {WORLD}; ip -6 route add default via {WORLD_6}",
@@ -20,7 +23,7 @@ ROUTES = {
 }
 ACCOUNTS = {"root": "", "an ordinary account": "unshare --map-user=1000 --map-group=1000"}
 _SET_UP = f"""set -e
-ip link set lo up
+ip link set lo up; echo 0 2147483647 > /proc/sys/net/ipv4/ping_group_range
 mount -t tmpfs tmpfs /dev/net; mknod -m 666 /dev/net/tun c 10 200
 echo "nameserver $RESOLVER" > resolv.conf; mount --bind resolv.conf /etc/resolv.conf
 touch world; unshare --net=world ip link set lo up; in_world="nsenter --net=$PWD/world"
@@ -48,19 +51,22 @@ def output_on_own_host(folder, *commands, route="a router", account="root", reso
     )
 
 
-def _serve_stream(host: str, port: int, data: bytes) -> None:
-    server = socket.create_server((host, port), family=socket.AF_INET6 if ":" in host else socket.AF_INET)
+def _serve_stream(host: str, port: int, talk) -> None:
+    server = socket.create_server((host, port), family=_family_of(host))
 
-    def answer() -> None:
+    def answer(client: socket.socket) -> None:
+        with client:
+            talk(client)
+
+    def accept() -> None:
         while True:
-            with server.accept()[0] as client:
-                client.sendall(data)
+            threading.Thread(target=answer, args=[server.accept()[0]]).start()
 
-    threading.Thread(target=answer).start()
+    threading.Thread(target=accept).start()
 
 
 def _serve_datagrams(host: str, port: int, reply) -> None:
-    (server := socket.socket(type=socket.SOCK_DGRAM)).bind((host, port))
+    (server := socket.socket(_family_of(host), socket.SOCK_DGRAM)).bind((host, port))
 
     def answer() -> None:
         while True:
@@ -68,6 +74,24 @@ def _serve_datagrams(host: str, port: int, reply) -> None:
             server.sendto(reply(data), client)
 
     threading.Thread(target=answer).start()
+
+
+def _family_of(host: str) -> int:
+    return socket.AF_INET6 if ":" in host else socket.AF_INET
+
+
+def _digest(client: socket.socket) -> None:
+    """It begins late, so that every buffer on the way is full."""
+    time.sleep(0.2)
+    digest = hashlib.sha256()
+    while data := client.recv(2**20):
+        digest.update(data)
+    client.sendall(digest.hexdigest().encode())
+
+
+def _reset(client: socket.socket) -> None:
+    client.recv(1)
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 def _world_has_that_name(query: bytes) -> bytes:
@@ -79,9 +103,13 @@ def _world_has_that_name(query: bytes) -> bytes:
 
 def _serve(host: str, *others: str) -> None:
     for each in (host, *others):
-        _serve_stream(each, GREETING_PORT, b"outside" if others else b"machine")
-    _serve_stream(host, DOWNLOAD_PORT, DOWNLOAD)
-    _serve_datagrams(host, ECHO_PORT, lambda data: data)
+        _serve_stream(
+            each, GREETING_PORT, lambda client: client.sendall(b"outside" if others else b"machine")
+        )
+        _serve_stream(each, DOWNLOAD_PORT, lambda client: client.sendall(DOWNLOAD))
+        _serve_stream(each, DIGEST_PORT, _digest)
+        _serve_stream(each, RESET_PORT, _reset)
+        _serve_datagrams(each, ECHO_PORT, lambda data: data)
     _serve_datagrams(host, 53, _world_has_that_name)
 
 

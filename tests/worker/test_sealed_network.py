@@ -9,6 +9,7 @@ import socket
 import sys
 import tempfile
 import threading
+import time
 import uuid
 from pathlib import Path
 
@@ -244,14 +245,68 @@ print(fetch("127.0.0.53", {own_host.GREETING_PORT}), ask("127.0.0.53", {own_host
 
 @needs_root
 @pytest.mark.parametrize("account", own_host.ACCOUNTS)
-def test_a_job_that_has_sent_from_a_udp_port_does_not_take_it_from_a_neighbour(tmp_path, account):
-    """Its pasta has then bound that port on the machine."""
+def test_jobs_that_send_from_one_udp_port_each_get_their_own_answers(tmp_path, account):
     code = f"""
-(server := socket.socket(type=socket.SOCK_DGRAM)).bind(("0.0.0.0", 5000))
-server.sendto(b"sent", ("{own_host.WORLD}", {own_host.ECHO_PORT})), print(server.recv(99))"""
-    first = python(f"{code}; open('{tmp_path}/sent', 'w'), wait_for('{tmp_path}/bound')")
-    second = python(f"{code.partition('server.sendto')[0]}print('bound')") + f"; touch {tmp_path}/bound"
-    assert set(output_on_own_host(tmp_path, first, second, account=account).split()) == {"b'sent'", "bound"}
+(own := socket.socket(type=socket.SOCK_DGRAM)).bind(("0.0.0.0", 5000)), own.settimeout(30)
+def echo():
+    own.sendto(sys.argv[1].encode(), ("{own_host.WORLD}", {own_host.ECHO_PORT})), print(own.recv(99).decode())
+echo(), os.mkdir("{tmp_path}/" + sys.argv[1]), wait_for("{tmp_path}/b"), echo()"""
+    seen = output_on_own_host(tmp_path, f"{python(code)} a", f"{python(code)} b", account=account)
+    assert seen.split() == ["a", "a", "b", "b"]
+
+
+@needs_root
+@pytest.mark.parametrize("host", [own_host.WORLD, own_host.WORLD_6])
+def test_uploads_at_once_arrive_whole_and_are_answered_after_their_end(tmp_path, host):
+    code = f"""
+from concurrent.futures import ThreadPoolExecutor
+def upload(_):
+    with socket.create_connection(("{host}", {own_host.DIGEST_PORT})) as client:
+        client.sendall(bytes(range(256)) * 2**17), client.shutdown(socket.SHUT_WR)
+        return client.recv(99).decode()
+print(*ThreadPoolExecutor(8).map(upload, range(16)))"""
+    digest = hashlib.sha256(own_host.DOWNLOAD).hexdigest()
+    assert output_on_own_host(tmp_path, python(code)).split() == [digest] * 16
+
+
+@needs_root
+@pytest.mark.parametrize("account", own_host.ACCOUNTS)
+@pytest.mark.parametrize(("host", "nowhere"), [(own_host.WORLD, "10.8.0.1"), (own_host.WORLD_6, "fd08::1")])
+def test_a_call_to_the_outside_ends_as_it_would_on_the_machine(tmp_path, host, nowhere, account):
+    code = f"""
+family, ping, echo = (socket.AF_INET6, 58, 128) if ":" in "{host}" else (socket.AF_INET, 1, 8)
+def call(host, port, kind=socket.SOCK_STREAM, protocol=0, data=b"x"):
+    (client := socket.socket(family, kind, protocol)).settimeout(30)
+    try:
+        client.connect((host, port)), client.send(data), print(len(client.recv(2**16)))
+    except OSError as error:
+        print(error.strerror)
+call("{host}", {own_host.CLOSED_PORT}), call("{host}", {own_host.CLOSED_PORT}, socket.SOCK_DGRAM)
+call("{host}", {own_host.RESET_PORT}), call("{nowhere}", 80)
+call("{host}", {own_host.ECHO_PORT}, socket.SOCK_DGRAM, data=bytes(60001))
+call("{host}", 0, socket.SOCK_DGRAM, ping, bytes([echo]) + bytes(9))"""
+    assert output_on_own_host(
+        tmp_path, python(code), route="no default route", account=account
+    ).splitlines() == [
+        *("Connection refused", "Connection refused", "Connection reset by peer", "Network is unreachable"),
+        *("60001", "10"),
+    ]
+
+
+async def test_what_a_job_has_sent_just_before_its_end_arrives(tmp_path):
+    sizes = []
+
+    def count_slowly(client):
+        sizes.append(0)
+        while data := client.recv(2**18):
+            sizes[0] += len(data)
+            time.sleep(0.005)
+        sizes.append("end")
+
+    with service(("127.0.0.1", 0), answer=count_slowly) as address:
+        await output_of(tmp_path, f"socket.create_connection({address}).sendall(bytes(2**24)), os._exit(0)")
+        await until(lambda: "end" in sizes)
+    assert sizes == [2**24, "end"]
 
 
 @needs_root
@@ -261,10 +316,12 @@ def test_a_job_finds_its_own_interfaces_ready(tmp_path, account):
     assert output_on_own_host(tmp_path, command, account=account) == "lo\nours\n1\n"
 
 
-def pasta_of_this_test():
-    found = [each for each in psutil.Process().children(recursive=True) if each.name().startswith("pas")]
-    assert len(found) == 1, found
-    return found[0]
+def keeper_of_this_test():
+    def is_keeper(process):
+        return "reaper.py" in " ".join(process.cmdline()) and process.ppid() != os.getpid()
+
+    [keeper] = filter(is_keeper, psutil.Process().children(recursive=True))
+    return keeper
 
 
 def has_ended(process):
@@ -274,10 +331,10 @@ def has_ended(process):
 
 
 @pytest.mark.parametrize("ending", ["exit", "cancel", "the reaper's death"])
-async def test_pasta_and_the_relay_end_with_the_job(tmp_path, ending):
+async def test_the_keeper_of_its_network_ends_with_the_job(tmp_path, ending):
     job, output = start(tmp_path, python(f"print(), wait_for('{tmp_path}/done')"))
     await until(lambda: output)
-    keeper = (pasta := pasta_of_this_test()).parent()
+    keeper = keeper_of_this_test()
     if ending == "exit":
         (tmp_path / "done").touch()
     elif ending == "cancel":
@@ -285,15 +342,15 @@ async def test_pasta_and_the_relay_end_with_the_job(tmp_path, ending):
     else:
         keeper.parent().kill()
     await asyncio.gather(job, return_exceptions=True)
-    await until(lambda: has_ended(pasta) and has_ended(keeper))
+    await until(lambda: has_ended(keeper))
 
 
 @pytest.mark.parametrize("status", [0, 1])
 async def test_a_job_that_has_lost_its_network_has_no_verdict(tmp_path, status):
     job, output = start(tmp_path, python(f"print(), wait_for('{tmp_path}/done'), sys.exit({status})"))
     await until(lambda: output)
-    keeper = (pasta := pasta_of_this_test()).parent()
-    pasta.kill()
+    keeper = keeper_of_this_test()
+    keeper.kill()
     await until(lambda: has_ended(keeper))
     (tmp_path / "done").touch()
     with pytest.raises(TreeFault, match="carries its network died"):
@@ -311,12 +368,10 @@ def test_a_worker_says_why_it_cannot_seal(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(sealing, "TUN", tmp_path / "missing")
         assert "mode 666" in why_unsealed(Isolation())
-    (pasta := tmp_path / "pasta").write_text("#!/bin/sh\necho not today; exit 1")
-    pasta.chmod(0o755)
+    (bwrap := tmp_path / "bwrap").write_text("#!/bin/sh\necho not today >&2; exit 1")
+    bwrap.chmod(0o755)
     monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
     assert "not today" in why_unsealed(Isolation())
-    monkeypatch.setenv("PATH", str(tmp_path / "nothing"))
-    assert "install passt" in why_unsealed(Isolation())
 
 
 async def test_a_job_without_a_network_of_its_own_still_has_its_own_files(tmp_path, monkeypatch):

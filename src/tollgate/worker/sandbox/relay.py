@@ -1,8 +1,7 @@
 """Answers in a job's network at exactly the addresses of the machine's services, and passes the traffic on.
 
-Pasta can forward ports too, but then answers on ::1 for a service that has only 127.0.0.1, so a client of
-`localhost` never tries the right one. See journal/sealed-jobs.md. The reaper imports this module, which
-therefore needs only the standard library.
+A client of `localhost` is thus refused on ::1 where it would be on the machine, and tries 127.0.0.1. The
+reaper imports this module, which therefore needs only the standard library.
 """
 
 import contextlib
@@ -14,10 +13,12 @@ from collections.abc import Callable
 
 from tollgate.worker.sandbox.services import Service
 
-CHUNK_BYTES = 2**16
+CHUNK_BYTES = 2**17
 # A client of a service for datagrams is forgotten after such a silence.
 IDLE_SECONDS = 120
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
+# The ends of the job's connections on which it has not yet said all.
+_sending: set[socket.socket] = set()
 
 
 def listen_as(services: list[Service]) -> dict[Service, socket.socket]:
@@ -73,7 +74,7 @@ class Relay:
             service, listener = self._listeners[descriptor]
             if service.kind == socket.SOCK_STREAM:
                 with contextlib.suppress(ConnectionError, BlockingIOError):
-                    _in_background(_connect, listener.accept()[0])
+                    in_background(_connect, still_sending(listener.accept()[0]))
             else:
                 with contextlib.suppress(OSError):
                     self._pass_datagram(service, listener)
@@ -87,7 +88,7 @@ class Relay:
             sender.connect((client[0] if host in ("0.0.0.0", "::") else host, port))
             sender.settimeout(IDLE_SECONDS)
             self._senders[service, client] = sender
-            _in_background(self._return_datagrams, service, listener, client)
+            in_background(self._return_datagrams, service, listener, client)
         sender.send(data)
 
     def _return_datagrams(self, service: Service, listener: socket.socket, client: tuple[str, int]) -> None:
@@ -98,24 +99,38 @@ class Relay:
             del self._senders[service, client]
 
 
-def _in_background(work: Callable[..., object], *arguments: object) -> None:
+def still_sending(client: socket.socket) -> socket.socket:
+    _sending.add(client)
+    return client
+
+
+def is_sending() -> bool:
+    return bool(_sending)
+
+
+def in_background(work: Callable[..., object], *arguments: object) -> None:
     threading.Thread(target=work, args=arguments, daemon=True).start()
 
 
 def _connect(client: socket.socket) -> None:
     with client, socket.socket(client.family) as server:
-        try:
-            server.connect(client.getsockname())
-        except OSError:
+        if server.connect_ex(client.getsockname()):
+            _sending.discard(client)
             client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-            return
-        if client.family != socket.AF_UNIX:
-            for end in (client, server):
-                end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        replies = threading.Thread(target=_copy, args=(server, client), daemon=True)
-        replies.start()
-        _copy(client, server)
-        replies.join()
+        else:
+            join_ends(client, server)
+
+
+def join_ends(client: socket.socket, server: socket.socket) -> None:
+    """Returns once both have said all."""
+    if client.family != socket.AF_UNIX:
+        for end in (client, server):
+            end.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    replies = threading.Thread(target=_copy, args=(server, client), daemon=True)
+    replies.start()
+    _copy(client, server)
+    _sending.discard(client)
+    replies.join()
 
 
 def _copy(source: socket.socket, target: socket.socket) -> None:

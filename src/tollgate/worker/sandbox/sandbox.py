@@ -59,7 +59,6 @@ from tollgate.worker.sandbox.sealing import (
     ENGINE_SOCKETS,
     engine_in_reach,
     engine_sockets,
-    pasta_command,
     why_unsealed,
 )
 from tollgate.worker.sandbox.services import socket_files
@@ -80,10 +79,9 @@ class Launch(Struct, frozen=True):
     checkout: Path
     # Empty if it is not isolated.
     steps: list[Step]
-    # The command that connects its network. Empty if it has the machine's.
-    pasta: list[str] = []
-    # Whether it runs as the worker's account.
-    as_worker: bool = True
+    has_own_network: bool = False
+    # The ids of its user and group, if that is not the worker's account.
+    account: tuple[int, int] | None = None
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
 
@@ -220,7 +218,7 @@ class Sandbox:
         slot, scratch = Slot(checkout, self.user), checkout.parent.resolve() / SCRATCH
         caches, held = JobCaches(homes_of(self.user), self.user, self._own_caches), contextlib.ExitStack()
         has_own_root = self.gives_own_root(sealed=sealed)
-        pasta = pasta_command() if sealed and not self.why_unsealed else []
+        has_own_network = sealed and not self.why_unsealed
 
         def enter() -> None:
             held.enter_context(caches.borrowed())
@@ -245,16 +243,16 @@ class Sandbox:
             mounts.allow(Access.HIDDEN, slot.others)
             if has_own_root:
                 seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
-                steps += [("show_own_network", "/sys", "")] if pasta else []
+                steps += [("show_own_network", "/sys", "")] if has_own_network else []
             else:
                 seen_at, steps = slot.checkout, self._steps_in_slot(mounts, slot)
-            launcher = bubblewrap_command(seen_at, own_network=bool(pasta), own_ipc=has_own_root)
+            launcher = bubblewrap_command(seen_at, own_network=has_own_network, own_ipc=has_own_root)
             yield Launch(
                 [*launcher, *self._as_user()],
                 seen_at,
                 steps,
-                pasta,
-                not self.user,
+                has_own_network,
+                self._account_ids(),
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
             )
         finally:
@@ -268,6 +266,10 @@ class Sandbox:
         mounts.allow(Access.OWN, [slot.folder])
         mounts.allow(Access.WRITE, [slot.checkout])
         return [*mounts.steps(), ("open_up", str(slot.folder), "")]
+
+    def _account_ids(self) -> tuple[int, int] | None:
+        account = pwd.getpwnam(self.user) if self.user else None
+        return account and (account.pw_uid, account.pw_gid)
 
     def _as_user(self) -> list[str]:
         if not self.user:

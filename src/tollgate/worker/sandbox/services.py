@@ -5,7 +5,6 @@ module, which therefore needs only the standard library.
 """
 
 import contextlib
-import functools
 import ipaddress
 import os
 import socket
@@ -14,14 +13,13 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
-NETLINK_SOCK_DIAG, SOCK_DIAG_BY_FAMILY, DUMP_REQUEST = 4, 20, 0x301
-NLMSG_ERROR, NLMSG_DONE, INET_DIAG_SKV6ONLY = 2, 3, 11
+from tollgate.worker.sandbox import netlink
+
+SOCK_DIAG_BY_FAMILY, INET_DIAG_SKV6ONLY = 20, 11
 LISTENING, UNCONNECTED = 10, 7
-_HEADER = struct.Struct("=IHHII")
 _REQUEST = struct.Struct("=BBxxI48x")
-_SOCKET = struct.Struct("=4x2s2x16s40xII")
-_ATTRIBUTE = struct.Struct("=HH")
-DNS_PORT, FIRST_ORDINARY_PORT = 53, 1024
+_SOCKET = struct.Struct("=4x2s2x16s48x")
+DNS_PORT = 53
 # A container would be outside the seal.
 DOCKER_PORTS = (2375, 2376)
 ACCEPTS_CONNECTIONS = 1 << 16
@@ -37,42 +35,20 @@ class Service(NamedTuple):
 def port_services() -> set[Service]:
     found = set(_name_servers())
     for family in (socket.AF_INET, socket.AF_INET6):
-        for host, port, _, _, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
+        for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
             if port not in DOCKER_PORTS:
                 found.add(Service(family, socket.SOCK_STREAM, (host, port), is_ipv6_only))
-        for host, port, owner, inode, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
-            # When another job sends a datagram, its pasta binds that job's port on every address.
-            may_be_pastas = host in ("0.0.0.0", "::") and owner == os.getuid() and port >= FIRST_ORDINARY_PORT
-            if not may_be_pastas or _is_a_service(port, inode):
-                found.add(Service(family, socket.SOCK_DGRAM, (host, port), is_ipv6_only))
+        # The sockets that carry other jobs' datagrams are all connected.
+        for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
+            found.add(Service(family, socket.SOCK_DGRAM, (host, port), is_ipv6_only))
     return found
-
-
-@functools.lru_cache(4096)
-def _is_a_service(port: int, inode: int) -> bool:
-    """Whether another program than pasta has that socket. The ports of clients are too many to look into."""
-    lowest, highest = map(int, Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split())
-    if lowest <= port <= highest:
-        return False
-    for process in _processes():
-        with contextlib.suppress(OSError):
-            if not (process / "comm").read_bytes().startswith((b"pasta", b"passt")):
-                for descriptor in (process / "fd").iterdir():
-                    with contextlib.suppress(OSError):
-                        if descriptor.readlink().name == f"socket:[{inode}]":
-                            return True
-    return False
-
-
-def _processes() -> Iterator[Path]:
-    return (Path(entry) for entry in _entries(Path("/proc")) if entry.name.isdecimal())
 
 
 def _working_folders() -> set[Path]:
     folders = set()
-    for process in _processes():
+    for process in (entry for entry in _entries(Path("/proc")) if entry.name.isdecimal()):
         with contextlib.suppress(OSError):
-            folders.add((process / "cwd").readlink())
+            folders.add(Path(process, "cwd").readlink())
     return folders
 
 
@@ -133,40 +109,11 @@ def _name_servers() -> Iterator[Service]:
                     yield Service(family, socket.SOCK_STREAM, (host, DNS_PORT))
 
 
-def _bound(family: int, protocol: int, state: int) -> Iterator[tuple[str, int, int, int, bool]]:
-    """Each socket's address, port, owner and inode, and whether it refuses IPv4. /proc/net/tcp is slower."""
+def _bound(family: int, protocol: int, state: int) -> Iterator[tuple[str, int, bool]]:
+    """Each socket's address and port, and whether it refuses IPv4. /proc/net/tcp is far slower."""
     request = _REQUEST.pack(family, protocol, 1 << state)
-    with socket.socket(socket.AF_NETLINK, socket.SOCK_DGRAM, NETLINK_SOCK_DIAG) as kernel:
-        kernel.send(
-            _HEADER.pack(_HEADER.size + len(request), SOCK_DIAG_BY_FAMILY, DUMP_REQUEST, 0, 0) + request
-        )
-        for message in _answers(kernel):
-            port, address, owner, inode = _SOCKET.unpack_from(message)
-            host = socket.inet_ntop(family, address[:4] if family == socket.AF_INET else address)
-            attributes = dict(_attributes(message[_SOCKET.size :]))
-            yield host, int.from_bytes(port), owner, inode, attributes.get(INET_DIAG_SKV6ONLY) == b"\1"
-
-
-def _answers(kernel: socket.socket) -> Iterator[bytes]:
-    while True:
-        data = kernel.recv(2**16)
-        while data:
-            length, kind, *_ = _HEADER.unpack_from(data)
-            message, data = data[_HEADER.size : length], data[_aligned(length) :]
-            if kind not in (NLMSG_ERROR, NLMSG_DONE):
-                yield message
-            elif error := -struct.unpack_from("=i", message)[0]:
-                raise OSError(error, f"the kernel does not list its sockets: {os.strerror(error)}")
-            else:
-                return
-
-
-def _attributes(data: bytes) -> Iterator[tuple[int, bytes]]:
-    while data:
-        length, kind = _ATTRIBUTE.unpack_from(data)
-        yield kind, data[_ATTRIBUTE.size : length]
-        data = data[_aligned(length) :]
-
-
-def _aligned(length: int) -> int:
-    return (length + 3) & ~3
+    for message in netlink.ask(netlink.SOCKETS, SOCK_DIAG_BY_FAMILY, netlink.LIST, request):
+        port, address = _SOCKET.unpack_from(message)
+        host = socket.inet_ntop(family, address[:4] if family == socket.AF_INET else address)
+        extras = netlink.attributes(message[_SOCKET.size :])
+        yield host, int.from_bytes(port), extras.get(INET_DIAG_SKV6ONLY) == b"\1"

@@ -41,7 +41,7 @@ CATCHES = b"c"
 PASSED, FAILED, SIGNALLED, INTERRUPTED, NOT_STARTED = b"p", b"f", b"s", b"i", b"n"
 # It exited with status 0, after something outside it had told it to end.
 ENDED_EARLY = b"e"
-# Pasta or the relay ended before the job did, which may have failed or skipped tests for that.
+# The keeper of its network ended first, and the job may have failed or skipped tests for that.
 CUT_OFF = b"o"
 # By exit status. A shell adds 128 to the signal that ended its command.
 ENDINGS = {0: PASSED} | {
@@ -281,9 +281,9 @@ def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> byte
                 wait_for(line, worker)
                 if not (init := greeter(line)):
                     return NOT_STARTED
-                if given["pasta"]:
+                if given["has_own_network"]:
                     with marking(given["mark"]):
-                        network = Network(init, given["pasta"], as_worker=given["as_worker"])
+                        network = Network(init, given["account"])
                 if not (furnish(init, given["steps"], output) and is_ready(network, output)):
                     return NOT_STARTED
                 with contextlib.suppress(ConnectionError):
@@ -301,8 +301,9 @@ def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> byte
                 with contextlib.suppress(OSError):
                     ask_to_end(job.pid, top, output)
             if network:
-                ending = CUT_OFF if network.has_failed else ending
-                network.close()
+                # Its connections then end, and the keeper knows when all is sent.
+                signal_groups([job.pid], signal.SIGKILL)
+                ending = ending if network.close() else CUT_OFF
             kill_all(job.pid)
             # Or Popen would later wait for this id, which by then may be another job's.
             job.wait()
