@@ -812,6 +812,20 @@ LISTED = (
         "return True\n",
         ["tests/forge/test_objections.py"],
     ),
+    (
+        "forge/gitea/action_runs.py",
+        "every job of a run is seen",
+        "if len(by_id) >= max(totals):",
+        "if True:",
+        ["tests/forge/test_gitea_job_pages.py"],
+    ),
+    (
+        "forge/bridge.py",
+        "a retry is checked against the log of pushes",
+        "if obstacle := await self._rewinds.obstacle(sorted(commits), since):",
+        'if obstacle := "":',
+        ["tests/forge/test_spent_requests.py::test_nor_does_a_retry"],
+    ),
     *(
         (file, name, old, new, ["tests/forge/test_returns_after_checks.py"])
         for file, name, old, new in [

@@ -25,7 +25,22 @@ LISTED = {
     ("coordinator/landing/lander.py", LEADERS): [
         ("a late pass calls a failure off", "if self._has_a_late_pass(landing):", "if False:"),
     ],
+    ("coordinator/landing/host_trials.py", "tests/coordinator/test_refused_changes.py"): [
+        ("a refusal outlasts the other change's trial", "    if await refuses_each():\n", "    if True:\n"),
+    ],
+    ("core/refusals.py", "tests/stories/test_refusals.py"): [
+        ("proofs go on behind a refused change", "if awaited != state.awaited_instead:", "if False:"),
+    ],
+    ("packs/publish/addresses.py", "tests/worker/test_hosts.py"): [
+        (
+            "another gate's line lists nothing",
+            "self._lines if may_read is None else",
+            "self._lines if True else",
+        ),
+        ("another gate's origin is no neighbour", "return not self._has_own_list", "return True"),
+    ],
     ("coordinator/landing/takeover.py", LEADERS): [
+        ("a lost reply hides no earlier failure", "await self._pins.outbox.note_taken()", "pass"),
         ("main confirms no failure of a backup's intent", "return bool(landing.sequels) and", "return 0 and"),
     ],
     ("git/origin/shared_pushes.py", GIT): [
