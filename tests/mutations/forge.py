@@ -803,31 +803,31 @@ LISTED = (
         "a person confirms a bottom that was once cancelled",
         "if stops and (",
         "if False and (",
-        ["tests/forge/test_stack_rules.py"],
+        "tests/forge/test_stack_rules.py",
     ),
     (
         "forge/clearance.py",
         "a conflict waits for the forge",
         "return change.urgent\n",
         "return True\n",
-        ["tests/forge/test_objections.py"],
+        "tests/forge/test_objections.py",
     ),
     (
         "forge/gitea/action_runs.py",
         "every job of a run is seen",
         "if len(by_id) >= max(totals):",
         "if True:",
-        ["tests/forge/test_gitea_job_pages.py"],
+        "tests/forge/test_gitea_job_pages.py",
     ),
     (
         "forge/bridge.py",
         "a retry is checked against the log of pushes",
         "if obstacle := await self._rewinds.obstacle(sorted(commits), since):",
         'if obstacle := "":',
-        ["tests/forge/test_spent_requests.py::test_nor_does_a_retry"],
+        "tests/forge/test_spent_requests.py::test_nor_does_a_retry",
     ),
     *(
-        (file, name, old, new, ["tests/forge/test_returns_after_checks.py"])
+        (file, name, old, new, "tests/forge/test_returns_after_checks.py")
         for file, name, old, new in [
             ("forge/clearance.py", "a question is no check", "finding.pending != ASK_AGAIN", "True"),
             ("forge/eligibility.py", "a return can be called off", "if is_called_off:", "if False:"),
