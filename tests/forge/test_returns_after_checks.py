@@ -103,6 +103,13 @@ def test_the_gates_own_question_still_needs_an_answer(forge, when):
     assert pull.states == ["withdrawn", "queued"]
 
 
+def test_one_that_the_gate_had_queued_after_an_overturn_is_promised_no_return(forge):
+    pull = queued(forge)
+    forge.queue.amend(pull.changes[0].id, retry_of=99)
+    assert not leaves(forge, pull).changes[0].note.startswith("it may return")
+    stays_out(forge, pull, "withdrawn")
+
+
 def held_up(team, *pulls):
     """A check that main has come to require keeps the first from landing, until it has left the queue."""
     changes = []

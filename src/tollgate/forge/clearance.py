@@ -202,7 +202,8 @@ class Clearance:
                     answer.refused[change.id] = finding.refusal
                 elif finding.pending:
                     answer.waiting[change.id] = finding.pending
-                    if finding.pull and finding.pending != ASK_AGAIN:
+                    # One that stands in for an overturned failure has no unspent request to renew.
+                    if finding.pull and finding.pending != ASK_AGAIN and not change.retry_of:
                         answer.may_return.add(change.id)
         except TollgateError as error:
             answer.outage = str(error)
