@@ -75,11 +75,14 @@ A restore with a silent coordinator skips 100,000 ids, and the search for lost m
 
 ## What the independent checker found
 
-An independent, model-run tester's history checker ran under faults on new seeds, with 24 workers on four cores. It was adapted to follow a 428, to take a null `queued` as no answer, and for sealed jobs and rebuilds.
+An independent, model-run tester's history checker ran under faults on new seeds, with 24 workers on four cores. It was adapted to follow a 428, to take a null `queued` as no answer, for sealed jobs and rebuilds, and to let a restore's pause quote a held one.
 
 | Seed | Setting | Result |
 | --- | --- | --- |
 | 7101 | etcd, three restores, 104 approvals, 45 faults | Held. A first try could not be judged, since the checker did not know a sealed job's path. |
 | 7102 | SQLite, squash, a second gate, two restores each in outages of the origin, pauses | Failed, as below. |
+| 7102 | The same, after those fixes | No wrong answer, and the second gate held. It failed one check of liveness, as below. |
 
 The second run found two mistakes of mine. I had listed held orders in a second pause of the restore's kind, which webhooks never posted, since they follow such pauses by kind. And the early notice of an outage had 0 for the pause's id, so a receiver could not pair it with its end.
+
+The third run had no verdict for 75 s, and for 18 s of that `status` named no cause. That time held two failovers, an outage of the origin, a restore and its pause, and the gate landed 25 s after the resume. The gate does not count pauses towards a stall, and the checker does. That was read from the record. The check was not changed, and the run was not repeated.
