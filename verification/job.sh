@@ -4,7 +4,7 @@ read -r run </proc/sys/kernel/random/uuid
 read -r host </proc/sys/kernel/hostname
 read -r cache <.git/objects/info/alternates
 # Workers that share a folder are one machine.
-machine=${PWD%/*/*}
+machine=${TOLLGATE_WORKER_DIR%/*}
 outcome=pass
 
 # The tree of the files that are really here, whatever the checkout's index and HEAD say. An LFS file is hashed

@@ -46,7 +46,15 @@ LISTED = {
         ("a symptom is masked", "seconds, self._mask.name(test))", "seconds, test)"),
     ),
     "worker/sandbox/sandbox.py": (
-        (SANDBOX, SHELL, LIKE_A_SHELL, CREDENTIALS, NETWORK, "tests/worker/test_registry_logins.py"),
+        (
+            SANDBOX,
+            SHELL,
+            LIKE_A_SHELL,
+            CREDENTIALS,
+            NETWORK,
+            TEMPORARY,
+            "tests/worker/test_registry_logins.py",
+        ),
         (
             "an idle checkout is closed",
             "close_to_others(checkout.parent, self.user)",
@@ -75,6 +83,7 @@ LISTED = {
         ("a service's socket stays in reach", "mounts.connect(sockets)", "pass"),
         ("but not an engine's", "path.resolve().name not in ENGINE_SOCKETS", "True"),
         ("a registry's login is hidden", "in settings_without_logins():", "in ():"),
+        ("a listed path must exist", "if missing := [", "if missing := [] and ["),
         ("changed settings are read again", "credentials.refresh()", "pass"),
     ),
     "worker/sandbox/isolation.py": (
@@ -115,13 +124,14 @@ LISTED = {
     ),
     "worker/sandbox/caches.py": (
         (CACHES, SANDBOX),
-        ("a lent cache is weeded", "cache.weed(files)", "pass"),
+        ("a lent cache is weeded", "cache.weed(files, checkout)", "pass"),
         ("and lent to one job", "fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)\n", "pass\n"),
         ("a cache behind a job's link is not the machine's", "for link in links_to(path)", "for link in ()"),
     ),
     "worker/sandbox/weeding.py": (
         (CACHES,),
-        ("what Maven installed goes", " and all(origins.values())", ""),
+        ("what Maven installed goes", '{b"", *_repo', "{*_repo"),
+        ("and what it copied from the tree", ", *_repositories_without_server(checkout)", ""),
         ("and pip's wheel of a checkout", ' or b"file:" in origin', ""),
         (
             "weeding stays in the cache",

@@ -66,7 +66,7 @@ async def test_a_job_reads_what_the_workers_variables_name_in_the_temporary_fold
 @pytest.mark.parametrize("by_variable", [False, True])
 async def test_a_lock_in_a_listed_folder_keeps_a_job_out(tmp_path, monkeypatch, by_variable):
     (locks := tmp_path / "locks").mkdir()
-    monkeypatch.setenv("TOLLGATE_SHOW", f"{tmp_path}/missing:{locks}" * by_variable)
+    monkeypatch.setenv("TOLLGATE_SHOW", f"{tmp_path}/home:{locks}" * by_variable)
     isolation = Isolation(show=() if by_variable else (locks,))
     wait = f"echo; until [ -e {locks}/done ]; do sleep 0.02; done"
     holder, output = start(tmp_path / "a", f"flock {locks}/database sh -c '{wait}'", isolation)
@@ -90,6 +90,11 @@ async def test_listing_a_temporary_folder_shares_it_but_for_the_gates_files(tmp_
         command = f"touch {name}/kept && ! test -e {secret}"
         await output_of(Path(name), command, isolation=Isolation(show=(Path(folder),)))
         assert Path(name, "kept").exists()
+
+
+def test_a_listed_path_that_is_missing_is_refused(tmp_path):
+    with pytest.raises(TollgateError, match="locks is listed for jobs, but does not exist"):
+        shell_runner(tmp_path, "", Isolation(show=(tmp_path / "locks",))).sandbox.check()
 
 
 def test_a_relative_path_in_the_variable_is_refused(tmp_path, monkeypatch):

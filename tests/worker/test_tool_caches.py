@@ -110,9 +110,11 @@ async def test_two_jobs_never_have_gradles_cache_at_once(tmp_path, monkeypatch):
 @pytest.mark.parametrize("sealed", [True, False])
 async def test_mavens_downloads_last_and_what_a_job_has_installed_does_not(tmp_path, home, sealed):  # noqa: F811
     write(home / ".m2/repository/own/1/own-1.jar", "the operator's")
+    pom = "<repository><id>%s</id><url>%s</url></repository>" * 2
+    write(tmp_path / "worker/checkout/app/pom.xml", pom % ("in-tree", "file:lib", "central", "https://a/"))
     command = """cd ~/.m2/repository; set -e
         add() { mkdir -p $1; echo job > $1/a.jar; echo "a.jar>$2=" > $1/_remote.repositories; }
-        add release/1 central; add installed/1 ''; add deployed/1-SNAPSHOT central
+        add copied/1 in-tree; add release/1 central; add installed/1 ''; add deployed/1-SNAPSHOT central
         touch installed/maven-metadata-local.xml release/maven-metadata-central.xml release/1/b.jar
         rm own/1/own-1.jar"""
     await output_of(tmp_path, command, sealed=sealed)
@@ -132,7 +134,7 @@ def test_weeding_follows_no_link_that_a_job_has_left(tmp_path, weed, link):
     precious = write(tmp_path / "elsewhere/path/file")
     (tmp_path / "cache").mkdir()
     (tmp_path / "cache" / link).symlink_to(tmp_path / "elsewhere")
-    weed(tmp_path / "cache")
+    weed(tmp_path / "cache", tmp_path / "checkout")
     assert precious.exists()
 
 

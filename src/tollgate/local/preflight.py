@@ -59,7 +59,8 @@ def check_isolation(config: Config) -> None:
     """For workers on this machine."""
     require_separate_homes(config.security.job_user)
     with tempfile.TemporaryDirectory(prefix="tollgate-check-") as scratch:
-        isolation = Isolation(enabled=config.security.isolate_jobs)
+        shown = tuple(map(Path, config.security.show_to_jobs))
+        isolation = Isolation(enabled=config.security.isolate_jobs, show=shown)
         Sandbox(isolation, Path(scratch), Path(scratch) / "tokens").check()
 
 

@@ -25,11 +25,11 @@ class Cache(NamedTuple):
     place: str
     # The variables that move it, each with the rest of its path. The first that is set counts.
     moved_by: tuple[str, ...] = ()
-    # For one that is lent. It is given the folder with what earlier jobs have written.
-    weed: Callable[[Path], None] | None = None
+    # For one that is lent. See `weeding`.
+    weed: Callable[[Path, Path], None] | None = None
 
 
-def _usual(name: str, *moved_by: str, weed: Callable[[Path], None] | None = None) -> Cache:
+def _usual(name: str, *moved_by: str, weed: Callable[[Path, Path], None] | None = None) -> Cache:
     return Cache(name, f".cache/{name}", (*moved_by, f"XDG_CACHE_HOME/{name}"), weed)
 
 
@@ -51,7 +51,6 @@ CACHES = (
     _usual("uv", "UV_CACHE_DIR", weed=weeding.uv),
     # Gradle asks for a lock through a port, which a neighbour's network does not reach.
     Cache("gradle", ".gradle/caches", ("GRADLE_USER_HOME/caches",), weeding.nothing),
-    _usual("yarn", "YARN_CACHE_FOLDER", weed=weeding.nothing),
 )
 # A tool chooses these if they exist, or few use them. So they are shared only if the machine has them.
 IF_PRESENT = (".ccache", ".yarn/berry/cache", ".bun/install/cache")
@@ -84,7 +83,7 @@ class JobCaches:
         self._loan: Path | None = None
 
     @contextlib.contextmanager
-    def borrowed(self) -> Iterator[None]:
+    def borrowed(self, checkout: Path) -> Iterator[None]:
         """Takes the first set of lent caches that is free. There are as many as jobs have run at once."""
         with contextlib.ExitStack() as held:
             if self._own_store:
@@ -104,7 +103,7 @@ class JobCaches:
                 for cache in CACHES:
                     if cache.weed:
                         for files in loan.glob(f"{cache.name}-*/files"):
-                            cache.weed(files)
+                            cache.weed(files, checkout)
                 self._loan = loan
             yield
 

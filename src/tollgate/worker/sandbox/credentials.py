@@ -95,10 +95,13 @@ class Credentials:
                 file.parent.mkdir(parents=True, exist_ok=True)
                 file.touch(exist_ok=False)
 
+    def public_ssh_files(self) -> set[Path]:
+        """The system's own settings, which jobs need."""
+        return {file for file in self._ssh.files if file.is_relative_to("/etc")}
+
     def paths(self) -> set[Path]:
         named = self._named | self.git.files | self.git.named | self._ssh.named
-        # The system's own settings for ssh are public, and jobs need them.
-        named |= {file for file in self._ssh.files if not file.is_relative_to("/etc")}
+        named |= self._ssh.files - self.public_ssh_files()
         places = (place for name in _PLACING_VARIABLES for place in _places_in(name))
         placed = (Path(place) for place in places if place.startswith("/"))
         keys = (path for name in (".ssh", ".gnupg") for path in _linked_from(self._home / name))

@@ -24,6 +24,7 @@ import tollgate
 from tollgate.base.config import CONFIG_FILE, load_config
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, Tenant
+from tollgate.packs.faults import MachineFault
 from tollgate.runtime.logins import login_secrets
 from tollgate.runtime.private_paths import (
     declare_private,
@@ -221,7 +222,7 @@ class Sandbox:
         has_own_network = sealed and not self.why_unsealed
 
         def enter() -> None:
-            held.enter_context(caches.borrowed())
+            held.enter_context(caches.borrowed(checkout))
             _delete(scratch)
             scratch.mkdir(mode=0o700)
             if has_own_root:
@@ -293,6 +294,11 @@ class Sandbox:
         self._protect_account(mounts)
         mounts.allow(Access.HIDDEN, [*self._hidden, *private_paths(), account_store()])
         shown = self._isolation.shown
+        if missing := [path for path in shown if not os.path.exists(path)]:  # noqa: PTH110
+            # A job would make its own, and a lock in that would keep nobody out.
+            raise MachineFault(
+                f"{missing[0]} is listed for jobs, but does not exist: make it, or drop it from the list"
+            )
         mounts.allow(Access.WRITE, shown)
         # A link in place of one would show the next job whatever it leads to.
         mounts.fix_folders(shown)
@@ -311,6 +317,9 @@ class Sandbox:
         for store in filter(os.path.isfile, credentials.git.stores):
             mounts.freeze_entries(store.resolve().parent)
         mounts.allow(Access.COPY, self._own_programs | programs.installed)
+        if os.geteuid():
+            # Root's files are nobody's in a user namespace, and ssh refuses to include such a one.
+            mounts.allow(Access.COPY, credentials.public_ssh_files())
         mounts.guard(programs.linked)
         mounts.fix_links(programs.links)
         mounts.allow(Access.SCRATCH, [*credentials.paths(), *self._disks, *_session_folder()])

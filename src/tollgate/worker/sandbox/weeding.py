@@ -1,6 +1,7 @@
 """Deletes, from a cache that jobs have written, whatever goes by name and came from a checkout.
 
-Each function is given only what jobs have added to the machine's own cache. No job is using it meanwhile.
+Each function is given what jobs have added to the machine's own cache, and the checkout of the job that gets
+it next. No job is using either meanwhile.
 """
 
 import contextlib
@@ -14,22 +15,23 @@ from tollgate.worker.checkout.leftovers import remove
 # It says, as `FILE>REPOSITORY=`, where each file of its folder came from. An installed one names none.
 _MAVEN_ORIGINS = "_remote.repositories"
 _MAVEN_DOWNLOAD = re.compile(rb"(?m)^([^#>\n]+)>([^=\n]*)=")
-_MAVEN_LISTING = re.compile(r"maven-metadata-(?!local\.).+\.xml(\.\w+)?|resolver-status\.properties")
+_MAVEN_REPOSITORY = re.compile(rb"(?s)<(repository|pluginRepository)>(.*?)</\1>")
+_MAVEN_LISTING = re.compile(r"maven-metadata-(.+)\.xml(?:\.\w+)?|resolver-status\.properties")
 _UV_LOCAL = ("*-v*/path", "*-v*/editable", "environments-v*", "builds-v*")
 
 
-def nothing(_: Path) -> None:
+def nothing(*_: Path) -> None:
     pass
 
 
-def npm(cache: Path) -> None:
+def npm(cache: Path, _: Path) -> None:
     """It installs what `npx` runs under that package's name."""
     for entry in list(cache.iterdir()):
         if entry.name not in ("_cacache", "_prebuilds", "_update-notifier-last-checked"):
             remove(entry)
 
 
-def pip(cache: Path) -> None:
+def pip(cache: Path, _checkout: Path) -> None:
     """A wheel that it has built goes by where its source was."""
     for folder, _, names in list(os.walk(cache / "wheels")) if _is_inside(cache / "wheels", cache) else []:
         origin = _read(Path(folder, "origin.json"))
@@ -37,7 +39,7 @@ def pip(cache: Path) -> None:
             remove(Path(folder))
 
 
-def uv(cache: Path) -> None:
+def uv(cache: Path, _: Path) -> None:
     """A wheel that it has built of a local project goes by that project's path, and the time of one file."""
     for folder in [each for pattern in _UV_LOCAL for each in cache.glob(pattern)]:
         if _is_inside(folder, cache):
@@ -48,19 +50,33 @@ def uv(cache: Path) -> None:
             remove(folder)
 
 
-def maven(repository: Path) -> None:
-    """Keeps only the releases that it has downloaded, and the lists of their versions."""
+def maven(repository: Path, checkout: Path) -> None:
+    """Keeps only the releases that it has downloaded from a server, and the lists of their versions."""
+    if not any(repository.iterdir()):
+        return
+    local = {b"", *_repositories_without_server(checkout)}
     for folder, folders, names in os.walk(repository, topdown=False):
         origins = dict(_MAVEN_DOWNLOAD.findall(_read(Path(folder, _MAVEN_ORIGINS))))
-        is_download = bool(origins) and all(origins.values()) and not folder.endswith("SNAPSHOT")
+        is_download = bool(origins) and local.isdisjoint(origins.values()) and not folder.endswith("SNAPSHOT")
         kept = {_MAVEN_ORIGINS, *map(os.fsdecode, origins)} if is_download else set()
         for name in names:
-            is_listing = _MAVEN_LISTING.fullmatch(name) and not folder.endswith("SNAPSHOT")
+            listing = None if folder.endswith("SNAPSHOT") else _MAVEN_LISTING.fullmatch(name)
+            is_listing = listing and os.fsencode(listing[1] or "any") not in {*local, b"local"}
             if not (name in kept or name.removesuffix(".sha1") in kept or is_listing):
                 remove(Path(folder, name))
         for path in (Path(folder, name) for name in folders):
             if path.is_symlink() or not any(path.iterdir()):
                 remove(path)
+
+
+def _repositories_without_server(checkout: Path) -> Iterator[bytes]:
+    """The ids of those that may be folders of the tree itself."""
+    for folder, folders, names in os.walk(checkout):
+        folders[:] = set(folders) - {".git"}
+        pom = _read(Path(folder, "pom.xml")) if "pom.xml" in names else b""
+        for _, repository in _MAVEN_REPOSITORY.findall(pom):
+            if not re.search(rb"<url>\s*https?:", repository):
+                yield from re.findall(rb"<id>\s*([^<\s]+)", repository)
 
 
 def _is_inside(path: Path, cache: Path) -> bool:
