@@ -1,0 +1,28 @@
+"""A failed pull request's page, from its verdict to the overturn, in Chromium."""
+
+from playwright.sync_api import expect
+
+from tests.dashboard.test_actions import act, page  # noqa: F401
+from tests.forge.conftest import github_team  # noqa: F401
+from tests.forge.test_overturns import fails, outage, overturned, start  # noqa: F401
+
+# ruff: noqa: F811
+
+
+def test_it_can_be_withdrawn_while_it_might_return_and_then_shows_its_overturn(github_team, outage, page):
+    team = github_team
+    start(team, outage)
+    pull = team.open("a.db")
+    pull.say("/merge", team.reviewer)
+    failed = fails(pull)
+    page.goto(f"{team.api.urls[0]}/#/changes/{failed['id']}?token={team.api.token}")
+    expect(page.locator(".summary")).to_contain_text("the gate queues it again by itself")
+    act(page, "Withdraw")
+    expect(page.locator(".where")).to_contain_text("The gate will not queue it again")
+    expect(page.locator("main").get_by_role("button", name="Withdraw")).to_have_count(0)
+    outage.unlink()
+    overturned(team, failed)
+    expect(page.locator("h1")).to_contain_text("overturned")
+    expect(page.locator(".rebuilds tbody tr", has_text="passed")).to_have_count(12)
+    page.get_by_role("link", name="Report").click()
+    expect(page.locator(".days")).to_contain_text("1 (1 overturned)")
