@@ -277,7 +277,8 @@ def test_archiving_leaves_no_candidate_behind():
     gate = play.sim.gate
     while play.state.changes:
         gate.archived(gate.archivable(30))
-        gate.step(play.sim.now)
+        # A failed change stays for as long as it may be overturned.
+        gate.step(play.sim.now + 7 * 24 * 3600)
         assert all(
             play.state.members(build)[-1:] == [build.change]
             for build in play.state.builds.values()
