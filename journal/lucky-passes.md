@@ -19,6 +19,7 @@ A hang, or a failure that names no test, is never a known flake. Otherwise one u
 One pass no longer teaches the gate that its own tree's failure was a flake, or that would halve the price at once. A scout's failure counts. Its pass makes up only for another scout's failure, since it may run fewer tests.
 
 A change that ends unmerged hands the passes that it still lacked to the next approval of its commit, up to seven. A change that fails half of its runs passes seven in a row under once in 100.
+A verdict on tests always hands on seven. A draft counted them, and a build that ended during the push then gave the origin's ending another count than the store's.
 They are kept on the change, in the retry's pin and in one row of the archive, so no restore needs code for them. A withdrawal hands on only failures on a prefix that had passed, since a change ahead may have caused the others.
 An overturned verdict hands on nothing of its own. Timeouts are cleared by a pass that takes longer than they did, or a suite that has only grown slow would have to pass seven times.
 

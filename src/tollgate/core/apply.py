@@ -114,6 +114,7 @@ def apply(state: State, record: r.Record) -> None:
             change = _end_change(state, record.change, "failed", record.at)
             state.unsaved.add(change.id)
             change.build, change.reason = record.build, state.builds[record.build].reason
+            change.owed = state.passes_left_by_verdict(state.builds[record.build])
             change.control, change.note, change.failed_on = record.control, record.note, record.main
             if change.reason == "timeout":
                 _lengthen_timeout(state, change.commit)
@@ -359,8 +360,9 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
     state.indexes.add_ended(change)
-    if ending in ("failed", "withdrawn"):
+    if ending == "withdrawn":
         change.owed = state.passes_left_by(_on_sound_prefixes(state, change))
+    if ending in ("failed", "withdrawn"):
         change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
     _uncover(state, change)
     _forget_needs(state, change)

@@ -39,7 +39,7 @@ def _merged(then: State, step: Step, now: float) -> list[Change]:
 def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> Change:
     change = then.changes[rejection.change] = _ended(then, rejection.change, rejection.build, now)
     change.state, change.reason, change.failed_on = "failed", then.builds[rejection.build].reason, then.main
-    change.owed = then.passes_left_by([then.candidates[then.builds[rejection.build].candidate]])
+    change.owed = then.passes_left_by_verdict(then.builds[rejection.build])
     change.control, change.note = rejection.control, rejection.note
     merged = {id for id in change.needs if id in then.changes and then.changes[id].merged_as}
     change.needs = tuple(id for id in change.needs if id not in merged)

@@ -28,7 +28,7 @@ from tollgate.core.verdicts.doubt import Doubt
 from tollgate.core.verdicts.hangs import Passes
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.loss_rate import LossRate
-from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
+from tollgate.core.verdicts.passes_owed import MOST_PASSES, NOTHING_OWED, PassesOwed
 from tollgate.core.verdicts.tally import Tally, tally
 
 # The fence is written less often than builds are planned, so a restore skips far past its last build id.
@@ -342,9 +342,15 @@ class State(Struct, kw_only=True, dict=True):
         return self._tally(candidate).failures > 1 and self.is_outvoted(candidate)
 
     def passes_left_by(self, failed: Iterable[Candidate]) -> PassesOwed:
-        """What a change that ends leaves owed, if nothing but it can have failed these trees."""
+        """What a withdrawn change leaves owed, if nothing but it can have failed these trees."""
         left = (self._tally(each).left for each in failed if self.thresholds.passes_per_failure > 1)
         return max(left, key=lambda each: each.passes, default=NOTHING_OWED)
+
+    def passes_left_by_verdict(self, deciding: Build) -> PassesOwed:
+        """A proof has failures enough for the most. So a push knows this, whatever ends while it is made."""
+        if self.thresholds.passes_per_failure == 1 or deciding.reason not in ("tests", "timeout"):
+            return NOTHING_OWED
+        return PassesOwed(MOST_PASSES, deciding.seconds if deciding.reason == "timeout" else 0.0)
 
     def _tally(self, candidate: Candidate) -> Tally:
         """Its change's failures on an equal tree count too, though those builds are void."""
