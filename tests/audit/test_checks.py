@@ -6,6 +6,7 @@ import pytest
 from click.testing import CliRunner
 from msgspec.structs import replace
 
+from tests.audit.appeal import Appeal
 from tests.audit.ladder import Ladder
 from tests.audit.story import Story
 from tollgate.audit import evidence
@@ -61,6 +62,10 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     story = Story(tmp_path, method)
     busy_day(story)
     Ladder(story).tell()
+    Appeal(story).tell()
+    passed = story.build(unwanted := story.approve())
+    story.record("refused", candidate=story.builds[passed][0], note="no keys on main")
+    story.record("withdrawn", change=unwanted, note="")
     findings = story.audit()
     assert (findings.breaches, findings.unchecked) == ([], {})
     assert set(findings.checked) == set(CHECKS)
@@ -235,6 +240,21 @@ def fails_a_change_that_had_not_failed_before_its_control(story):
 @caught_by("ladder")
 def fails_a_change_by_a_ladder_in_which_it_passed(story):
     Ladder(story, passes_once=True).tell()
+
+
+@caught_by("refused")
+def shows_the_host_a_tree_that_never_passed(story):
+    story.record("refused", candidate=story.builds[story.plan(story.approve())][0], note="no keys on main")
+
+
+@caught_by("overturned")
+def overturns_a_verdict_by_too_few_passes(story):
+    Appeal(story, passes=10).tell()
+
+
+@caught_by("returned")
+def queues_a_withdrawn_change_again(story):
+    Appeal(story, is_called_off=True).tell()
 
 
 @caught_by("passed")

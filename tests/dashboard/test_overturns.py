@@ -22,7 +22,7 @@ def test_it_can_be_withdrawn_while_it_might_return_and_then_shows_its_overturn(g
     expect(page.locator("main").get_by_role("button", name="Withdraw")).to_have_count(0)
     outage.unlink()
     overturned(team, failed)
-    expect(page.locator("h1")).to_contain_text("overturned")
+    expect(page.get_by_role("heading", level=1)).to_contain_text("overturned")
     expect(page.locator(".rebuilds tbody tr", has_text="passed")).to_have_count(12)
     page.get_by_role("link", name="Report").click()
     expect(page.locator(".days")).to_contain_text("1 (1 overturned)")

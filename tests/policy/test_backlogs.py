@@ -46,7 +46,7 @@ def test_a_backlog_that_is_longer_than_the_pool_is_carried():
     play = Play(changes(600, 6000, BROKEN), workers=1000)
     # The pool takes the backlog in two waves.
     assert longest_wait(play) < 3.5 + 2 * PROOF
-    assert play.to_the_end().runs_per_change < 1.4
+    assert play.queue_runs_per_change() < 1.4
 
 
 def test_scouts_that_wait_for_their_merges_are_not_sent_again():

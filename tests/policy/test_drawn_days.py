@@ -51,9 +51,15 @@ def test_a_job_that_names_a_failure_and_then_hangs_costs_two_timeouts(workers):
     assert report.clean and report.wait_max <= 83 + 60
 
 
+def only_rebuilds(simulation: Simulation) -> bool:
+    """Nothing is left to do but to build failed trees again, which goes on for a day."""
+    state = simulation.gate.state
+    return not state.queue and all(state.builds[id].purpose == "rebuild" for id in state.live_builds)
+
+
 def test_a_change_that_hangs_one_shard_and_fails_another_namelessly_is_failed_within_three_hours():
     def note(record):
-        assert record.at < 3 * 3600
+        assert record.at < 3 * 3600 or only_rebuilds(simulation)
 
     day = read_workload(Path(__file__).parent / "days" / "nameless-beside-a-hang.jsonl")
     simulation = Simulation(day, sim_config(day, runs_all_tests=False))
@@ -88,7 +94,7 @@ def test_a_hang_beside_a_nameless_failure_needs_no_timeout(hang_beside_failure):
 def test_a_change_that_both_hangs_and_fails_costs_one_timeout_at_most(name, squash, minutes):
     def note(record):
         # The search for a partner hangs too, after the verdict.
-        assert record.at < 6 * 3600
+        assert record.at < 6 * 3600 or only_rebuilds(simulation)
 
     day = read_workload(Path(__file__).parent / "days" / f"{name}.jsonl")
     simulation = Simulation(day, sim_config(day, squash=squash, runs_all_tests=False))

@@ -161,7 +161,7 @@ def test_a_thin_chain_costs_about_a_run_for_each_change():
     play = Play(changes(600, 200, BROKEN), Queue(thin_chain=True), workers=3000, keep_going=True)
     report = play.to_the_end()
     assert play.failed == list(BROKEN)
-    assert report.runs_per_change < 1.05
+    assert play.queue_runs_per_change() < 1.05
     assert runs(report.wait_p99) < 2.4 + PROOF
 
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tollgate.base.config import Queue
 from tollgate.core.model import Build
 from tollgate.core.records import BuildEnded, Planned, Record
+from tollgate.core.trend import worker_seconds
 from tollgate.lab.sim import Delays, Simulation, sim_config
 from tollgate.lab.workloads.workload import Approve, Defect, Event, Header, Workload
 from tollgate.policy.scouted.policy import Scouted
@@ -55,6 +56,7 @@ class Play:
     ) -> None:
         settings = {"workers": 1200, "run_minutes": RUN / 60, "flake_rate": 0.0} | header
         workload = Workload(Header(workload="test", **settings), tuple(sorted(events, key=lambda e: e.at)))
+        self._header = workload.header
         config = sim_config(workload, queue or Queue(), squash=squash)
         config = replace(config, jobs=(replace(config.jobs[0], **job or {}),))
         self.sim = Simulation(workload, config, tuning and partial(Scouted, tuning=tuning), delays)
@@ -93,6 +95,13 @@ class Play:
         report = self.sim.run()
         assert report.clean, (report, self.sim.violations)
         return report
+
+    def queue_runs_per_change(self) -> float:
+        """At the end. It leaves out the rebuilds of failed trees, which have only spare workers."""
+        report, header = self.to_the_end(), self._header
+        rebuilds = (build for build in self.builds if build.purpose == "rebuild" and build.first_started_at)
+        spare = sum(map(worker_seconds, rebuilds)) / (header.shards * header.run_seconds)
+        return report.runs_per_change - spare / len(self.sim.ids)
 
     @property
     def failed(self) -> list[int]:

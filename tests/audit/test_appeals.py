@@ -1,0 +1,40 @@
+"""An overturn and a return pass the audit, and do not if any part of them is missing."""
+
+import pytest
+
+from tests.audit.appeal import Appeal
+from tests.audit.story import Story
+
+TOO_FEW = "too few passes of its tree, or by replayed ones"
+DOCTORED = [
+    ({"passes": 10}, TOO_FEW),
+    ({"has_opening": False}, TOO_FEW),
+    ({"is_uncached": False}, TOO_FEW),
+    ({"is_the_same_tree": False}, TOO_FEW),
+    ({"is_on_the_same_base": False}, TOO_FEW),
+    ({"fails_among_them": True}, "failed among those passes"),
+    ({"has_pull": False}, "as other work or unasked"),
+    ({"returns_other_work": True}, "as other work or unasked"),
+    ({"is_called_off": True}, "after it was withdrawn"),
+    ({"is_approved_again": True}, "after a newer approval"),
+    ({"returns_twice": True}, "had queued its commit again before"),
+    ({"is_overturned": False}, "nothing had cleared it or its parents"),
+    ({"parent_returns": False}, "nothing had cleared it or its parents"),
+]
+
+
+def test_an_honest_appeal_passes_wherever_its_record_is_trimmed(tmp_path):
+    Appeal(story := Story(tmp_path)).tell()
+    findings = story.audit()
+    assert (findings.breaches, findings.unchecked) == ([], {})
+    assert findings.checked["overturned"] and findings.checked["returned"]
+    for _ in range(len(story.events) // 7):
+        del story.events[:7]
+        story.clients = story.clients if story.events else []
+        assert story.audit().breaches == [], f"with {len(story.events)} records left"
+
+
+@pytest.mark.parametrize(("how", "breach"), DOCTORED, ids=[str(how) for how, _ in DOCTORED])
+def test_a_doctored_appeal_is_caught(tmp_path, how, breach):
+    Appeal(story := Story(tmp_path), **how).tell()
+    assert any(breach in each.text for each in story.audit().breaches)
