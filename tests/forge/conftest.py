@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import sqlite3
 import time
 
 import pytest
@@ -11,6 +12,7 @@ from tests.forge.gitea_team import GiteaTeam
 from tests.forge.github import schemas
 from tests.forge.github.team import GitHubTeam
 from tests.forge.stack_world import World
+from tollgate.store.layout import archive_key
 
 FORGES = ("gitea", "github")
 # For a story that tries only the shared code. The stand-in is the quicker.
@@ -93,11 +95,20 @@ def connected(request, tmp_path_factory):
         yield team
 
 
+def has_had_a_blind_spell(team):
+    with contextlib.closing(sqlite3.connect(f"file:{team.gate.folder}/store.sqlite?mode=ro", uri=True)) as db:
+        key = archive_key(f"forge/{team.forge}/progress/gaps")
+        return bool(db.execute("SELECT 1 FROM rows WHERE key = ?", [key]).fetchone())
+
+
 @pytest.fixture
 def team(connected, request):
     """Shared by a module. Its jobs are held until the test releases them."""
     connected.gate.hold()
     yield connected
+    if has_had_a_blind_spell(connected):
+        # Every story branches from the first commit, so the gate would ask about each stack from now on.
+        request.node.stash[SPOILT_ITS_GATE] = True
     if SPOILT_ITS_GATE in request.node.stash:
         return
     # The gate would go on looking at each one that waits.

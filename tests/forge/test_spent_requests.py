@@ -382,20 +382,24 @@ def test_a_tokens_quick_verdict_is_told(team):
         conflicting.is_told("**Failed.**")
 
 
-def test_a_retry_takes_no_child_along_that_was_cancelled_since(team):
+@pytest.mark.parametrize("ending", ["failed", "withdrawn"])
+def test_a_retry_takes_no_child_along_that_was_cancelled_since(team, ending):
     team.require()
-    bottom = team.open("retried", {"broken": "yes"})
-    top = team.open("on-retried", on=bottom.commit)
+    bottom = team.open(f"retried-{ending}", {"broken": ending})
+    top = team.open(f"on-retried-{ending}", on=bottom.commit)
     for pull in (bottom, top):
         pull.review()
     first, second = bottom.queued()["id"], top.queued()["id"]
-    team.gate.release()
-    assert team.api.endings(first, second) == ["failed", "failed"]
+    team.gate.release() if ending == "failed" else team.gate.cli("withdraw", first)
+    assert team.api.endings(first, second) == [ending, "failed"]
     top.say("/cancel", team.author)
     seconds_pass(2)
+    # While the parent's verdict may be overturned, the cancel is put on record, and the retry sees it.
+    until(lambda: ending == "withdrawn" or team.api.change(second)["called_off"])
     team.gate.hold()
     team.gate.cli("retry", first)
-    until(lambda: [each["state"] for each in top.changes()] == ["failed", "withdrawn"])
+    expected = ["failed"] if ending == "failed" else ["failed", "withdrawn"]
+    until(lambda: [each["state"] for each in top.changes()] == expected)
 
 
 def test_an_admins_approval_and_a_pull_requests_are_not_confused_in_silence(team):
