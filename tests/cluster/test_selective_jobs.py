@@ -272,7 +272,7 @@ def test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rul
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
-@pytest.mark.parametrize("declared", ["", pytest.param(SELECTS, marks=OPEN)])
+@pytest.mark.parametrize("declared", ["", SELECTS])
 def test_a_change_that_undoes_a_queued_fix_of_main_fails(gate, project, declared):
     """Its tree is main's again, and only the fix's build shows that main fails."""
     project.branch("red", {"a/test.sh": "false\n"})

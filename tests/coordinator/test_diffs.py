@@ -17,6 +17,8 @@ class Jobs:
 
     def __init__(self, site, monkeypatch):
         self.site, self.diffs, self.tickets, self._outcomes = site, {}, {}, {}
+        # Every build of this change fails at once.
+        self.failing = None
         site.config = replace(site.config, jobs=(Job(command="test", selects_tests=True),))
         site.host.set_main(site.host.commit(site.host.first, FILES))
         dispatch, report = FakePool.dispatch, FakePool._report
@@ -32,7 +34,10 @@ class Jobs:
             dispatch(pool, order, ticket)
 
         def when_told(pool, build, tree, _):
-            is_main = build in self.state.builds and self.state.builds[build].kind == "main"
+            known = self.state.builds.get(build)
+            if known and self.failing and known.change == self.failing:
+                self._outcomes[build] = False
+            is_main = known and known.kind == "main"
             site.farm.held = build not in self._outcomes and not is_main
             report(pool, build, tree, self._outcomes.get(build, True))
 
@@ -43,7 +48,7 @@ class Jobs:
     def state(self):
         return self.site.current.leader.engine.state
 
-    async def _last(self, is_wanted):
+    async def last(self, is_wanted):
         def found():
             return [each for each in self.state.builds.values() if each.id in self.diffs and is_wanted(each)]
 
@@ -51,12 +56,12 @@ class Jobs:
         return found()[-1]
 
     async def of(self, change):
-        return await self._last(lambda each: each.change == change.id and each.state == "running")
+        return await self.last(lambda each: each.change == change.id and each.state == "running")
 
     async def control_of(self, change):
         """Fails its build, so that it gets one."""
         await self.end(await self.of(change), passes=False)
-        return await self._last(lambda each: each.subject == change.id)
+        return await self.last(lambda each: each.subject == change.id)
 
     async def end(self, build, *, passes):
         self._outcomes[build.id] = passes
@@ -117,6 +122,59 @@ async def test_a_control_also_shows_what_has_landed_since_the_base_that_its_susp
     await site.verdict(first.id)
     assert (await jobs.of(second)).base == base
     assert jobs.diffs[(await jobs.control_of(second)).id] == {"a/test": (1, 1), "b/code": (0, 1)}
+
+
+async def queue_an_undo(site, files):
+    """A fix, and a change on top of it that brings main's tree back."""
+    await site.elect()
+    fix = site.host.commit(site.host.main, files)
+    undo = site.host.commit(fix, {path: FILES.get(path) for path in files})
+    return await site.approve(fix), await site.approve(undo)
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+@pytest.mark.parametrize("content", ["mended\n", None])
+async def test_a_change_that_undoes_one_ahead_shows_its_file(site, jobs, method, content):
+    site.configure("repo", merge_method=method)
+    fix, undo = await queue_an_undo(site, {"a/code": content})
+    assert jobs.tickets[(await jobs.of(fix)).id].bases == (site.host.main,)
+    build = await jobs.of(undo)
+    assert jobs.diffs[build.id] == {"a/code": (0, 1)}
+    assert (jobs.tickets[build.id].true_base, jobs.tickets[build.id].every_file) == (site.host.main, False)
+
+
+async def test_it_shows_every_file_if_neither_side_has_that_one(site, jobs):
+    fix, undo = await queue_an_undo(site, {"a/new": ""})
+    assert [jobs.tickets[(await jobs.of(each)).id].every_file for each in (fix, undo)] == [False, True]
+
+
+async def test_so_do_the_builds_that_could_carry_it_and_their_controls_and_no_later_one(site, jobs):
+    site.configure("queue", max_carry=2)
+    await queue_an_undo(site, {"a/code": "mended\n"})
+    near, far = [
+        await site.approve(site.host.commit(site.host.main, {path: "new\n"})) for path in ("b/code", "c/code")
+    ]
+    assert jobs.diffs[(await jobs.of(near)).id].keys() == {"a/code", "b/code"}
+    assert jobs.diffs[(await jobs.of(far)).id].keys() == {"b/code", "c/code"}
+    assert jobs.diffs[(await jobs.control_of(near)).id].keys() == {"a/code", "b/code"}
+
+
+@pytest.mark.parametrize("method", ["merge", "squash"])
+async def test_it_still_shows_on_the_base_that_it_keeps_and_in_the_rebuild_of_its_verdict(
+    site, jobs, method, quick_appeals
+):
+    site.configure("repo", merge_method=method)
+    base = site.host.main
+    fix, undo = await queue_an_undo(site, {"a/code": "mended\n"})
+    await jobs.end(await jobs.of(undo), passes=False)
+    await jobs.end(await jobs.of(fix), passes=True)
+    jobs.failing = undo.id
+    assert (await site.verdict(undo.id)).state == "failed"
+    await jobs.last(lambda each: each.purpose == "rebuild")
+    own = [each for each in jobs.state.builds.values() if each.change == undo.id and each.id in jobs.diffs]
+    assert {(each.base, *jobs.diffs[each.id]) for each in own if each.purpose != "partner"} == {
+        (base, "a/code")
+    }
 
 
 async def test_a_restore_adds_nothing_to_the_diffs_of_the_queue(site, jobs):

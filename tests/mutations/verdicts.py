@@ -32,7 +32,11 @@ LISTED = {
     ],
     ("coordinator/merging/job_bases.py", DIFFS): [
         ("a control shows its suspect's files", "if not edits:", "if True:"),
-        ("a new file takes every file", "every_file |= not (", "every_file &= not ("),
+        ("a new file takes every file", "or not all(_is_modified(", "and not all(_is_modified("),
+        ("an undone file shows", "if candidate.void:", "if True:"),
+        ("a carrier shows it too", "state.root.depth), self._max_carry)", "state.root.depth), 1)"),
+        ("so does a rebuild", 'if build.purpose == "rebuild":', "if False:"),
+        ("an undone new file takes every file", "every_file = True", "pass"),
     ],
     ("core/gate.py", "tests/stories/test_selective_jobs.py"): [
         (

@@ -8,7 +8,11 @@
 Only the last kind runs fewer tests on a newer base. Say that the build of main+A+B fails, and A then lands.
 The same tree on the new main might skip the test that failed, and B would land as a flake. So a candidate
 keeps the base on which it failed, and `State.can_land` accepts no pass on a newer one. Nothing else is
-remembered. `coordinator.merging.job_bases` makes the diffs. See journal/three-kinds-of-job.md.
+remembered.
+
+If B undoes A, neither shows against a real base, and B could break what A has mended. So that kind also
+sees the files of each change that the build could land, through a made base if they equal the real one.
+`coordinator.merging.job_bases` makes the diffs. See journal/three-kinds-of-job.md.
 """
 
 from collections.abc import Iterator

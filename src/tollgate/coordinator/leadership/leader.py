@@ -109,7 +109,7 @@ class Leader:
         self.pool.adopt(state.builds[id] for id in state.live_builds)
         self.pool.set_drained(set(state.drained))
         self._mirror = mirror
-        self._assembler = Assembler(engine, archive, mirror, context.merger, kept)
+        self._assembler = Assembler(engine, archive, mirror, context.merger, kept, config.queue.max_carry)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
         self._pins = pins = mode.pins(engine, origin, self._outbox, kept)

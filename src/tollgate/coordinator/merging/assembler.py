@@ -52,6 +52,7 @@ class Assembler:
         mirror: Mirror,
         merger: Merger,
         kept: KeptCommits,
+        max_carry: int,
     ) -> None:
         self._kept = kept
         self._engine, self._state = engine, engine.state
@@ -73,7 +74,7 @@ class Assembler:
         self._rivals = ConflictFinder(mirror, merger, self.on_record)
         # By change, and the versions of the files in which it conflicts.
         self._rivals_of: dict[tuple[int | None, tuple[FileMerge, ...]], tuple[int, ...]] = {}
-        self._bases = JobBases(self._state, mirror, merger, self.require_main)
+        self._bases = JobBases(self._state, mirror, merger, self.require_main, self._shared, max_carry)
         self.probes = Probes(engine, mirror, merger, self.on_record, self.require_main)
         self.coverage = Coverage(self._state, archive, mirror, merger)
         # A new leader has none of the merges that the live builds and their successors stand on.

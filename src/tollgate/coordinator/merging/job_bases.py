@@ -3,17 +3,18 @@
 Every other job compares with the build's real base, or with what its worker makes of that.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator, Set
+from itertools import chain, islice
 from typing import NamedTuple
 
-from tollgate.core.model import Build
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
 from tollgate.core.verdicts import ci_losses
 from tollgate.git.every_file import near_copy
 from tollgate.git.merge.folders import Folders, as_file
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Main, Mirror
-from tollgate.git.trees import Entry
+from tollgate.git.trees import Difference, Entry
 from tollgate.runtime.turns import Turns
 
 # The control of a suspect that edits more shows every file.
@@ -27,11 +28,28 @@ class Diff(NamedTuple):
     every_file: bool = False
 
 
+class Work(NamedTuple):
+    """What a commit has done since its fork."""
+
+    fork: str
+    commit: str
+
+
 class JobBases:
-    def __init__(self, state: State, mirror: Mirror, merger: Merger, main: Callable[[], Main]) -> None:
+    def __init__(
+        self,
+        state: State,
+        mirror: Mirror,
+        merger: Merger,
+        main: Callable[[], Main],
+        shared: Callable[[Candidate, Change], Set[str]],
+        max_carry: int,
+    ) -> None:
+        """`shared` gives those of a change's commits that the changes ahead of it have brought already."""
         self._state, self._mirror, self._merger, self._main = state, mirror, merger, main
-        # By base, tree and suspect, the last used last. A proof has dozens of controls that are alike.
-        self._made: dict[tuple[str, str, str], Diff] = {}
+        self._shared, self._max_carry = shared, max_carry
+        # By base, tree, carried work and suspect, the last used last. A proof has dozens of like builds.
+        self._made: dict[tuple[str, str, tuple[Work, ...], str | None], Diff] = {}
         self._generation = mirror.generation
         mirror.maintenance.in_use["bases"] = lambda: [each.bases[0] for each in self._made.values()]
 
@@ -40,16 +58,32 @@ class JobBases:
         self._generation, self._made = self._mirror.generation, {}
 
     async def diff_of(self, build: Build, tree: str) -> Diff:
-        if not (self._state.selects_tests and (suspect := self._suspect(build))):
+        if not self._state.selects_tests or build.may_select:
             return Diff((build.base,))
         if self._generation != self._mirror.generation:
             self.forget()
-        key = build.base, tree, suspect
-        diff = self._made.pop(key, None) or await self._showing(build, tree, suspect)
+        carried, suspect = await self._carried(build), self._suspect(build)
+        key = build.base, tree, carried, suspect
+        diff = self._made.pop(key, None) or await self._showing(build, tree, carried, suspect)
         self._made[key] = diff
         if len(self._made) > KEPT_DIFFS:
             del self._made[next(iter(self._made))]
         return diff
+
+    async def _carried(self, build: Build) -> tuple[Work, ...]:
+        """The work of each change that a pass of this tree could land. A rebuild repeats its verdict's."""
+        state, candidate = self._state, self._state.candidates[build.candidate]
+        if build.purpose == "rebuild":
+            return (await self._work_of(state.changes[build.change or 0].commit, build),)
+        if candidate.void:
+            return ()
+        steps = [*islice(state.lineage(candidate, state.root.depth), self._max_carry)]
+        changes = [state.changes[each.change or 0] for each in steps]
+        shared = [*map(self._shared, steps, changes)]
+        return tuple([await self._work_of(c.commit, build, s) for c, s in zip(changes, shared, strict=True)])
+
+    async def _work_of(self, commit: str, build: Build, shared: Set[str] = frozenset()) -> Work:
+        return Work(await self._merger.fork_of(commit, await self._history_for(build), shared), commit)
 
     def _suspect(self, build: Build) -> str | None:
         """The commit whose tests the build runs without it."""
@@ -63,30 +97,32 @@ class JobBases:
             return state.awaited.commit
         return None
 
-    async def _showing(self, build: Build, tree: str, suspect: str) -> Diff:
-        """The base gets near copies of the suspect's files, so a selector that hashes contents sees them."""
+    async def _showing(self, build: Build, tree: str, carried: tuple[Work, ...], suspect: str | None) -> Diff:
+        """The base gets near copies of hidden files, so a selector that hashes contents sees them."""
         objects, turns = self._mirror.objects, Turns()
-        fork = await self._merger.fork_of(suspect, await self._history_for(build))
-        base, tested, old, new = (
-            Folders(objects, bytes.fromhex(each))
-            for each in (objects.tree_of(build.base), tree, objects.tree_of(fork), objects.tree_of(suspect))
-        )
-        edits, every_file = dict[bytes, Entry](), False
-        files = (each for each in objects.differences(old.id, new.id) if not each.is_directory)
-        for count, edit in enumerate(files):
-            if count == MOST_FILES:
-                every_file = True
-                break
-            present = as_file(tested.entry(edit.path))
-            # No path of this tree leads a selector to what a new, deleted or since moved file affects.
-            every_file |= not (present.id and as_file(edit.old).id and as_file(edit.new).id)
-            if present.id and present == base.entry(edit.path):
-                edits[edit.path] = near_copy(objects, present)
+        base, tested = (Folders(objects, bytes.fromhex(each)) for each in (objects.tree_of(build.base), tree))
+        files, every_file = list[Iterator[Difference]](map(self._files_of, carried)), False
+        if suspect:
+            suspects = [*islice(self._files_of(await self._work_of(suspect, build)), MOST_FILES + 1)]
+            every_file = len(suspects) > MOST_FILES or not all(_is_modified(e, tested) for e in suspects)
+            files.append(iter(suspects))
+        edits = dict[bytes, Entry]()
+        for edit in chain(*files):
+            if (present := as_file(tested.entry(edit.path))) == as_file(base.entry(edit.path)):
+                if present.id:
+                    edits[edit.path] = near_copy(objects, present)
+                else:
+                    every_file = True
             await turns.take()
         if not edits:
             return Diff((build.base,), every_file)
         made = objects.write_base(await base.write_edited(edits), build.base, "tests", build.planned_at)
         return Diff((made, build.base), every_file)
+
+    def _files_of(self, work: Work) -> Iterator[Difference]:
+        objects = self._mirror.objects
+        old, new = (bytes.fromhex(objects.tree_of(each)) for each in work)
+        return (each for each in objects.differences(old, new) if not each.is_directory)
 
     async def _history_for(self, build: Build) -> str:
         """A probe is on an earlier main. Its partner has landed since, and so has no fork from today's."""
@@ -94,3 +130,8 @@ class JobBases:
         if candidate and candidate.probe:
             return await self._mirror.squashes.history_of(candidate.probe.onto, history)
         return history
+
+
+def _is_modified(edit: Difference, tested: Folders) -> bool:
+    """No path of a control's tree leads a selector to what a new, deleted or since moved file affects."""
+    return all(as_file(each).id for each in (edit.old, edit.new, tested.entry(edit.path)))
