@@ -77,6 +77,17 @@ def test_a_check_of_compatibility_with_the_base_still_sees_its_contents(gate, pr
     gate.check_promises()
 
 
+def test_a_broken_lfs_file_fails_under_a_selector_that_checks_its_base_out(gate, project):
+    project.git("lfs", "install", "--local")
+    project.git("lfs", "track", "*.bin")
+    project.branch("large", {"a/data.bin": "good\n"})
+    project.git("push", "origin", "large:main")
+    gate.job = "git checkout -q origin/main && git checkout -q - && grep good a/data.bin"
+    api = gate.up(settings=SELECTS)
+    bad = api.approve(project.branch("bad", {"a/data.bin": "bad\n"}, on="large"))
+    assert ending_or_pause(api, bad) == "failed"
+
+
 def test_a_lint_that_fails_an_untouched_file_pauses_with_a_remedy_that_works(gate, project):
     project.branch("unclean", {"a/test.sh": "true # FIXME\n"})
     project.git("push", "origin", "unclean:main")

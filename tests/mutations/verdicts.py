@@ -11,8 +11,8 @@ LISTED = {
         ("a change of mode alone still shows", "if base != tested and", "if base.id != tested.id and"),
         ("a submodule shows", "SUBMODULE:\n        return ABSENT", "SUBMODULE:\n        return entry"),
         ("a script shows", 'content + b"\\n"', "content"),
-        ("a script of the base still runs", 'content.startswith(b"#!") or ', ""),
-        ("other contents stay true", " or not only_scripts", " or True"),
+        ("a script of the base still runs", 'content.startswith(b"#!")', "False"),
+        ("other contents stay true", 'content.startswith(b"#!")', "True"),
     ],
     ("worker/checkout/contents.py", EVERY_FILE): [
         ("a worker shows every file", "if ticket.every_file:", "if False:"),

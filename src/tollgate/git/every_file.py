@@ -11,7 +11,7 @@ A script stays executable for a job that checks its base out and runs it. See jo
 """
 
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Protocol
 
 from tollgate.git.trees import ABSENT, EXECUTABLE, SUBMODULE, Entry, join_tree, parse_tree
@@ -77,7 +77,7 @@ class EveryFile:
             # Nearly all are such, and too many to remember.
             return Entry(EXECUTABLE, base.id)
         if pair not in self._made:
-            self._made[pair] = near_copy(self._store, base, only_scripts=True)
+            self._made[pair] = near_copy(self._store, base, _is_script)
         return self._made[pair]
 
     def _entries(self, folder: Entry) -> dict[bytes, Entry]:
@@ -88,15 +88,17 @@ def _are_folders(pair: Pair) -> bool:
     return pair[0].mode == pair[1].mode == stat.S_IFDIR
 
 
-def near_copy(store: Store, entry: Entry, *, only_scripts: bool = False) -> Entry:
-    """Another version of a file that means the same. With `only_scripts`, any other keeps its content."""
+def _is_script(content: bytes) -> bool:
+    return content.startswith(b"#!")
+
+
+def near_copy(store: Store, entry: Entry, may_grow: Callable[[bytes], bool]) -> Entry:
+    """Another version of a file that means the same. Unless its content `may_grow`, only its mode differs."""
     if entry.mode == SUBMODULE:
         return ABSENT
     if entry.mode == stat.S_IFLNK:
         target = store.read(entry.id)
         return Entry(entry.mode, store.write_blob((b"/." if target.startswith(b"/") else b"./") + target))
-    if store.size_of(entry.id) <= MOST_COPIED_BYTES:
-        content = store.read(entry.id)
-        if content.startswith(b"#!") or not only_scripts:
-            return Entry(entry.mode, store.write_blob(content + b"\n"))
+    if store.size_of(entry.id) <= MOST_COPIED_BYTES and may_grow(content := store.read(entry.id)):
+        return Entry(entry.mode, store.write_blob(content + b"\n"))
     return Entry(entry.mode ^ stat.S_IXUSR, entry.id)

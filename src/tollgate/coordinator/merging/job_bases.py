@@ -15,6 +15,7 @@ from tollgate.git.merge.folders import Folders, as_file
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.trees import Difference, Entry
+from tollgate.packs.declarations import parse_pointer
 from tollgate.runtime.turns import Turns
 
 # The control of a suspect that edits more shows every file.
@@ -110,7 +111,7 @@ class JobBases:
         for edit in chain(*files):
             if (present := as_file(tested.entry(edit.path))) == as_file(base.entry(edit.path)):
                 if present.id:
-                    edits[edit.path] = near_copy(objects, present)
+                    edits[edit.path] = near_copy(objects, present, _is_no_pointer)
                 else:
                     every_file = True
             await turns.take()
@@ -135,3 +136,8 @@ class JobBases:
 def _is_modified(edit: Difference, tested: Folders) -> bool:
     """No path of a control's tree leads a selector to what a new, deleted or since moved file affects."""
     return all(as_file(each).id for each in (edit.old, edit.new, tested.entry(edit.path)))
+
+
+def _is_no_pointer(content: bytes) -> bool:
+    """Git finds an LFS file modified if its pointer is spelled another way, and won't leave that commit."""
+    return parse_pointer(content) is None
