@@ -23,6 +23,10 @@ def check_that_it_is_overturned(gate, good, end_trouble, reason="tests"):
     [
         pytest.param("test ! -e good || test ! -e {down}", id="only its new test needs the service"),
         pytest.param('git diff --quiet "$TOLLGATE_TRUE_BASE" || test ! -e {down}', id="a lint of true edits"),
+        pytest.param("! git diff origin/main | grep ^@@ || test ! -e {down}", id="a choice by changed lines"),
+        pytest.param(
+            "git diff --quiet --diff-filter=A origin/main || test ! -e {down}", id="a choice by added files"
+        ),
         pytest.param('test "$TOLLGATE_KIND" = main || test ! -e {down}', id="the cache of results is down"),
         pytest.param(
             "kept={folder}/$TOLLGATE_TREE; test -e $kept || {{ test ! -e {down} && touch $kept; }}",
