@@ -1,11 +1,14 @@
 """An operator learns why a job that declares nothing runs every test, and which key saves the time."""
 
+from pathlib import Path
+
 import pytest
 
 from tests.cluster.harness import Gate, Project, tollgate
 from tollgate.base.config import parse_config
 from tollgate.base.errors import TollgateError
-from tollgate.core.pause_wording import red_main_in_words
+from tollgate.core.model import Pause
+from tollgate.core.pause_wording import pause_in_words, red_main_in_words
 
 REPO = '[repo]\nurl = "origin"\n'
 JOB, CI = '[[jobs]]\nname = "unit"\ncommand = "test"\n', '[ci]\nchecks = ["test"]\n'
@@ -13,7 +16,7 @@ JOB, CI = '[[jobs]]\nname = "unit"\ncommand = "test"\n', '[ci]\nchecks = ["test"
 
 def gives_the_hint(words):
     hints = ("Every file shows", "runs_all_tests", "selects_tests = true only if", "follows dependencies")
-    return all(each in words for each in hints)
+    return all(each in words for each in (*hints, "always passes"))
 
 
 @pytest.mark.parametrize("key", ["", "runs_all_tests", "selects_tests"])
@@ -25,10 +28,11 @@ def test_init_and_check_say_so_until_the_job_declares_its_kind(tmp_path, key):
     assert gives_the_hint(tollgate("check", "--config", path).stderr) == (not key)
 
 
-def test_so_does_up(tmp_path):
+def test_so_do_up_and_the_coordinators_log(tmp_path):
     gate = Gate(tmp_path, project := Project(tmp_path))
     try:
         assert gives_the_hint(gate.cli("up", "--repo", project.origin, "--job", "true").stderr)
+        assert gives_the_hint(Path(gate.cluster.node("coordinator-1").log).read_text())
     finally:
         gate.down()
 
@@ -41,6 +45,11 @@ def test_so_does_the_pause_of_a_red_main(table, name):
     assert gives_the_hint(words()) and name in words() and "change 7" not in words()
     assert "change 7 selects" in words("selects_tests = true")
     assert "diff" not in words("runs_all_tests = true") and "change 7" not in words("runs_all_tests = true")
+
+
+def test_the_pause_of_an_upgraded_gate_warns_of_rules_that_would_always_pass():
+    words = pause_in_words(Pause("sealing_choice", "unit"))
+    assert all(each in words for each in ("every file", "$TOLLGATE_TRUE_BASE", "always passes"))
 
 
 @pytest.mark.parametrize("table", [JOB, CI])

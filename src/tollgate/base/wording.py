@@ -43,7 +43,10 @@ def every_file_notice(undeclared: Sequence[str]) -> str:
 
 def own_changes(undeclared: Sequence[str]) -> str:
     true_base = "its merge base with the branch" if "[ci]" in undeclared else "$TOLLGATE_TRUE_BASE"
-    return f"A lint or a rule about which files changed must compare with {true_base}"
+    return (
+        f"A lint or a rule about which files changed must compare with {true_base},"
+        ' or a rule such as "add a news file" always passes'
+    )
 
 
 def duration(seconds: float) -> str:

@@ -15,6 +15,7 @@ from threadpoolctl import threadpool_limits  # type: ignore[import-untyped]
 from tollgate.base.config import Config
 from tollgate.base.errors import NotFound
 from tollgate.base.gates import GATE_ROUTE
+from tollgate.base.wording import every_file_notice
 from tollgate.coordinator.http.server import Api
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
@@ -49,6 +50,8 @@ async def run_coordinator(
     """One of several gates listens on a `socket_file`, behind `installation/front.py`."""
     # The policy's arrays are small, so more threads would only spin.
     threadpool_limits(1)
+    if config.undeclared:
+        log.warning(every_file_notice(config.undeclared))
     tokens = Tokens(config.security.tokens_dir)
     tokens.own("cluster")
     if config.webhooks:

@@ -15,7 +15,9 @@ SENTENCES: dict[PauseKind, str] = {
     "sealing_choice": (
         "since the upgrade, a job has its own /tmp and home, where a lock keeps no other job out. Under"
         " [[jobs]], give these `sealed = true` and list any shared lock's folder in show_to_jobs, or"
-        " `sealed = false` to run alone on a host: {detail}. Then restart the coordinators, or run `up`"
+        " `sealed = false` to run alone on a host: {detail}. Then restart the coordinators, or run `up`."
+        " Also, a job that declares neither runs_all_tests nor selects_tests now sees every file in its diff."
+        f" {own_changes(())}"
     ),
     "restored": "{detail}",
     "lost_merges": "{detail}",
