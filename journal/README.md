@@ -30,6 +30,14 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [spot-machines](spot-machines.md): Telling a deadly tree from preempted machines
 - [one-start](one-start.md): Why nothing starts twice under one id, and who remembers what a job lacked
 - [lost-shards](lost-shards.md): Running a lost shard again alone, and how little it gains
+- [three-kinds-of-job](three-kinds-of-job.md): Every file by default, two keys, and no debts
+- [overturned-verdicts](overturned-verdicts.md): Building a failed tree again, and what returns when its verdict was wrong
+- [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits
+- [three-hangs](three-hangs.md): Three hangs in a pool of one build
+- [two-clocks](two-clocks.md): The order of two ends, across a failover
+- [hung-main](hung-main.md): How long a hung build of main may take
+- [outside-losses](outside-losses.md): Machines that an outsider takes down, and a foremost build that moves once
+- [known-issues-of-0.6.0](known-issues-of-0.6.0.md): What became of each of its 81 known issues
 
 ## The policy
 
@@ -69,6 +77,10 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [history](history.md): Moving ended changes out of memory
 - [history-index](history-index.md): The index behind search, flakes and the report
 - [gate-identity](gate-identity.md): Telling one gate from another on one origin
+- [format-7](format-7.md): Stored format 7, and one package of migrations
+- [confirmed-restores](confirmed-restores.md): Classifying a store in a pure function, and why a restored one waits for an admin
+- [undated-requests](undated-requests.md): A request with no date undoes only what it names
+- [bounded-reads](bounded-reads.md): Bounding every read, and pacing a burst over TLS
 
 ## Git
 
@@ -97,6 +109,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [rivals-and-reverts](rivals-and-reverts.md): Naming the other side of a conflict, and undoing a change
 - [large-changes](large-changes.md): Keeping a large change from delaying others
 - [git-documents](git-documents.md): The code, checked against git's manuals
+- [every-file](every-file.md): A base that shows every file and keeps its contents
+- [refused-changes](refused-changes.md): Failing a change that the host refuses, on evidence that no freeze explains
+- [what-a-gate-may-read](what-a-gate-may-read.md): Which repositories each of several gates may read
 
 ## Workers
 
@@ -124,6 +139,9 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [job-processes](job-processes.md): Killing a job whatever happens to its worker
 - [test-names](test-names.md): Reading failed tests from a job's output
 - [same-job](same-job.md): Turning caches of results off without changing the job
+- [alone-on-a-host](alone-on-a-host.md): A job that is not sealed has its host, which counts as one worker
+- [signals](signals.md): Seeing signals without a tracer
+- [one-protocol](one-protocol.md): Nodes refuse other protocols, and a shard has one tagged outcome
 
 ## Forges and users
 
@@ -149,6 +167,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [expected-time-margins](expected-time-margins.md): Narrowing that range, and making it hold in a backlog
 - [partners](partners.md): Finding the change that a failed one clashes with
 - [proven-flakes](proven-flakes.md): Telling a proven flake from a guess
+- [returns-after-a-check](returns-after-a-check.md): A pull request that only waited for a check returns, and a person confirms a squash by hand
 
 ## Testing
 
