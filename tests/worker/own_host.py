@@ -5,6 +5,7 @@ The world answers on `WORLD`: at each of the ports below, and to any name.
 
 import asyncio
 import hashlib
+import os
 import socket
 import struct
 import subprocess
@@ -40,10 +41,12 @@ $ACCOUNT "$0" -m tests.worker.own_host run "$@"
 """
 
 
-def output_on_own_host(folder, *commands, route="a router", account="root", resolver=WORLD) -> str:
+def output_on_own_host(
+    folder, *commands, route="a router", account="root", resolver=WORLD, sealed=True
+) -> str:
     """Each job starts once the one before it has printed, or ended."""
     variables = {"ROUTE": ROUTES[route], "ACCOUNT": ACCOUNTS[account], "RESOLVER": resolver}
-    variables["REPOSITORY"] = str(Path(__file__).parents[2])
+    variables |= {"REPOSITORY": str(Path(__file__).parents[2]), "SEALED": "yes" * sealed}
     unshare = ["unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", "env"]
     unshare += [f"{name}={value}" for name, value in variables.items()]
     return subprocess.check_output(
@@ -119,7 +122,7 @@ async def _run(folder: str, *commands: str) -> None:
     assert (why := shell_runner(Path(folder), "").sandbox.why_unsealed) is None, why
     jobs = []
     for number, command in enumerate(commands):
-        jobs.append(started := start(Path(folder, str(number)), command))
+        jobs.append(started := start(Path(folder, str(number)), command, sealed=bool(os.environ["SEALED"])))
         while not (started[1] or started[0].done()):
             await asyncio.sleep(0.01)
     for job, output in jobs:

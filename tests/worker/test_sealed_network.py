@@ -193,6 +193,20 @@ async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place
             assert await output_of(tmp_path, code, sealed=sealed) == "b'service'\n"
 
 
+@pytest.mark.parametrize(
+    "is_listed", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+async def test_a_job_reaches_a_unix_socket_that_is_made_while_it_runs(tmp_path, monkeypatch, is_listed):
+    with tempfile.TemporaryDirectory() as folder:
+        monkeypatch.setenv("HOME", folder)
+        code = f"print(), wait_for('{tmp_path}/made'), fetch('{folder}/db.sock', family=socket.AF_UNIX)"
+        job, output = start(tmp_path, python(code), Isolation(show=(Path(folder),) * is_listed))
+        await until(lambda: output)
+        with service(f"{folder}/db.sock", socket.AF_UNIX):
+            (tmp_path / "made").touch()
+            assert await job == Verdict(True), output
+
+
 async def test_also_through_a_link_in_the_temporary_folder(tmp_path):
     link = Path(f"/tmp/{uuid.uuid4().hex}.sock")
     with tempfile.TemporaryDirectory() as folder, service(f"{folder}/db.sock", socket.AF_UNIX) as bound:

@@ -17,7 +17,7 @@ from tollgate.worker.sandbox import netlink
 
 TUN = Path("/dev/net/tun")
 # With packets this large, few pass through Python.
-MTU, QUEUE_PACKETS = 65520, 2000
+MTU, QUEUE_PACKETS = 65520, 4096
 NEW_LINK, GET_LINK, NEW_ADDRESS, GET_ADDRESS, NEW_ROUTE, GET_ROUTE = 16, 18, 20, 22, 24, 26
 LINK_MAC, LINK_MTU, LINK_QUEUE, ROUTE_TARGET, ROUTE_LINK, ROUTE_GATEWAY = 1, 4, 13, 1, 4, 5
 # An address itself, its local end, and its broadcast address.

@@ -17,7 +17,7 @@ import threading
 from collections import OrderedDict
 
 from tollgate.worker.sandbox.packets import ACK, RST, SYN, Packet, datagram_for, parse, refusal, turned
-from tollgate.worker.sandbox.relay import in_background, join_ends, still_sending
+from tollgate.worker.sandbox.relay import in_background, join_ends, make_room_for_bursts, still_sending
 
 PACKET_BYTES = 2**16
 LARGEST_DATAGRAM = 65507
@@ -164,6 +164,7 @@ class Outbound:
                 del self._askers[oldest.fileno()]
         sender = socket.socket(packet.family, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK, packet.protocol)
         sender.connect(packet.address)
+        make_room_for_bursts(sender)
         self._flows[packet.ends], self._askers[sender.fileno()] = sender, (packet.shortened(), sender)
         self._ready.register(sender, select.EPOLLIN)
         return sender

@@ -13,12 +13,17 @@ from collections.abc import Callable
 
 from tollgate.worker.sandbox.services import Service
 
-CHUNK_BYTES = 2**17
+CHUNK_BYTES, BURST_BYTES = 2**17, 2**23
 # A client of a service for datagrams is forgotten after such a silence.
 IDLE_SECONDS = 120
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 # The ends of the job's connections on which it has not yet said all.
 _sending: set[socket.socket] = set()
+
+
+def make_room_for_bursts(receiver: socket.socket) -> None:
+    """It gets as much as the machine allows any socket."""
+    receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, BURST_BYTES)
 
 
 def listen_as(services: list[Service]) -> dict[Service, socket.socket]:
@@ -29,6 +34,8 @@ def listen_as(services: list[Service]) -> dict[Service, socket.socket]:
         try:
             if service.kind == socket.SOCK_STREAM:
                 listener.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            else:
+                make_room_for_bursts(listener)
             if service.family == socket.AF_INET6:
                 listener.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, service.is_ipv6_only)
             listener.bind(service.address)
@@ -87,6 +94,7 @@ class Relay:
             # A local client's own address is the one that it called.
             sender.connect((client[0] if host in ("0.0.0.0", "::") else host, port))
             sender.settimeout(IDLE_SECONDS)
+            make_room_for_bursts(sender)
             self._senders[service, client] = sender
             in_background(self._return_datagrams, service, listener, client)
         sender.send(data)

@@ -1,0 +1,59 @@
+# Sealing jobs from each other
+
+## The problem
+
+Up to 0.6.0, jobs shared the machine's network and temporary folders, and the worker [watched them for collisions](fixed-ports.md). An independent, model-run tester then drew nine inputs from public bug reports, and all nine failed in the sandbox. Five landed a broken change: a Multipath TCP server, a socket that was linked into place, a 32-bit server, a machine that already had a seccomp listener, and a service's socket in the home.
+Another found that eight workers ran one job of Go, Cargo, npm or pytest at a time, since any write in the home might be a lock.
+
+Each gap could have been closed, and the next could not be ruled out. So the rule is now that **a job is sealed, or has the host to itself**, and nothing is inferred from what it does.
+
+## Files
+
+| option | why not, or why |
+| --- | --- |
+| A read-only root, with an own `/tmp` and home | A root job that installs a package or starts a database in `/var` would fail. An ordinary account's job would get `EROFS` where a clone gives `EACCES`, and suites test for the latter. The first version did that to ordinary accounts. |
+| One overlay on `/`, with the checkout in its upper layer | Only root can, if anything is mounted anywhere. Every file of the build would also go through the overlay. Ruled out on paper. |
+| **A plain folder as the root, with an overlay for each top-level folder** | Chosen. The checkout, `/tmp` and `/var/tmp` are plain folders of one mount, so they are as fast as any, and files can be renamed between them. |
+
+That root lies in a folder that only the worker can enter, and is open inside. So a root job can switch accounts at no cost, which [had been ruled impossible](other-accounts.md) while `/tmp` was the machine's.
+
+A hidden file is now deleted from the job's overlay. It used to be covered with an empty one, which Testcontainers took for broken JSON.
+
+An overlay does not pass a socket on, so each listening socket that the kernel lists is mounted at its place. A socket that is made anew during a job is therefore lost to that job. An overlay also remembers that a file was missing. Both are in the manual's limits.
+
+A job that asks for a seal gets these files even where it can't have a network. Otherwise the same job would find leftovers on some workers and not on others.
+
+## The machine's services
+
+A relay outside the sandbox listens inside it, at exactly the addresses at which the machine's services listen. It asks the kernel for those four times a second. That took 0.2 ms by netlink, and 53 ms through `/proc/net/tcp` on a machine with 14,000 sockets.
+Pasta's own forwarding was ruled out from its manual and source: it knows ports and not addresses, so it would accept on `::1` for a service that has only `127.0.0.1`, and misses `127.0.0.53`.
+
+A job can't bind a service's port, as in a clone. Letting the job's server win was rejected, since its client could reach the machine's service until that server was up.
+
+The relay first let a job push to the git server of `up`, which tells jobs by their namespaces. An existing test caught that. The relay now has an IPC namespace of its own.
+
+## The outside
+
+The plan was pasta, and it was built first. It passed every test that had been written for it. The tester then tried uploads. These figures are for bare pasta, between namespaces on one busy machine, with 30 MB an upload:
+
+| carrier | 1 at a time | 4 at once | 8 at once | a closed port | two jobs send UDP from one port |
+| --- | --- | --- | --- | --- | --- |
+| None | 2 of 2 whole | 8 of 8 | 16 of 16 | refused | |
+| pasta 2023_03_09, of Debian 12 | 2 of 2 | 7 of 8, and **1 cut short in silence** | 15 of 16, and 1 cut short | hangs | one gets both replies |
+| The same, with an MTU of 1,500 | 2 of 2 | 4 of 8 | 5 of 16 | | |
+| The same, with the job's send buffer at 256 KiB | 2 of 2 | 8 of 8 | 13 of 16 | | |
+| The same, on a link of 400 Mbit/s | 2 of 2 | 6 of 8 | 10 of 16 | | |
+| pasta 2025_06_11, two runs | 1 of 4 | 4 of 16. The rest stalled for over 10 s. | not reached in 100 s | not reached | one gets both replies |
+| **The keeper** | | | 16 of 16, in the suite | refused | each gets its own |
+
+Pasta keeps no data, and counts on the job to send again what its socket did not take. The older release accepts a FIN that follows such a gap. The newer one's stalls were not traced, and may need a busy machine. No setting helped, and nothing outside pasta can hold that FIN back.
+
+So the keeper carries the traffic itself, and implements no TCP. It reads the job's frames from a tap device, swaps each segment's addresses, and changes its ports so that it arrives at a listener in the job's own network. The kernel then has both ends, and two threads copy the bytes to an ordinary socket of the machine. The job's SYN is held until that socket has connected, so a refusal reaches the job as one. Each flow of datagrams gets a connected socket, whose port the machine chooses.
+
+That is about 450 lines of Python in place of a dependency. It also ended a guess: pasta bound each job's UDP ports on the machine, and the relay had to tell those from services.
+
+A wrong guess on the way: that smaller packets or buffers would keep pasta's socket from filling. Smaller packets made it worse.
+
+## What it costs
+
+See the manual.
