@@ -30,4 +30,5 @@ An independent, model-run tester found these.
 
 - Maven also calls a copy from a `file:` repository in the tree a download. A second change then ran the first one's jar. The worker now reads the tree's `pom.xml` files for such repositories.
 - The first filter of logins deleted each line whose key held a word such as `token`. That lost npm's scope `@tokens`, and left Cargo invalid TOML. It now blanks only values, in each file's own syntax.
+- Go's build cache also holds the results of tests, under a key that leaves out what a test starts. A change that broke only such a script landed as `(cached)`. Those results now expire before each job that does not declare `selects_tests`. That costs such a job the tests of unchanged packages, and no compiling.
 - "By content" is true of Go's modules and uv's downloads only while a version never changes. A job that publishes to a registry of its own breaks that, and is a known issue. Nothing in the cache tells such a registry from the machine's proxy.

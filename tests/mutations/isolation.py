@@ -36,7 +36,7 @@ LISTED = {
         ("also in a cache that the job chooses", "GOFLAGS=-count=1 %s", "GOFLAGS=%s"),
         ("or that its scripts choose", "if _MOVES_GO.search(said):", "if False:"),
         ("and so do Gradle's", "if _MOVES_GRADLE.search(said):", "if False:"),
-        ("only a job's own settings are edited", " and launch.is_own(settings):", ":"),
+        ("only a job's own settings are edited", " and files.launch.is_own(settings):", ":"),
     ),
     "worker/shard.py": (
         (CLUSTER, "tests/forge/test_pull_requests.py"),
@@ -196,7 +196,8 @@ LISTED = {
         ("nor does a tight leader or cell", " and not is_nearly_full(folder) else", " else"),
     ),
     "worker/shell/runner.py": (
-        (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py"),
+        (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py", "tests/worker/test_result_caches.py"),
+        ("no change passes on another's result of Go", "expire_go_results(files) + first", "first"),
         ("all output is read", "await race(self._read_the_rest(reading), stop.wait())", "pass"),
         ("a job that is not sealed is alone", "not self._is_sealed or ", ""),
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),

@@ -63,9 +63,11 @@ def module(tmp_path, home, compiled):
     return folder
 
 
-async def build(folder, command, isolation, kind):
+async def build(folder, command, isolation, kind, selects_tests=True):
     (folder / "worker/checkout/.git").mkdir(parents=True, exist_ok=True)
-    verdict, output = await run_to_the_end(shell_runner(folder, command, isolation, kind=kind))
+    verdict, output = await run_to_the_end(
+        shell_runner(folder, command, isolation, kind=kind, selects_tests=selects_tests)
+    )
     return verdict.passed, output
 
 
@@ -80,6 +82,19 @@ async def assert_only_main_sees_an_outage(folder, command, isolation):
 @pytest.mark.parametrize("wrapper", ["", "GOFLAGS=-tags=own", 'env -i "HOME=$HOME" "PATH=$PATH"'])
 async def test_go_runs_its_tests_anew(tmp_path, module, isolation, wrapper):
     await assert_only_main_sees_an_outage(tmp_path, f"cd a; {wrapper} go test ./...", isolation)
+
+
+async def test_a_job_that_does_not_select_replays_no_result_of_go(tmp_path, module):
+    """Go takes no notice of a program that a test starts."""
+    starts = 'if exec.Command("sh", "tool.sh").Run() != nil { t.Fail() }'
+    test = f'package a; import ("os/exec"; "testing"); func TestIt(t *testing.T) {{ {starts} }}'
+    (module / "a_test.go").write_text(test)
+    for status in (0, 1):
+        (module / "tool.sh").write_text(f"exit {status}")
+        passed, output = await build(
+            tmp_path, "cd a; go test ./...", Isolation(), "chain", selects_tests=False
+        )
+        assert passed == (status == 0), output
 
 
 async def test_also_with_a_cache_that_the_worker_names(tmp_path, home, module, isolation, monkeypatch):

@@ -10,10 +10,9 @@ A short run gets the same, and must also keep no result: a whole run could repla
 
 import re
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from pathlib import Path
 
-from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell.job_scripts import lines_with
 from tollgate.worker.shell.tool_files import ToolFiles, quietly, quote
 
@@ -67,7 +66,7 @@ class ShortRunSigns:
 def switches(files: ToolFiles, command: str, *, is_short: bool) -> str:
     """For the job's own shell, before its command."""
     said = lines_with(_WORDS, command, files.checkout)
-    edits = quietly([f"touch {MARKER}", *_go(files.launch, files.environment, files.home, said)])
+    edits = quietly([f"touch {MARKER}", *_go(files, said)])
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE, _TURBO_KEEPS_NOTHING if is_short else "export TURBO_FORCE=true"]
     if _MOVES_GO.search(said):
@@ -83,16 +82,34 @@ def _extend(name: str, separator: str, word: str, said: str) -> Iterator[str]:
         yield f'export {name}="${{{name}:+${name}{separator}}}{word}"'
 
 
-def _go(launch: Launch, environment: Mapping[str, str], home: Path, said: str) -> Iterator[str]:
-    configs, caches = home / ".config", home / ".cache"
-    settings = Path(environment.get("GOENV") or Path(environment.get("XDG_CONFIG_HOME") or configs, "go/env"))
-    yield f'setting() {{ sed -n "s/^$1=//p" {quote(settings)} | tail -n 1; }}'
+def expire_go_results(files: ToolFiles) -> str:
+    """For any build of a job that does not select its tests.
+
+    Go's key for a result leaves out the programs that the test has started. So a change that breaks only such
+    a program would pass on an earlier job's result.
+    """
+    return quietly(_expire_go(files))
+
+
+def _go_settings(files: ToolFiles) -> Path:
+    configs = files.environment.get("XDG_CONFIG_HOME") or files.home / ".config"
+    return Path(files.environment.get("GOENV") or Path(configs, "go/env"))
+
+
+def _expire_go(files: ToolFiles) -> Iterator[str]:
+    caches = files.home / ".cache"
+    yield f'setting() {{ sed -n "s/^$1=//p" {quote(_go_settings(files))} | tail -n 1; }}'
     # As `go clean -testcache` does. A wrapper may hide the variables, so each cache that Go could choose.
-    chosen = Path(environment.get("XDG_CACHE_HOME") or caches, "go-build")
+    chosen = Path(files.environment.get("XDG_CACHE_HOME") or caches, "go-build")
     yield f"""for cache in "$GOCACHE" "$(setting GOCACHE)" {quote(chosen)} {quote(caches / "go-build")}; do
         test -d "$cache" && put "$cache/testexpire.txt" {time.time_ns()}
     done"""
-    if settings.is_absolute() and not _READS_GO_FLAGS.search(said) and launch.is_own(settings):
+
+
+def _go(files: ToolFiles, said: str) -> Iterator[str]:
+    yield from _expire_go(files)
+    settings = _go_settings(files)
+    if settings.is_absolute() and not _READS_GO_FLAGS.search(said) and files.launch.is_own(settings):
         # For a cache that the job chooses itself. The team's flags come last, so that their -count wins.
         yield f"""flags=$(setting GOFLAGS); mkdir -p {quote(settings.parent)}
         printf '\\nGOFLAGS=-count=1 %s\\n' "$flags" >>{quote(settings)}"""

@@ -25,7 +25,7 @@ from tollgate.worker.sandbox.sandbox import Launch, Sandbox
 from tollgate.worker.shell import focus, reaper
 from tollgate.worker.shell.failures import FailureWatch, broken_test_in_reports
 from tollgate.worker.shell.process import JobProcess
-from tollgate.worker.shell.result_caches import SHORT_RUN, ShortRunSigns, switches
+from tollgate.worker.shell.result_caches import SHORT_RUN, ShortRunSigns, expire_go_results, switches
 from tollgate.worker.shell.room import RoomWatch
 from tollgate.worker.shell.tool_files import ToolFiles
 
@@ -226,6 +226,8 @@ class ShellRunner(Runner):
         if self._kind == "main":
             command, is_short = self.assignment.job.command, self._is_short
             first = await asyncio.to_thread(switches, files, command, is_short=is_short) + first
+        elif not self.assignment.job.selects_tests:
+            first = expire_go_results(files) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
