@@ -59,12 +59,13 @@ def test_nor_does_one_in_which_a_package_destroys_its_run(gate, project, tmp_pat
     check_that_it_outlasts_an_outage(api, project, tmp_path / "down", {path: ": edited\n"})
 
 
+@pytest.mark.parametrize("declared", ["", "[[jobs]]\nselects_tests = true"], ids=["undeclared", "selects"])
 @pytest.mark.parametrize("path", ["db/test.sh", "new/data.bin", "data.txt"])
 @pytest.mark.usefixtures("separate_hosts")
-def test_the_control_of_a_change_that_cannot_be_built_gets_none_of_its_content(gate, project, path):
+def test_the_control_of_a_change_that_cannot_be_built_gets_none_of_its_content(gate, project, path, declared):
     """That content may be what no worker can fetch."""
     gate.job = 'if git grep -q poison HEAD "$TOLLGATE_BASE"; then kill -9 $PPID; fi'
-    api = gate.up("--workers", 4, "--no-isolation")
+    api = gate.up("--workers", 4, "--no-isolation", settings=declared)
     bad = api.approve(project.branch("bad", {path: "poison\n"}))
     until(lambda: api.status()["main_health"] == "red" or api.change(bad)["state"] != "queued")
     assert api.change(bad)["reason"] == "unbuildable"

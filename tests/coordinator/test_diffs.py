@@ -8,6 +8,7 @@ from tests.coordinator.rig import FakePool, until
 from tests.git.rig import run_git
 from tollgate.base.config import Job
 from tollgate.coordinator.merging import job_bases
+from tollgate.git import every_file
 
 FILES = {f"{package}/{name}": f"{package} {name}\n" for package in "abc" for name in ("code", "test")}
 
@@ -109,6 +110,48 @@ async def test_and_that_of_a_very_large_one(site, jobs, monkeypatch):
     await site.elect()
     suspect = await site.approve(site.host.commit(site.host.main, dict.fromkeys(FILES, "bad\n")))
     assert jobs.tickets[(await jobs.control_of(suspect)).id].every_file
+
+
+@pytest.mark.parametrize("edit", ["large file", "link", "mode"])
+async def test_a_control_shows_any_kind_of_edit(site, jobs, monkeypatch, edit):
+    host = site.host
+
+    def commit(mode, content):
+        return host.commit(host.main, {}, extra=f"M {mode} inline a/code\ndata {len(content)}\n{content}\n")
+
+    if edit == "large file":
+        monkeypatch.setattr(every_file, "MOST_COPIED_BYTES", 2)
+    if edit == "link":
+        host.set_main(commit(120000, "test"))
+    edits = {"large file": (100644, "bad"), "link": (120000, "bad"), "mode": (100755, FILES["a/code"])}
+    await site.elect()
+    control = await jobs.control_of(await site.approve(commit(*edits[edit])))
+    assert jobs.diffs[control.id].keys() == {"a/code"}
+
+
+@pytest.mark.parametrize("main_has", ["the same edit", "its first commit"])
+async def test_a_control_shows_all_that_its_build_does_though_main_has_part_of_it(site, jobs, main_has):
+    host, edit = site.host, {"a/code": "edited\n"}
+    first = host.commit(host.main, edit)
+    change = host.commit(first, {"b/code": "bad\n"})
+    host.set_main(first if main_has == "its first commit" else host.commit(host.main, edit))
+    await site.elect()
+    failed = await jobs.of(suspect := await site.approve(change))
+    control = await jobs.control_of(suspect)
+    shown = {"b/code"} if main_has == "its first commit" else {"a/code", "b/code"}
+    assert jobs.diffs[control.id].keys() == jobs.diffs[failed.id].keys() == shown
+
+
+async def test_a_controls_base_is_there_after_a_sweep(site, jobs, monkeypatch):
+    assembler = (await site.elect()).leader._assembler
+    control = await jobs.control_of(await site.approve(site.host.commit(site.host.main, {"a/code": "bad\n"})))
+    mirror, ticket = assembler._mirror, jobs.tickets[control.id]
+    monkeypatch.setattr(mirror.maintenance, "_work_bytes", lambda: 2**50)
+    for _ in ("announced", "done"):
+        await mirror.maintenance.tidy()
+    assert mirror.maintenance.sweeps
+    (base, *_), _ = await assembler.diff_of(control, ticket.tree)
+    assert run_git(mirror.git_dir, "diff", "--name-only", base, ticket.tree) == "a/code"
 
 
 async def test_a_control_also_shows_what_has_landed_since_the_base_that_its_suspect_keeps(site, jobs):

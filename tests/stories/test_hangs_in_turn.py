@@ -53,3 +53,11 @@ def test_a_good_change_that_hangs_four_times_in_a_row_is_failed_and_then_overtur
     gate.is_lucky = lambda build: build.attempt > 4
     gate.approve("B", effect="hangs")
     gate.until(lambda: gate.change("B").confirmation == "overturned", runs=60)
+
+
+@pytest.mark.parametrize("builds", [1, 2, 4])
+def test_its_pull_request_still_lands_with_nobody_having_acted(policy, builds):
+    gate = TimedStory(policy, workers=builds * SHARDS)
+    gate.is_lucky = lambda build: build.attempt > 4 or build.change != gate.ids["B"]
+    gate.approve("B", effect="hangs", pull=True)
+    gate.until(lambda: gate.commits == ["Z", "B"], runs=100)

@@ -193,6 +193,28 @@ def test_a_pass_on_a_newer_base_lands_nothing_that_has_since_failed_on_an_older_
         land(gate, newer)
 
 
+@pytest.mark.parametrize(
+    "upset",
+    [
+        "a failover",
+        pytest.param(
+            "a promotion that is withdrawn",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md"),
+        ),
+    ],
+)
+def test_a_failed_tree_keeps_its_base_through(gate, upset):
+    first = start(gate, "AB")
+    gate.fails("AB")
+    land_a(gate)
+    if upset == "a failover":
+        gate.fail_over()
+    else:
+        gate.promote("G")
+        gate.withdraw("G")
+    assert start(gate, "B").base == first.base
+
+
 def test_a_failed_scout_binds_no_base(gate):
     start(gate, "AB", "scout")
     gate.fails("AB")

@@ -280,6 +280,21 @@ async def test_a_cache_in_the_home_is_linked_into_the_checkout(tmp_path, monkeyp
     assert await start(tmp_path, "echo x > ~/.cache/file; ln ~/.cache/file linked")[0] == Verdict(True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a listed folder is a mount of its own")
+@pytest.mark.parametrize(
+    "command",
+    [
+        f"mkdir out; {MOVE} out $OUTSIDE/out",
+        "echo x > $OUTSIDE/cached; ln $OUTSIDE/cached linked",
+        "git init -q; git commit -qm x --allow-empty; git clone -ql . $OUTSIDE/clone",
+    ],
+    ids=["a rename", "a link", "a local clone"],
+)
+async def test_files_move_between_the_checkout_and_a_listed_folder(tmp_path, monkeypatch, command):
+    make_home(tmp_path, monkeypatch)
+    assert await start(tmp_path, command)[0] == Verdict(True)
+
+
 def test_a_cache_that_was_moved_out_of_the_home_is_linked_and_renamed_into(tmp_path, monkeypatch):
     """By a job that is not sealed, and can't switch accounts."""
     make_home(tmp_path, monkeypatch)

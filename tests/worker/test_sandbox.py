@@ -106,7 +106,7 @@ async def test_a_job_cannot_plant_what_the_gate_or_a_login_would_run(tmp_path, h
     plant = f"mv {path} ~/old; mv {path.parent} ~/old; mkdir -p {path.parent}; echo planted >> {path}"
     await output_of(tmp_path, f"{plant}; touch ~/cache")
     assert not (path.exists() and path.read_text())
-    await output_of(tmp_path, f"echo > {path}", isolation=Isolation(show=(path.parent, path)))
+    await output_of(tmp_path, f"echo > {path}", isolation=Isolation(show=(path.parent, write(path, ""))))
 
 
 async def test_not_even_a_job_of_root_can_change_python_git_or_the_systems_settings(tmp_path):
