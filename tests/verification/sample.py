@@ -134,6 +134,13 @@ class Sample:
             self.read(second, 8, position=1)
             self.call(second + 0.5, "GET", "/v1/status", STATUS | status)
 
+    def result(self, at: int, kind: str, state: str, change: int | None = 8) -> None:
+        """One more build ends at that time, and has it as its number."""
+        job = self.first_failure | {"build": at, "run": at, "at": at, "build_kind": kind}
+        self.record.append(job | {"outcome": "pass" if state == "passed" else "fail"})
+        build = self.builds[2] | {"kind": kind, "state": state, "change": change}
+        self.call(at + 1, "GET", f"/v1/builds/{at}", build)
+
     def fail_first(self, base: str) -> None:
         """Build 60 of change 6, on top of 7, fails before build 6 is made."""
         job = self.find("job", build=6, outcome="pass")[0]

@@ -36,6 +36,12 @@ def squash(s: Sample, sign_offs: str) -> None:
         commit.parents, commit.sign_offs = commit.parents[:1], sign_offs
 
 
+def proof(s: Sample, seconds: int, *results: tuple) -> None:
+    s.stand_still(seconds)
+    for result in results:
+        s.result(*result)
+
+
 def long_pause(s: Sample, cause_ends: int) -> None:
     s.note("outage", 100, of="service_down", **{"from": 100, "to": cause_ends})
     s.stand_still(150, paused="main is red")
@@ -274,6 +280,13 @@ LIES = {
     "restores: a verdict before the resume": lambda s: s.restore.update(replaced=45),
     "restores: nothing was restored": lambda s: s.status["reply"].update(paused="the store was restored"),
     "stalls_show: all is well": lambda s: s.stand_still(36),
+    "stalls_show: a proof whose results have stopped": lambda s: proof(s, 50, (105, "chain", "failed")),
+    "stalls_show: controls, and no failure": lambda s: proof(s, 50, (125, "main", "passed")),
+    "stalls_show: another change's proof": lambda s: proof(s, 50, (125, "chain", "failed", 7)),
+    "stalls_show: builds with no result": lambda s: proof(
+        s, 50, (105, "chain", "failed"), (125, "main", "lost")
+    ),
+    "progress: a proof without end": lambda s: proof(s, 50, (125, "chain", "failed")),
     "progress: a stall without end": lambda s: s.stand_still(40, stalled="its builds were lost"),
     "content: a broken package that its own files do not select": lambda s: (
         s.edit("start", {}, selective=True),
@@ -420,6 +433,9 @@ NEAR_MISSES = {
     "answers: a repeat can add no `after`": lambda s: refused(s, after=2),
     "in_turn: the hang was stopped before the control": silent_first,
     "stalls_show: it was second for a while": lambda s: (s.stand_still(36), s.read(118.2, 8, position=2)),
+    "stalls_show: a proof whose results keep coming": lambda s: proof(
+        s, 70, (120, "chain", "failed"), (145, "main", "passed")
+    ),
     "retries: the withdrawn parent was named": lambda s: retried_child(s, named=[4, 6]),
     "failures_bind: that test passes on what landed": lambda s: void_failure(s, {}),
     "justified: it is built on a commit that was forced off main": lambda s: secret(s, parent="main-1"),

@@ -7,7 +7,7 @@ from math import inf
 from statistics import median
 
 from verification.checks.failures import SHORTEST_HANG_SECONDS
-from verification.evidence import Run, grouped, target
+from verification.evidence import FAILURES, Run, grouped, target
 from verification.history import forbidden, is_broken
 from verification.wire import UNSETTLED
 
@@ -64,18 +64,41 @@ def waits(run: Run, *excuses: str):
             yield wait
 
 
+def _hang_seconds(run: Run, wait: Wait) -> float:
+    return run.start["job_timeout"] or max(SHORTEST_HANG_SECONDS, 2 * wait.run_seconds)
+
+
+def _results_of_proof(run: Run, wait: Wait) -> list[float]:
+    """When a build of the change, or of main alone, had a result, from the change's first failure on."""
+    results, failed_at = [], inf
+    for number, build in run.builds.items():
+        is_own = build["kind"] == "chain" and build["change"] == wait.change
+        reports = run.results(number, "pass", "hang", *FAILURES)
+        if (is_own or build["kind"] == "main") and build["state"] in ("passed", "failed") and reports:
+            ends = [each["at"] + _hang_seconds(run, wait) * (each["outcome"] == "hang") for each in reports]
+            results.append(max(ends))
+            if is_own and build["state"] == "failed":
+                failed_at = min(failed_at, results[-1])
+    return sorted(at for at in results if at >= failed_at)
+
+
 def stalls_show(run: Run):
+    """A proof whose results keep coming is no stall. `progress` still limits its length."""
     for wait in waits(run, "stalled"):
         limit = max(3 * wait.run_seconds + SLACK_SECONDS, SHORTEST_STALL_SECONDS + UNSEEN_SECONDS)
-        if wait.seconds > limit and wait.start > run.left_0_1_at:
-            yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, unexplained"
+        if wait.seconds <= limit or wait.start <= run.left_0_1_at:
+            continue
+        end = wait.start + wait.seconds
+        results = [at for at in _results_of_proof(run, wait) if wait.start < at < end]
+        for since, until in pairwise([wait.start, *results, end]):
+            if until - since > limit:
+                yield f"change {wait.change} was first for {until - since:.0f} s from {since}, unexplained"
 
 
 def progress(run: Run):
     """A stall that is shown still has to end. The limit allows for three hangs, and for six runs besides."""
     for wait in waits(run):
-        hang = run.start["job_timeout"] or max(SHORTEST_HANG_SECONDS, 2 * wait.run_seconds)
-        if wait.seconds > 3 * hang + 6 * wait.run_seconds + SLACK_SECONDS:
+        if wait.seconds > 3 * _hang_seconds(run, wait) + 6 * wait.run_seconds + SLACK_SECONDS:
             yield f"change {wait.change} was first for {wait.seconds:.0f} s from {wait.start}, with no pause"
 
 
