@@ -62,6 +62,16 @@ async def test_it_fails_with_the_hosts_message_and_takes_its_child_along(site, m
     await site.check()
 
 
+@pytest.mark.parametrize("policy", ["classic", "wide", "scouted"])
+async def test_while_it_is_set_aside_its_author_reads_the_true_cause(site, policy):
+    site.configure("queue", policy=policy)
+    await site.elect()
+    refuse(site, HAS_A_KEY)
+    await set_aside(site)
+    change = await site.ask(lambda service: service.change(1))
+    assert change.evidence == ("The git host refuses its tree.",)
+
+
 async def test_it_fails_under_a_pace(site):
     site.configure("repo", pushes_per_minute=600)
     await site.elect()

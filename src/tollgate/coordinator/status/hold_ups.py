@@ -30,6 +30,10 @@ class _Spell(NamedTuple):
 
 
 def suspicion(gate: GateView, change: Change) -> tuple[str, ...]:
+    # To a policy, such a tree is only one that can't be built on.
+    latest = gate.state.candidates.get(change.candidates[-1]) if change.candidates else None
+    if latest and latest.broken == "refused" and not latest.void:
+        return ("The git host refuses its tree.",)
     # While main is red, a failure says nothing about a change.
     if gate.state.health == "red":
         return ()
