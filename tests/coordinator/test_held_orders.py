@@ -37,7 +37,7 @@ def no_wait_for_the_comparison(monkeypatch):
 async def is_held(request):
     with pytest.raises(Unavailable) as doubt:
         await request
-    return str(doubt.value) == guard.HELD
+    return str(doubt.value).endswith(guard.HELD)
 
 
 def bring_origin_back(site):

@@ -3,6 +3,9 @@
 import pytest
 
 from tests.coordinator.backups import lead_until_caught_up, restore_into, take_backup
+from tests.coordinator.test_landing import until_paused
+from tollgate.base.errors import Unavailable
+from tollgate.coordinator.service import guard
 
 
 @pytest.mark.parametrize("sign", ["mark", "folder", "none"])
@@ -44,3 +47,16 @@ async def test_nor_a_queue_or_a_pause_that_has_ended_since(site, field):
     assert site.current.leader.readings(None) == {"leader": 1, "paused": 1, "store_up": True}
     stale = {"queued": status.queued, "pauses": "a freeze" in str(status.pauses)}
     assert not stale[field]
+
+
+async def test_every_other_answer_names_the_outage_that_keeps_it_from_comparing(site, monkeypatch):
+    await site.elect()
+    await site.current.kill()
+    site.host.path.rename(site.folder / "away")
+    await site.elect()
+    await until_paused(site, "can't fetch from the origin")
+    monkeypatch.setattr(guard, "CONFIRM_SECONDS", 1.0)
+    with pytest.raises(Unavailable, match="can't fetch from the origin"):
+        await site.current.service.change(1)
+    with pytest.raises(Unavailable, match=r"can't fetch from the origin.*Nothing lands until this order"):
+        await site.current.service.pause("a freeze")

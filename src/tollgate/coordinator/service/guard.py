@@ -19,7 +19,7 @@ CONFIRM_SECONDS = 5.0
 # After a restart, the status waits this long for the comparison with the origin. Then it gives only a reason.
 COMPARISON_SECONDS = 2.0
 CATCHING_UP = "the new leader is catching up with the origin, and must compare its store with that first"
-HELD = f"{CATCHING_UP}. Nothing lands until this order is carried out or shown to an admin: repeat it"
+HELD = "Nothing lands until this order is carried out or shown to an admin: repeat it"
 
 
 @dataclass
@@ -61,14 +61,17 @@ class AnswerGuard:
         try:
             async with self._promptly(CATCHING_UP):
                 await self._takeover.until_may_answer()
-        except Unavailable:
+        except Unavailable as waiting:
             # It caught up just as the time ran out, and a landing may have begun.
             if self._takeover.may_answer:
                 return
+            pauses = self._engine.view.pauses
+            outage = pauses.find("origin")
+            reason = f"{waiting} ({pauses.in_words(outage)})" if outage else str(waiting)
             async with self._promptly("the store does not answer"):
                 if order and await self._takeover.hold(order):
-                    raise Unavailable(HELD) from None
-            raise
+                    raise Unavailable(f"{reason}. {HELD}") from None
+            raise Unavailable(reason) from None
 
     @contextlib.asynccontextmanager
     async def changing(self, order: HeldOrder | None = None) -> AsyncIterator[None]:
