@@ -177,6 +177,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [suite-time](suite-time.md): Where the test suite spends its time, and what shortened it
 - [changed-tests](changed-tests.md): An outside check of the tests that the fixes of 0.4.0 changed
 - [release-checks](release-checks.md): The outside cases, and the last changes to tests, before 0.5.0
+- [changed-tests-0.7.0](changed-tests-0.7.0.md): An outside check of the tests that 0.7.0 removed or changed
 - [clean-installs](clean-installs.md): The README's commands and two kinds of install, as an ordinary user on Python 3.11 and 3.15
 - [contradictions](contradictions.md): Fifteen places where the documents disagreed
 - [audit](audit.md): An audit that can disagree with the gate

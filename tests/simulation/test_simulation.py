@@ -2,6 +2,7 @@ from collections import Counter
 
 import pytest
 
+from tests.simulation import schedule
 from tests.simulation.appeals import Appeals
 from tests.simulation.large_pool import LargePool, SmallestLargePool
 from tests.simulation.moved_shards import MovedShards
@@ -74,6 +75,12 @@ def test_they_hold_when_lost_shards_run_again_alone(policy):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="each hang's proof takes over two timeouts")
 def test_a_queue_with_four_hangs_drains_in_time():
     simulate(SEED_OF_FOUR_HANGS, "hostile", MovedShards)
+
+
+def test_it_keeps_every_promise_and_does_drain_later(monkeypatch):
+    """That expected failure would also hide a breach, or a queue that never drains."""
+    monkeypatch.setattr(schedule, "CALM_ROUNDS", 2 * schedule.CALM_ROUNDS)
+    assert simulate(SEED_OF_FOUR_HANGS, "hostile", MovedShards)["rejected for timeout"]
 
 
 @pytest.mark.parametrize("policy", POLICY_NAMES)

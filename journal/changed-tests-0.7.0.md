@@ -1,0 +1,56 @@
+# The tests that 0.7.0 removed or changed
+
+Release 0.7.0 deleted the sandbox's watches, the account of tests that a change owes, and all support for mixed pools. Their tests went too, and many others changed.
+An independent, model-run reader, who wrote none of this, compared them by what they check, from 5a053da7 to 7b7a3f41. What follows is that reader's account.
+
+No check of a lost approval, of an untested landing or of the order of a proof's four steps was dropped. Most removed tests went with their features.
+But some checks had been lost for behaviour that still exists, and are restored. **Some things that passed in 0.6.0 no longer do,** and the rows marked "looser" name each.
+
+## Restored
+
+| Tests | What they checked | Where that is now | Verdict |
+| --- | --- | --- | --- |
+| `worker/test_sandbox.py`, `test_credentials.py` | Hidden files stay hidden, and a job plants nothing. The tests were nearly unchanged, but now ran only sealed jobs. One with `sealed = false` gets other mounts. | `worker/test_unsealed_jobs.py` runs them all again. | Restored. All hold. |
+| `worker/test_like_a_shell.py`: three jobs, and a cache that was moved out of the home | A rename, a hard link and `git clone -l` between the checkout and a folder of the machine. They had been edited to use the job's own `/tmp`. | `test_files_move_between_the_checkout_and_a_listed_folder` | Restored, and **fails**: a listed folder is another mount. That was 0.6.0's remedy for a cache. Strict expected failures. |
+| The same file's other jobs, for a job that is not sealed | It does what a shell does. | `test_unsealed_jobs.py` | Restored. **Four fail as root,** since the checkout is always a mount of its own, so that the job may switch accounts. Strict expected failures. |
+| `git/test_selection.py`, `coordinator/test_diffs.py`, `test_derived_bases.py`, and one test of `cluster/test_missed_outages.py` | A control shows its suspect's files: a large one, an edit that main has too, a change that main has in part, after a sweep, and with none of the suspect's content. `selects_tests` still makes such controls. | `coordinator/test_diffs.py`, with links and modes too, and that cluster test under both kinds | Restored. All hold. |
+| `stories/test_selective_jobs.py`: a promotion voids a failed build | The failed tree keeps its base. | `test_a_failed_tree_keeps_its_base_through` | Restored for `selects_tests`. It holds through a failover, and **fails** when a promotion comes and goes, which gives the same tree a new candidate. Only a selector that misses the test can then land it. Strict expected failure. |
+| Seed 9 of the hostile storms with moved shards | Every promise, and a queue that drains in time. It became an expected failure, which would also have hidden a breach. | `test_it_keeps_every_promise_and_does_drain_later` | Restored, with twice the time. **Looser** in that it misses the usual limit. |
+
+## Looser
+
+| Tests | What they checked | Where that is now | Why |
+| --- | --- | --- | --- |
+| `test_a_good_change_survives_four_unlucky_runs`, and the proof in the promises, the referee and the audit | Four hangs in a row failed no good change. Three timeouts with a passed control between each two now fail it. | Two hangs in a pool of one build. `test_hangs_in_turn.py` demands an overturn after four. I added that its pull request lands, in pools of one, two and four builds. | Bug 93 demands a verdict within three hangs, so both can't hold. An approval without a pull request must be retried. |
+| `cluster/test_selective_jobs.py`: a rule that demands a news file | A change without one fails. | A strict expected failure against `origin/main`. It passes against the true base. | Every file shows. **This is a new wrong pass under default settings.** The changelog has a step for it. |
+| The same file: a job that chooses by lines, or by added files | An outage fails nobody. | A strict expected failure, and `cluster/test_overturns.py` | Its controls now run nothing. |
+| The same file: a red package elsewhere | A broken change that adds a file still fails. | A strict expected failure | Its control shows every file, so the gate pauses. |
+| Promise 4, the referee's `_check_selection`, and the audit | After a failure, no narrower pass landed that change or a later version. | Only under `selects_tests`, and only for that candidate. Other jobs see every file. | The redesign keeps no memory. |
+| The independent check's `same_tests` and `job_base` | The same, from outside. Builds from before an upgrade had their bases checked too. | `job_base` demands every file, and `content` and `justified` lost their exemptions. | Stricter by default, but **no trial declares `selects_tests`**, so nothing outside checks its kept base or its controls. |
+| K64's expected failure | No pause while an outsider takes one change's machines down. | `stories/test_outside_losses.py`: the pause still begins and names the change. It drops the name, and ends, only if builds of main are lost too. | The old case is that of a deadly change. It is an assumption now, and K64 is fixed only in part. |
+| `_check_stall`, and the landmark `stalled` | The gate names a head that has waited four runs. Each 50 seeds had such a case. | A head is excused for up to 51 runs while results of its proof come. Each policy's 200 seeds must have a case. `coordinator/test_hold_ups.py` pins both ends. | The old check demanded bug 252. The exception is the gate's own, with a run of slack, except that any build of main counts. |
+| `worker/test_signals.py` | A signal to one process of a job loses the build, as any account. | With BPF. Without it, only signals to the group or the service, and a strict expected failure. | The tracer is deleted. |
+| `forge/test_claims.py`, `test_blind_spells.py`, and the fixture `team` (K14) | Nobody is asked about a commit that was made after an outage. | Only if it is built on a newer main. The fixture replaces a gate after a blind spell, so no later story meets the question. | The fix's stated cost: more questions, and no more landings. |
+| `forge/test_stack_rules.py`, `test_requests.py` | Which requests lift a cancel before a squash by hand | None does. Some refusals became a question, which only a later request answers. | A person decides. |
+| `policy/test_drawn_days.py`, `test_backlogs.py`, `test_untidy.py` | Limits on waits and on runs for each change | The same numbers, without rebuilds. Two are strict expected failures: 306 minutes against 295, and 1.403 runs against 1.4. | No policy test now bounds the runs with rebuilds counted. |
+
+## Kept, or gone with the feature
+
+| Tests | What they checked | Where that is now | Verdict |
+| --- | --- | --- | --- |
+| `worker/test_neighbours.py`, `test_unseen_ports.py`, `test_home_notes.py`, `cluster/test_ports.py` | No job reaches another's server. Turns, locks, and the watches. | `test_sealed_network.py`, `test_host_lock.py`, `test_temporary.py` | Kept. The watches are gone. |
+| `worker/test_temporary.py`, `test_leftovers.py` | Leftovers, locks in `/tmp`, and a full `/tmp` | Leftovers pass in more places. The others run unsealed, or in a listed folder. | Kept |
+| The rest of the selection's tests, in `stories/`, `coordinator/`, `git/` and `upgrade/` | Debts, versions, stand-ins, widths and slow bases | `worker/test_every_file.py`, and the stories that still land no broken change | Gone with the feature |
+| Group V's expected failures | A first verdict is right. | Tests that it is overturned. None of the old ones passed. | Gone with the feature |
+| `worker/test_result_caches.py`, `ci/test_crowding.py` | The reading of output, and guesses about neighbours | The tools' switches keep their tests. What the guesses prevented is now a verdict that is overturned. | Gone with the feature |
+| `pool/test_abilities.py`, `test_old_workers.py`, `git/test_roll_back.py`, two tests of `cell/test_hub.py` | Mixed pools, roll-backs, and single workers' links | `pool/test_protocol.py`. `test_labels.py` and `test_hub.py` have what was not about those. | Gone with the feature |
+| The tests of restores, held orders and late requests | A restore acts at once, and replays orders. | An admin confirms it, and a pause lists doubtful orders. The rig confirms by itself, and `test_confirmed_restores.py` does not. | Kept, under the new rule |
+| Stories with one failure and one pass | Other things | The same assertions, with a second pass | Kept |
+| The audit's and the referee's other changes | | They add overturns, refusals and one clock. A rebuild is exempt only as a partner's probe is, since it lands nothing. | Kept |
+
+## What I did not read or run
+
+- I read some of the removed tests only by name: most of the old `coordinator/test_diffs.py`, and all of `stories/test_borrowed_files.py` and `upgrade/test_old_failures.py`. Of `signin/`, `store/` and the pool's renamed outcomes, I read only the deleted lines and the new assertions.
+- I did not read `worker/large_tools.py`, `upgrade/rolling.py`, the makers of fixtures, the dashboard's tests, or the adapted copies of outside cases. I read new tests only where they replace old ones.
+- I did not compare the removed mutations one by one, and ran none.
+- I ran only the tests that I restored, once each, as root. The search for a partner under `selects_tests` still has no test of its diff on real git.
