@@ -98,6 +98,12 @@ async def test_so_does_one_that_the_workers_variable_has_moved(tmp_path, monkeyp
     assert await output_of(tmp_path, f"cat ${variable}/{rest}/file") == "kept\n"
 
 
+@pytest.mark.parametrize("sealed", [True, False])
+async def test_a_job_finds_no_daemon_of_the_machines_gradle(tmp_path, home, sealed):  # noqa: F811
+    write(home / ".gradle/daemon/9.0/registry.bin")
+    assert await output_of(tmp_path, "cd ~/.gradle/daemon; ls; mkdir 9.0", sealed=sealed) == ""
+
+
 async def test_two_jobs_never_have_gradles_cache_at_once(tmp_path, monkeypatch):
     monkeypatch.setenv("TOLLGATE_SHOW", str(write(tmp_path / "talk/file").parent))
     wait = f"echo; until [ -e {tmp_path}/talk/done ]; do sleep 0.02; done"

@@ -54,6 +54,12 @@ CACHES = (
 )
 # A tool chooses these if they exist, or few use them. So they are shared only if the machine has them.
 IF_PRESENT = (".ccache", ".yarn/berry/cache", ".bun/install/cache")
+# A tool finds its daemons there. One of the machine's would build outside the sandbox.
+_DAEMONS = (
+    Cache("gradle", ".gradle/daemon", ("GRADLE_USER_HOME/daemon",)),
+    Cache("kotlin", ".local/share/kotlin/daemon"),
+    Cache("mvnd", ".m2/mvnd/registry"),
+)
 # Cargo guards its caches with locks that lie beside them.
 CARGO_LOCKS = (".package-cache", ".package-cache-mutate")
 # The jobs of the account's own repository may have left its sources and outputs there.
@@ -129,6 +135,9 @@ class JobCaches:
                     self._lend(mounts, f"{cache.name}-{number}", path)
                 else:
                     self._share(mounts, f"{cache.name}-{number}", path)
+        for path in {_place(daemon, each, environment) for daemon in _DAEMONS for each in self._homes}:
+            if os.path.isdir(path):  # noqa: PTH112
+                mounts.keep(path, Access.FRESH, always=True)
         for name in IF_PRESENT:
             if (home / name).is_dir():
                 self._share(mounts, name.replace("/", "-"), home / name)

@@ -20,8 +20,8 @@ LISTENING, UNCONNECTED = 10, 7
 _REQUEST = struct.Struct("=BBxxI48x")
 _SOCKET = struct.Struct("=4x2s2x16s48x")
 DNS_PORT = 53
-# A container would be outside the seal.
-DOCKER_PORTS = (2375, 2376)
+# Docker's and sccache's, which would run the job's programs outside its seal.
+WITHHELD_PORTS = (2375, 2376, 4226)
 ACCEPTS_CONNECTIONS = 1 << 16
 
 
@@ -36,7 +36,7 @@ def port_services() -> set[Service]:
     found = set(_name_servers())
     for family in (socket.AF_INET, socket.AF_INET6):
         for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_TCP, LISTENING):
-            if port not in DOCKER_PORTS:
+            if port not in WITHHELD_PORTS:
                 found.add(Service(family, socket.SOCK_STREAM, (host, port), is_ipv6_only))
         # The sockets that carry other jobs' datagrams are all connected.
         for host, port, is_ipv6_only in _bound(family, socket.IPPROTO_UDP, UNCONNECTED):
