@@ -3,7 +3,7 @@
 Release 0.7.0 deleted the sandbox's watches, the account of tests that a change owes, and all support for mixed pools. Their tests went too, and many others changed.
 An independent, model-run reader, who wrote none of this, compared them by what they check, from 5a053da7 to 7b7a3f41. What follows is that reader's account.
 
-No check of a lost approval, of an untested landing or of the order of a proof's four steps was dropped. Most removed tests went with their features.
+I found no check dropped of a lost approval, of an untested landing or of the order of a proof's four steps. Most removed tests went with their features.
 But some checks had been lost for behaviour that still exists, and are restored. **Some things that passed in 0.6.0 no longer do,** and the rows marked "looser" name each.
 
 ## Restored
@@ -15,6 +15,8 @@ But some checks had been lost for behaviour that still exists, and are restored.
 | The same file's other jobs, for a job that is not sealed | It does what a shell does. | `test_unsealed_jobs.py` | Restored. **Four fail as root,** since the checkout is always a mount of its own, so that the job may switch accounts. Strict expected failures. |
 | `git/test_selection.py`, `coordinator/test_diffs.py`, `test_derived_bases.py`, and one test of `cluster/test_missed_outages.py` | A control shows its suspect's files: a large one, an edit that main has too, a change that main has in part, after a sweep, and with none of the suspect's content. `selects_tests` still makes such controls. | `coordinator/test_diffs.py`, with links and modes too, and that cluster test under both kinds | Restored. All hold. |
 | `stories/test_selective_jobs.py`: a promotion voids a failed build | The failed tree keeps its base. | `test_a_failed_tree_keeps_its_base_through` | Restored for `selects_tests`. It holds through a failover, and **fails** when a promotion comes and goes, which gives the same tree a new candidate. Only a selector that misses the test can then land it. Strict expected failure. |
+| `coordinator/test_diffs.py`: a parent is withdrawn while its child's debts are read | It does not land inside that child. Admission still waits at that point, now to read earlier failures. | `coordinator/test_what_is_approved.py` | Restored. It holds. |
+| `pool/test_access.py`: a second process with a worker's name | The cell refuses it. The check went with the route of single workers. | `cell/test_hub.py`, for a machine's link | Restored. It holds. |
 | Seed 9 of the hostile storms with moved shards | Every promise, and a queue that drains in time. It became an expected failure, which would also have hidden a breach. | `test_it_keeps_every_promise_and_does_drain_later` | Restored, with twice the time. **Looser** in that it misses the usual limit. |
 
 ## Looser
@@ -32,7 +34,7 @@ But some checks had been lost for behaviour that still exists, and are restored.
 | `worker/test_signals.py` | A signal to one process of a job loses the build, as any account. | With BPF. Without it, only signals to the group or the service, and a strict expected failure. | The tracer is deleted. |
 | `forge/test_claims.py`, `test_blind_spells.py`, and the fixture `team` (K14) | Nobody is asked about a commit that was made after an outage. | Only if it is built on a newer main. The fixture replaces a gate after a blind spell, so no later story meets the question. | The fix's stated cost: more questions, and no more landings. |
 | `forge/test_stack_rules.py`, `test_requests.py` | Which requests lift a cancel before a squash by hand | None does. Some refusals became a question, which only a later request answers. | A person decides. |
-| `policy/test_drawn_days.py`, `test_backlogs.py`, `test_untidy.py` | Limits on waits and on runs for each change | The same numbers, without rebuilds. Two are strict expected failures: 306 minutes against 295, and 1.403 runs against 1.4. | No policy test now bounds the runs with rebuilds counted. |
+| `policy/test_drawn_days.py`, `test_backlogs.py`, `test_untidy.py` | Limits on waits and on runs for each change | The same numbers, without rebuilds. Two are strict expected failures: 306 minutes against 295, and 1.403 runs against 1.4. | Rebuilds use only spare workers, and four looser limits on runs still count them. The two misses are open. |
 
 ## Kept, or gone with the feature
 
@@ -50,7 +52,7 @@ But some checks had been lost for behaviour that still exists, and are restored.
 
 ## What I did not read or run
 
-- I read some of the removed tests only by name: most of the old `coordinator/test_diffs.py`, and all of `stories/test_borrowed_files.py` and `upgrade/test_old_failures.py`. Of `signin/`, `store/` and the pool's renamed outcomes, I read only the deleted lines and the new assertions.
-- I did not read `worker/large_tools.py`, `upgrade/rolling.py`, the makers of fixtures, the dashboard's tests, or the adapted copies of outside cases. I read new tests only where they replace old ones.
-- I did not compare the removed mutations one by one, and ran none.
+- Of most of the old `coordinator/test_diffs.py`, I read only the names and assertions. Of `signin/`, `store/` and the pool's renamed outcomes, I read only the deleted lines and the new assertions.
+- I did not read `upgrade/rolling.py`, the makers of fixtures, the dashboard's tests, or the adapted copies of outside cases. I read new tests only where they replace old ones.
+- I compared the 84 removed mutations by name, and looked into seven. I ran none.
 - I ran only the tests that I restored, once each, as root. The search for a partner under `selects_tests` still has no test of its diff on real git.

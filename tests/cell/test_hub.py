@@ -121,6 +121,16 @@ async def test_a_link_neither_takes_nor_ends_a_worker_that_has_gone_on_to_anothe
     assert latest in hub.reports()
 
 
+async def test_a_second_process_does_not_get_a_workers_name(cell):
+    hub, dial = cell
+    first, second = await dial("worker", machine="m"), await dial("worker", machine="m")
+    await say(hub, first, known := Report(worker="a", machine="m", boot="1", serial=1))
+    await say(hub, second, Report(worker="a", machine="m", boot="2", serial=9))
+    while b"NameTaken" not in await second.receive_bytes(timeout=10):
+        pass
+    assert [each for each in hub.reports() if each.worker == "a"] == [known]
+
+
 async def test_a_machine_that_reports_for_another_is_dropped(cell):
     hub, dial = cell
     await report(socket := await dial("worker", machine="other"), "a")

@@ -11,7 +11,9 @@ from tollgate.api.schemas import ApprovalRequest, RetryRequest
 from tollgate.base.errors import Conflict, TollgateError
 from tollgate.coordinator.landing import lander
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.coordinator.storage.archive import Archive
 from tollgate.core.model import Change
+from tollgate.core.requests import Requests
 from tollgate.git.mirror import lost as lost_history
 
 
@@ -403,6 +405,20 @@ async def test_a_parent_that_is_withdrawn_while_its_child_is_pinned_does_not_lan
     await withdraw(held, parent)
     trap.go_on.set()
     child = await child
+    assert await drain(held) == []
+    assert (await held.change(child.id)).because_of == (parent.id,)
+
+
+async def test_nor_one_that_is_withdrawn_while_its_childs_earlier_failures_are_read(held, monkeypatch):
+    [parent], passes_owed = await stack(held, "A"), Archive.passes_owed
+
+    async def overtaken(*arguments):
+        engine = held.current.leader.engine
+        engine.request(Requests.withdraw, engine.state.changes[parent.id])
+        return await passes_owed(*arguments)
+
+    monkeypatch.setattr(Archive, "passes_owed", overtaken)
+    child = await held.approve(held.host.change("B", parent.commit))
     assert await drain(held) == []
     assert (await held.change(child.id)).because_of == (parent.id,)
 
