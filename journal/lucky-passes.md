@@ -83,9 +83,13 @@ A control's flake excuses such rows too, and always could without end. In the mo
 | One, once a control has failed alike | 4 | 0.0006 |
 | That, and rows excuse at most 24 builds of one tree (chosen) | 0 | 0.0006 |
 
+At first a promotion or a push from outside began the count anew. An independent, model-run tester had a change fail twice on a green main, promoted another, and saw it land on one pass.
+Now the first change that has not passed keeps what its voided tree lacked. It is kept by tree, since a first draft counted the failures twice when an equal tree came up again, and asked for 17 passes where 10 were due.
+The price, which was not measured on whole days, is up to seven passes for a change that failed only because main was red, if the fix comes before a control has shown that.
+
 ## What it costs, and what is left
 
-- A retry of a failed commit takes two runs where the pool has room, and seven in a pool of one build. A new commit starts afresh, and so does a failure whose prefix has since changed.
+- A retry of a failed commit takes two runs where the pool has room, and seven in a pool of one build. A new commit starts afresh, and so does a change that failed behind one which had not passed, or behind one that is then withdrawn.
 - A change that makes a known flaky test fail most runs still needs only as many passes as failures.
 - On eight drawn days of a crowded pool, with 32 builds and a fifth of the changes broken, the mean p99 was 269 minutes against 260, and single days moved by up to 34 either way. On the day that `test_the_slowest_wait_of_a_plain_day` plays, it went from 272 to 306, though only one tree waited for a second pass, far from the front. Two ways to spare that tree's extra build both gave 311, and were dropped.
 - The referee checks the simplest case, one pass after a failure that nothing else can explain. The audit does not check this rule.

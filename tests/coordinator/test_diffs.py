@@ -154,6 +154,14 @@ async def test_a_controls_base_is_there_after_a_sweep(site, jobs, monkeypatch):
     assert run_git(mirror.git_dir, "diff", "--name-only", base, ticket.tree) == "a/code"
 
 
+async def test_an_lfs_pointer_shows_by_its_mode_alone(site, jobs):
+    host, pointer = site.host, f"version https://git-lfs.github.com/spec/v1\noid sha256:{64 * '0'}\nsize 1\n"
+    host.set_main(host.commit(host.main, {"a/code": pointer}))
+    await site.elect()
+    control = await jobs.control_of(await site.approve(host.commit(host.main, {"a/code": "bad\n"})))
+    assert jobs.diffs[control.id] == {"a/code": (0, 0)}
+
+
 async def test_a_control_also_shows_what_has_landed_since_the_base_that_its_suspect_keeps(site, jobs):
     await site.elect()
     base = site.host.main

@@ -33,6 +33,7 @@ LISTED = {
     ("coordinator/merging/job_bases.py", DIFFS): [
         ("a control shows its suspect's files", "if not edits:", "if True:"),
         ("a new file takes every file", "or not all(_is_modified(", "and not all(_is_modified("),
+        ("an LFS pointer keeps its spelling", "parse_pointer(content) is None", "True"),
         ("an undone file shows", "if candidate.void:", "if True:"),
         ("a carrier shows it too", "state.root.depth), self._max_carry)", "state.root.depth), 1)"),
         ("so does a rebuild", 'if build.purpose == "rebuild":', "if False:"),
@@ -86,6 +87,9 @@ LISTED = {
             "if earlier := ():",
         ),
         ("one pass makes no known flake", '"chain" or not state.is_outvoted(candidate)', '"chain" or True'),
+    ],
+    ("core/model.py", "tests/stories/test_lucky_passes.py"): [
+        ("failures outlast a promotion", "items() if each != tree)", "items() if False)"),
     ],
     ("coordinator/storage/archive.py", "tests/coordinator/test_inherited_failures.py"): [
         ("the archive keeps what a commit owes", "if change.handed_on.passes:", "if False:"),

@@ -137,6 +137,32 @@ def test_a_withdrawal_hands_on_only_the_failures_that_no_change_ahead_explains()
     assert [gate.change(name).inherited.passes for name in "AB"] == [2, 0]
 
 
+@pytest.mark.parametrize("ahead", ["", "A"])
+@pytest.mark.parametrize("upset", ["a promotion", "a push"])
+def test_a_change_keeps_its_own_failures_when_other_work_gets_ahead_of_it(upset, ahead):
+    gate = Story(Idle)
+    gate.approve(*ahead, "B", "C", "U")
+    if ahead:
+        ends(gate, ahead, "passed")
+    ends(gate, f"{ahead}B", "failed", "new")
+    ends(gate, f"{ahead}BC", "failed", "new")
+    gate.promote("U") if upset == "a promotion" else gate.pushes_to_main("P")
+    first = "U" * (upset == "a promotion") + ahead
+    assert not gate.world.state.passed(ends(gate, f"{first}B", "passed"))
+    assert gate.world.state.passed(ends(gate, f"{first}B", "passed"))
+    assert not gate.change("C").owed_by_tree
+
+
+def test_a_withdrawal_hands_those_on_too():
+    gate = Story(Idle)
+    gate.approve("B")
+    ends(gate, "B", "failed", "new")
+    gate.pushes_to_main("P")
+    gate.withdraw("B")
+    gate.approve("B")
+    assert gate.change("B").inherited.passes == 2
+
+
 def test_a_retry_that_passes_after_longer_than_its_timeouts_owes_nothing():
     gate = has_failed("classic", SHARDS, "hangs")
     gate.is_lucky = lambda build: True

@@ -1,6 +1,7 @@
 """Every transition of the state. It judges only by the record's `Thresholds`, so a replay agrees."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager
 from itertools import filterfalse
 from typing import assert_never
 
@@ -27,6 +28,7 @@ from tollgate.core.verdicts import apply_doubt, ci_losses
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import Passes
 from tollgate.core.verdicts.ladder_model import Ladder
+from tollgate.core.verdicts.passes_owed import NOTHING_OWED
 
 
 def apply(state: State, record: r.Record) -> None:
@@ -161,7 +163,8 @@ def apply(state: State, record: r.Record) -> None:
             state.outside_push = (record.commit, record.at) if from_outside else None
             apply_orders.end_pause_over(state, r.MAIN)
             why = f"main was moved to {record.commit[:12]} from outside"
-            _new_root(state, record.root, record.commit, record.tree, why)
+            with _keeping_failures(state):
+                _new_root(state, record.root, record.commit, record.tree, why)
             state.recovered_landing = None
             for id, covers in record.covers.items():
                 _uncover(state, change := state.changes[id])
@@ -303,7 +306,8 @@ def _promote(state: State, record: r.Promoted) -> None:
             state.changes[id].urgent, state.changes[id].promoted_by = record.urgent, record.by
             state.changes[id].taken_along = id in record.taken_along
     if tuple(state.queue[: len(record.changes)]) != record.changes:
-        _put_first(state, record)
+        with _keeping_failures(state):
+            _put_first(state, record)
     urgency.drop_needless(state)
 
 
@@ -361,7 +365,8 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
     state.indexes.add_ended(change)
     if ending == "withdrawn":
-        change.owed = state.passes_left_by(_on_sound_prefixes(state, change))
+        left = state.passes_left_by(_on_sound_prefixes(state, change))
+        change.owed = max(left, *change.owed_by_tree.values(), NOTHING_OWED, key=lambda each: each.passes)
     if ending in ("failed", "withdrawn"):
         change.landed_meanwhile = tuple(each for each in change.covers if not state.may_bring(change, each))
     _uncover(state, change)
@@ -389,6 +394,24 @@ def _on_sound_prefixes(state: State, change: Change) -> Iterator[Candidate]:
         ahead = state.candidates.get(candidate.parent or 0)
         if ahead and not candidate.probe and (ahead.landed or ahead is state.root or state.passed(ahead)):
             yield candidate
+
+
+@contextmanager
+def _keeping_failures(state: State) -> Iterator[None]:
+    """A change whose tree is voided meanwhile still owes passes, if nothing ahead explains its failures."""
+    front = _first_unpassed(state)
+    left = state.passes_left_by([front]) if front else NOTHING_OWED
+    yield
+    if front and front.void and front.tree and left.passes:
+        state.changes[front.change or 0].owed_by_tree[front.tree] = left
+
+
+def _first_unpassed(state: State) -> Candidate | None:
+    candidate = state.candidates.get(state.root_id)
+    for id in state.queue:
+        if not (candidate := candidate and state.child(candidate, id)) or not state.passed(candidate):
+            return candidate
+    return None
 
 
 def _skip_ids(state: State, record: r.Restored) -> None:

@@ -11,6 +11,7 @@ root down the tree. Whatever hangs off the path that it took is void.
 
 import math
 from collections.abc import Sequence
+from functools import reduce
 from typing import Literal
 
 from msgspec import Struct, field
@@ -132,6 +133,8 @@ class Change(Approval, kw_only=True):
     merged_as: str | None = None
     # If it did not merge: for its own failures.
     owed: PassesOwed = NOTHING_OWED
+    # For its own failures on trees that a promotion or a push from outside has voided.
+    owed_by_tree: dict[str, PassesOwed] = field(default_factory=dict)
     # If it did not merge: the commits of `covers` that landed while it was queued.
     landed_meanwhile: tuple[str, ...] = ()
     # How often main has got some of its commits without it. Its paths may then be fewer.
@@ -164,6 +167,11 @@ class Change(Approval, kw_only=True):
     def is_taken_back(self) -> bool:
         """It was withdrawn, before its verdict or after."""
         return self.state == "withdrawn" or self.is_called_off
+
+    def owed_besides(self, tree: str | None) -> PassesOwed:
+        """For earlier approvals, and for its other trees. This one's failures count from its builds."""
+        others = (owed for each, owed in self.owed_by_tree.items() if each != tree)
+        return reduce(PassesOwed.plus, others, self.inherited)
 
     @property
     def handed_on(self) -> PassesOwed:

@@ -334,7 +334,8 @@ class State(Struct, kw_only=True, dict=True):
         if candidate.landed or not change:
             return 0
         counted = self._tally(candidate)
-        owed = max(0, counted.owed + change.inherited.given(counted.longest_pass) - counted.passes)
+        earlier = change.owed_besides(candidate.tree).given(counted.longest_pass)
+        owed = max(0, counted.owed + earlier - counted.passes)
         return owed - self.passes_on_top(candidate, owed)
 
     def may_pass_by_luck(self, candidate: Candidate) -> bool:
@@ -342,7 +343,7 @@ class State(Struct, kw_only=True, dict=True):
         return self._tally(candidate).failures > 1 and self.is_outvoted(candidate)
 
     def passes_left_by(self, failed: Iterable[Candidate]) -> PassesOwed:
-        """What a withdrawn change leaves owed, if nothing but it can have failed these trees."""
+        """What a change still owes once these trees are void, if nothing but it can have failed them."""
         left = (self._tally(each).left for each in failed if self.thresholds.passes_per_failure > 1)
         return max(left, key=lambda each: each.passes, default=NOTHING_OWED)
 
