@@ -197,7 +197,11 @@ LISTED = {
     ),
     "worker/shell/runner.py": (
         (NEIGHBOURS, SHELL, "tests/worker/test_leftovers.py", "tests/worker/test_result_caches.py"),
-        ("no change passes on another's result of Go", "expire_go_results(files) + first", "first"),
+        (
+            "no change passes on another's result of Go",
+            "if not self.assignment.job.selects_tests:",
+            "if False:",
+        ),
         ("all output is read", "await race(self._read_the_rest(reading), stop.wait())", "pass"),
         ("a job that is not sealed is alone", "not self._is_sealed or ", ""),
         ("a failure on a tight disk runs again", "and room.may_have_run_out and", "and False and"),

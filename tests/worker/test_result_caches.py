@@ -1,5 +1,6 @@
 """A build of main replays no result, and is otherwise the same job. Go, Make and Turborepo are real."""
 
+import asyncio
 import json
 import os
 import shutil
@@ -7,6 +8,7 @@ import subprocess
 
 import pytest
 
+from tests.pool.rig import until
 from tests.worker.jobs import run_to_the_end, shell_runner
 from tollgate.worker.sandbox.isolation import Isolation
 from tollgate.worker.shell.result_caches import MARKER, ShortRunSigns
@@ -95,6 +97,17 @@ async def test_a_job_that_does_not_select_replays_no_result_of_go(tmp_path, modu
             tmp_path, "cd a; go test ./...", Isolation(), "chain", selects_tests=False
         )
         assert passed == (status == 0), output
+
+
+async def test_nor_one_that_a_neighbour_has_kept_since_it_began(tmp_path, module):
+    shutil.copytree(module, tmp_path / "other/worker/checkout/a")
+    test = "cd a; go test -trimpath ./..."
+    wait = f"touch $OUTSIDE/began; until [ -e $OUTSIDE/down ]; do sleep 0.02; done; {test}"
+    waiting = asyncio.create_task(build(tmp_path, wait, Isolation(), "chain", selects_tests=False))
+    await until((tmp_path / "began").exists)
+    assert (await build(tmp_path / "other", test, Isolation(), "chain", selects_tests=False))[0]
+    (tmp_path / "down").touch()
+    assert DOWN in (await waiting)[1]
 
 
 async def test_also_with_a_cache_that_the_worker_names(tmp_path, home, module, isolation, monkeypatch):

@@ -70,7 +70,7 @@ def switches(files: ToolFiles, command: str, *, is_short: bool) -> str:
     edits += files.for_gradle("tollgate.gradle", _GRADLE_SCRIPT) + files.for_bazel(_BAZEL_LINE)
     variables = [_FORCE, _TURBO_KEEPS_NOTHING if is_short else "export TURBO_FORCE=true"]
     if _MOVES_GO.search(said):
-        variables += _extend("GODEBUG", ",", f"{_OWN_KEY}{time.time_ns()}", said)
+        variables += _own_keys_for_go(said)
     if _MOVES_GRADLE.search(said):
         variables += _extend("GRADLE_OPTS", " ", "-Dorg.gradle.caching=false", said)
     return edits + "\n".join([*variables, ""])
@@ -82,13 +82,19 @@ def _extend(name: str, separator: str, word: str, said: str) -> Iterator[str]:
         yield f'export {name}="${{{name}:+${name}{separator}}}{word}"'
 
 
-def expire_go_results(files: ToolFiles) -> str:
+def expire_go_results(files: ToolFiles, command: str) -> str:
     """For any build of a job that does not select its tests.
 
     Go's key for a result leaves out the programs that the test has started. So a change that breaks only such
     a program would pass on an earlier job's result.
     """
-    return quietly(_expire_go(files))
+    said = lines_with(("GODEBUG",), command, files.checkout)
+    # With -trimpath, a neighbour's results have the same keys, and may come after the expiry.
+    return quietly(_expire_go(files)) + "\n".join([*_own_keys_for_go(said), ""])
+
+
+def _own_keys_for_go(said: str) -> Iterator[str]:
+    return _extend("GODEBUG", ",", f"{_OWN_KEY}{time.time_ns()}", said)
 
 
 def _go_settings(files: ToolFiles) -> Path:

@@ -223,11 +223,11 @@ class ShellRunner(Runner):
         first = focus.switches(self.assignment.focus, self.assignment.job.test_output, files) + self._check
         # The sandbox may hide the worker's temporary folder.
         first = f'test -d "${{TMPDIR:-/}}" || mkdir -p "$TMPDIR"\n{first}'
+        command = self.assignment.job.command
         if self._kind == "main":
-            command, is_short = self.assignment.job.command, self._is_short
-            first = await asyncio.to_thread(switches, files, command, is_short=is_short) + first
-        elif not self.assignment.job.selects_tests:
-            first = expire_go_results(files) + first
+            first = await asyncio.to_thread(switches, files, command, is_short=self._is_short) + first
+        if not self.assignment.job.selects_tests:
+            first = await asyncio.to_thread(expire_go_results, files, command) + first
         given, output = self.assignment, asyncio.StreamReader(READ_BYTES)
         read_end, write_end = os.pipe()
         if self.sandbox.user:
