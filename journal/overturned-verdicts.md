@@ -46,7 +46,11 @@ that depends on the time of day only once, and would waste ten builds on each fa
 
 A build that is cancelled or lost can't simply be ignored. A hang lasts longer than a pass, so it is the more likely to be stopped, and a tree
 that hangs half its runs would show only its passes. So a stopped build counts as a failure if it had named a failed test, gone silent,
-been aborted, or run for twice the longest pass of its tree.
+been aborted, or run for longer than the shortest pass of its try, whichever of the two ended first.
+
+The first rule allowed twice the longest pass. A tester's change that hung in half its runs was overturned at once: on three busy workers, twelve hangs
+were stopped within that margin, between its eleven passes. Any margin is a span in which a build can pass and can't fail. Discarding the passes without
+using up a try would not do either, since tries would then have no limit. The price is that a good tree with uneven runs loses tries in a busy pool.
 
 ### Why the first build differs
 
@@ -115,3 +119,4 @@ A CI may not stop a cancelled run at all, so there rebuilds leave half of the ro
 ## Left open
 
 After an edit of the jobs, the verdict's jobs are gone, so its tree is not built again. Passes under other jobs would show nothing about that verdict.
+The appeal ends at once, and the pull request is told.

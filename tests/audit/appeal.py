@@ -15,6 +15,8 @@ class Appeal:
     is_uncached: bool = True
     fails_among_them: bool = False
     is_the_same_tree: bool = True
+    # A pass takes 3.
+    stops_one_after: float = 2
     is_on_the_same_base: bool = True
 
     has_pull: bool = True
@@ -59,6 +61,12 @@ class Appeal:
             story.build(change, **how)
         how |= {"is_uncached": self.is_uncached}
         passes = [story.build(change, **how) for _ in range(self.passes)]
+        # The last pass was quiet for a while.
+        ending = story.events.pop()
+        story.record("symptom_seen", build=passes[-1], symptom={"test": None})
+        story.record("build_ended", build=ending["build"], state="passed")
+        at = story.record("started", build=(stopped := story.plan(change, **how)), seats=[])["at"]
+        story.record("build_ended", build=stopped, state="cancelled")["at"] = at + self.stops_one_after
         if self.fails_among_them:
             story.build(change, outcome="failed", **how)
         return passes

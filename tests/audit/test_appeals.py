@@ -13,6 +13,7 @@ DOCTORED = [
     ({"is_the_same_tree": False}, TOO_FEW),
     ({"is_on_the_same_base": False}, TOO_FEW),
     ({"fails_among_them": True}, "failed among those passes"),
+    ({"stops_one_after": 4}, "may have hung"),
     ({"has_pull": False}, "as other work or unasked"),
     ({"returns_other_work": True}, "as other work or unasked"),
     ({"is_called_off": True}, "after it was withdrawn"),

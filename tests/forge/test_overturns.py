@@ -125,3 +125,46 @@ def test_a_withdrawal_or_a_cancel_passes_on_to_the_change_that_returned(new_team
     pulls[1].say("/merge", team.reviewer)
     pulls[1].merged()
     team.gate.check_promises()
+
+
+def test_its_author_is_told_that_it_will_not_return_once_the_jobs_are_edited(github_team, outage):
+    team = github_team
+    start(team, outage)
+    pull = team.open("a.db")
+    pull.say("/merge", team.reviewer)
+    failed = fails(pull)
+    config = team.gate.folder / "tollgate.toml"
+    config.write_text(config.read_text().replace("service down", "no service"))
+    team.restart()
+    assert "the jobs have been edited" in pull.is_told("**Still failed.**")
+    assert not now(team, failed)["may_return"]
+    assert "will not queue it again: the jobs" in team.gate.cli("show", failed["id"]).stdout
+    team.gate.check_promises()
+
+
+def test_one_that_changed_while_the_gate_was_blind_stays_out_and_holds_nobody_up(new_team, outage):
+    team = new_team
+    start(team, outage)
+    touched, bottom = team.open("touched.db"), team.open("bottom.db")
+    top = team.open("top", on=bottom.commit)
+    team.gate.hold()
+    for pull in (touched, bottom, top):
+        pull.say("/merge", team.reviewer)
+        pull.queued()
+    team.gate.release()
+    failed = fails(touched)
+    # The gate's comment on the top names the bottom, which moves that one's date on Gitea.
+    for pull in (touched, bottom, top):
+        pull.is_told("**Failed.**")
+    seconds_pass()
+    team.gate.kill("coordinator-1")
+    touched.delete(touched.say("/cancel"))
+    team.gate.cli("up")
+    outage.unlink()
+
+    assert overturned(team, failed)["retried_as"] is None
+    # A webhook that is tried again may still tell of it.
+    said = touched.is_told("**Overturned.**")
+    assert "could not see it" in said or "cancelled it" in said
+    top.merged()
+    team.gate.check_promises()

@@ -12,7 +12,7 @@ LISTED = {
         ("a pass from before a failure does not count", "if build.id < appeal.first_build:", "if False:"),
         ("a round has few tries", "if appeal.failed_tries >= limits.tries_a_round:", "if False:"),
         ("a rebuild that is stopped in trouble counts", " or build.failure or build.symptoms", ""),
-        ("so does one that is overdue", "return bool(appeal.passes) and", "return False and"),
+        ("so does one that outlasted a pass", "return bool(appeal.passes) and", "return False and"),
         ("a newer approval bars a return", "if is_same_work and change.id", "if False and change.id"),
         ("so does a fix-up on top", "alike | held", "alike"),
     ],

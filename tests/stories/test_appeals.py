@@ -9,8 +9,10 @@ from msgspec.structs import replace
 
 from tests.stories.story import Story
 from tollgate.base.errors import Conflict
+from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import gate as gate_module
 from tollgate.core import records as r
+from tollgate.core.appeals import rebuilds as rebuilds_module
 from tollgate.core.appeals.rebuilds import UNPLACED_SECONDS
 from tollgate.core.model import Symptom
 from tollgate.core.thresholds import THRESHOLDS
@@ -167,13 +169,37 @@ def test_a_rebuild_that_is_stopped_while_it_hangs_counts_as_a_failure(gate):
     gate.play()
 
 
-def test_so_does_one_that_is_stopped_long_after_others_have_passed(gate):
+@pytest.mark.parametrize("stop_is_first", [False, True])
+@pytest.mark.parametrize(("stopped_after", "counts"), [(9, False), (11, True)])
+def test_so_does_one_that_is_stopped_after_longer_than_a_pass(begin, stop_is_first, stopped_after, counts):
+    gate = begin(workers=2, machines=2)
     failed = fails_in_trouble(gate)
     gate.next_round()
-    gate.passes("~B", "~B")
-    gate.wait(5 * gate.world.state.trend.run_seconds)
-    gate.loses("~B")
-    assert gate.world.state.appeals[failed.id].passes == []
+    gate.passes("~B")
+    appeal = gate.world.state.appeals[failed.id]
+    ends = [(10, gate.passes), (stopped_after, gate.loses)]
+    for seconds, end in reversed(ends) if stop_is_first else ends:
+        gate.wait(seconds)
+        end("~B")
+    assert (appeal.failed_tries, len(appeal.passes)) == ((1, 0) if counts else (0, 1))
+
+
+def test_a_change_that_hangs_half_its_runs_is_not_cleared_though_the_queue_stops_each_hang(begin):
+    gate = begin(workers=2, machines=2)
+    failed = fails_in_trouble(gate)
+    for number in range(200):
+        if failed.id not in gate.world.state.appeals:
+            break
+        gate.next_round()
+        gate.wait(0 if gate.rebuilds else gate.world.state.trend.run_seconds + 30)
+        gate.wait(10)
+        if number % 2:
+            gate.passes(*gate.rebuilds)
+        else:
+            gate.wait(1)
+            gate.approve(f"C{number}")
+            gate.passes(*gate.workers.runs)
+    assert failed.id not in gate.world.state.appeals and failed.confirmation == "confirmed"
 
 
 def test_a_lost_rebuild_is_repeated_but_not_for_ever(gate):
@@ -265,10 +291,28 @@ def test_under_other_jobs_nothing_is_rebuilt_and_the_appeal_ends(gate, opening_p
         gate.passes("~B")
     planned = len(rebuilds(gate))
     gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
+    assert not gate.world.state.appeals and gate.world.change(failed.id).no_return == JOBS_EDITED
     gate.wait(2 * DAY)
-    assert failed.id in gate.world.state.appeals and len(rebuilds(gate)) == planned
-    gate.wait(2 * DAY + 1)
+    assert len(rebuilds(gate)) == planned
+
+
+def test_an_edit_of_the_jobs_ends_only_some_appeals_in_each_second(gate, monkeypatch):
+    monkeypatch.setattr(rebuilds_module, "MOST_DROPS", 2)
+    for name in "BCD":
+        fails_in_trouble(gate, name)
+    gate.fail_over(jobs=(replace(gate.world.config.jobs[0], command="other"),))
+    assert len(gate.world.state.appeals) == 1
+    gate.wait(1)
     assert not gate.world.state.appeals
+
+
+def test_an_appeal_ends_if_its_last_round_finds_no_spare_workers_for_days(begin):
+    gate = begin(workers=2, machines=2)
+    failed = fails_in_trouble(gate)
+    gate.approve("C")
+    gate.wait(failed.ended_at + 4 * DAY + 1 - gate.world.now)
+    assert not gate.world.state.appeals
+    gate.play()
 
 
 def test_failovers_and_archiving_at_every_step_change_nothing(begin, policy):
@@ -406,6 +450,8 @@ def test_nothing_returns_on_top_of_a_child_that_does_not(gate, middle):
     gate.play()
     if middle == "withdrawn":
         gate.withdraw("C")
+        assert not gate.world.state.may_return(gate.change("D"))
+        assert f"depends on change {gate.change('C').id}" in gate.change("D").no_return
     gate.world.closed_pulls.add(ord("C"))
     trouble_ends(gate)
     gate.hears_appeals()

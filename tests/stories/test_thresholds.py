@@ -92,7 +92,6 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "last_rebuild_seconds": 86_400,
         "tries_a_round": 3,
         "losses_a_round": 10,
-        "overdue_rebuild_factor": 2,
         "appeal_grace_seconds": 3 * 86_400,
         "most_appeals": 10_000,
     }

@@ -5,6 +5,7 @@ from tollgate.audit.findings import TRIMMED, Findings
 from tollgate.audit.history import Build, History
 
 PASSES = 11
+ROUNDING_SECONDS = 0.002
 
 
 def overturned_by(event: Event) -> int | None:
@@ -58,9 +59,12 @@ class AppealChecks:
         uncached = {each.planned["build"] for each in alike if each.planned.get("is_uncached")}
         is_enough = len(uncached.intersection(ids)) >= PASSES and len(alike) > len(uncached)
         self._require("overturned", is_enough, f"{what} by too few passes of its tree, or by replayed ones")
-        later = (each for each in rebuilds if each.planned["build"] >= min(ids, default=0))
-        has_failed = any(each.state == "failed" or each.told for each in later)
+        later = [each for each in rebuilds if each.planned["build"] >= min(ids, default=0)]
+        has_failed = any(each.state == "failed" or (each.told and each.state != "passed") for each in later)
         self._require("overturned", not has_failed, f"{what}, though its tree failed among those passes")
+        stopped = (_seconds(each) for each in later if each.state in ("cancelled", "lost"))
+        may_have_hung = max(stopped, default=0) > min(map(_seconds, passes), default=0) + ROUNDING_SECONDS
+        self._require("overturned", not may_have_hung, f"{what}, though a stopped build may have hung")
 
     def _approval(self, approval: Event, event: Event) -> None:
         if id := approval.get("retry_of"):
@@ -91,6 +95,10 @@ class AppealChecks:
             parents = {*failed.approval.get("needs", ())} & self._returned_changes
             if parents or not (self._history.trimmed or self._history.restores):
                 self._require("returned", parents, f"{what}, though nothing had cleared it or its parents")
+
+
+def _seconds(build: Build) -> float:
+    return float(build.endings[0]["at"] - build.started["at"]) if build.started and build.endings else 0.0
 
 
 def _repeats(rebuild: Build, verdict: Build) -> bool:

@@ -18,6 +18,9 @@ HOW_TO_DECLARE = (
     " of tests follows dependencies, as Bazel's, Nx's and Pants's can"
 )
 
+# Why a failed change will not return.
+JOBS_EDITED = "the jobs have been edited since it failed, so its tree is not built again"
+
 
 def naming(branch: str, own_words: str) -> str:
     """The gate's sentences call its branch main. Text from anyone else must be added afterwards."""

@@ -253,7 +253,7 @@ class CalledOff(Fact, frozen=True):
 
 
 class AppealDropped(Fact, frozen=True):
-    """Its last round found no workers in time, or it failed for its parents and can't follow them."""
+    """The jobs were edited, its last round found no workers in time, or it can't follow its parents back."""
 
     change: int
     no_return: str = ""

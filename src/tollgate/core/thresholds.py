@@ -54,8 +54,6 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     last_rebuild_seconds: float = 86_400.0
     tries_a_round: int = 3
     losses_a_round: int = 10
-    # A rebuild that is stopped after so many times the longest pass of its tree may have hung.
-    overdue_rebuild_factor: float = 2.0
     # The last round waits so long for spare workers.
     appeal_grace_seconds: float = 3 * 86_400.0
     # Beyond so many, the oldest ends early.

@@ -22,7 +22,8 @@ from tollgate.forge.timeline import may_ask
 MOST_KEPT = 500
 # A commit of main that is dated so long after its child was seen has a date that says nothing.
 SKEW_SECONDS = 60
-ASK_AGAIN = "it changed while the gate could not see it, and a /cancel may have been deleted: comment /merge"
+CHANGED_UNSEEN = "it changed while the gate could not see it, and a /cancel may have been deleted"
+ASK_AGAIN = f"{CHANGED_UNSEEN}: comment /merge"
 MERGED_UNSEEN = "it was merged by hand, and a /cancel may have been deleted while the gate could not see it"
 
 
@@ -79,8 +80,10 @@ def erased_at(pull: Pull, log: Sequence[Push], known_heads: Container[str], sinc
 
 def unseen_change(pull: Pull, date: float, since: float, noticed_at: float, account: str) -> float:
     """Of one whose date fell in a blind spell: from when its requests stand. 0 if all do."""
+    # What the gate wrote before it lost sight shows that it has had the webhooks for all that came earlier.
+    if any(date <= at <= noticed_at for at in pull.named_at):
+        return 0
     for each in pull.events:
-        # The gate wrote that before it lost sight, so it has had the webhooks for all that came earlier.
         if (each.kind, each.by) == ("comment", account) and date <= each.at <= noticed_at:
             return 0
         # The forge dates the pull request a moment after the request.

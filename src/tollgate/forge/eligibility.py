@@ -53,6 +53,10 @@ class Eligibility:
             return Judged(judged.pull, replace(ruling, pending=ASK_AGAIN))
         return judged
 
+    async def has_changed_unseen(self, change: Approved, judged: Judged) -> bool:
+        """Since the change was asked for, and with no request after that."""
+        return bool(await self._unanswered_change(judged, self._terms.asked_at(change)))
+
     async def _unanswered_change(self, judged: Judged, token_asked_at: float = math.inf) -> float:
         """When it or a twin changed unseen, if that was after its last request. Else 0."""
         requests = [each.event.at for each in self._requests.current_signals(judged) if not each.void]

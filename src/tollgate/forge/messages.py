@@ -160,6 +160,10 @@ class Messages:
         promise = f"**Withdrawn.** The gate will not queue {self.name(change)} again by itself."
         return f"{promise}\n\n{_block(_no_return(change))}"
 
+    def stays_out(self, change: ChangeView) -> str:
+        fact = f"The gate will not queue {self.name(change)} again by itself: {change.no_return}."
+        return f"**Still failed.** {fact} To queue it again, {self._ways}."
+
     def acceptance(self, command: Event, change: ChangeView | None, obstacle: str) -> str:
         waiting = f"**Waiting.** It will be queued once this is settled:\n\n{_block(obstacle)}"
         return f"{answer_marker(command)}\n\n" + (

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tollgate.api.schemas import ChangeView
 from tollgate.base.config import ForgeSettings
 from tollgate.base.errors import Conflict, Unavailable
+from tollgate.forge.blind_spells import CHANGED_UNSEEN
 from tollgate.forge.claims import Claims
 from tollgate.forge.eligibility import Eligibility
 from tollgate.forge.entry import Entry
@@ -45,6 +46,9 @@ class ReturnCheck:
         (judged,) = await self._eligibility.judge([failed.pull or 0])
         terms, ruling = self._terms, judged.ruling
         why = terms.departure(judged.pull, failed) or why_taken_back(terms, judged, failed)
+        # Once queued, it would hold up the queue while the gate asked.
+        if not why and await self._eligibility.has_changed_unseen(failed, judged):
+            why = CHANGED_UNSEEN
         if ruling.unjudged and not why:
             raise Unavailable(ruling.unjudged)
         since = self._pending_since.pop(failed.id, time.monotonic())

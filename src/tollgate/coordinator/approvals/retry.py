@@ -311,9 +311,9 @@ class Retry:
             if not isinstance(answer, BaseException):
                 self._made[commit], self._bringers[commit] = answer[0], answer[0].id
             elif isinstance(answer, TollgateError) and not isinstance(answer, Unavailable):
-                self._refusals.append(
-                    type(answer)(f"change {self._chosen[commit].id} was not retried: {answer}")
-                )
+                refusal = TollgateError(f"change {self._chosen[commit].id} was not retried: {answer}")
+                refusal.status = answer.status
+                self._refusals.append(refusal)
             else:
                 raise answer
         wave.clear()

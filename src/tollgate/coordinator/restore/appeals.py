@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
+from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Approval, Change, Ending
@@ -19,7 +20,7 @@ def revisions(state: State, endings: Sequence[Ending], now: float) -> Iterator[r
             yield r.CalledOff(now, told.id, told.no_return, told.withdrawn_by)
         if told.confirmation == "overturned":
             yield r.Overturned(now, told.id, told.overturned_by, told.no_return, told.retried_as)
-        elif told.reason == "parent" and told.no_return:
+        elif (told.reason == "parent" and told.no_return) or told.no_return == JOBS_EDITED:
             yield r.AppealDropped(now, told.id, told.no_return)
 
 

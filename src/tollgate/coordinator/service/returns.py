@@ -10,6 +10,7 @@ import structlog
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
+from tollgate.base.wording import JOBS_EDITED
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import still_approved
 from tollgate.coordinator.history.service import HistoryQueries
@@ -46,7 +47,7 @@ class Returns:
     _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
 
     def observe(self, records: Sequence[r.Record]) -> None:
-        kinds = (r.Overturned, r.CalledOff)
+        kinds = (r.Overturned, r.CalledOff, r.AppealDropped)
         ids = [each.change for each in records if isinstance(each, kinds)]
         ids += filter(None, (each.approval.retry_of for each in records if isinstance(each, r.Approved)))
         self._tell_authors(filter(None, map(self._engine.state.changes.get, ids)))
@@ -54,7 +55,9 @@ class Returns:
     def tell_inherited(self) -> None:
         """The last leader may have gone between an overturn and the telling of it."""
         changes = self._engine.state.changes.values()
-        self._tell_authors(each for each in changes if each.overturned_by or each.retried_as)
+        self._tell_authors(
+            each for each in changes if each.overturned_by or each.retried_as or each.no_return == JOBS_EDITED
+        )
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:
         for change in changes:

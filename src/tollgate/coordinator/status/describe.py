@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
 from tollgate.base.config import Config
-from tollgate.base.wording import failure_cause, naming
+from tollgate.base.wording import JOBS_EDITED, failure_cause, naming
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.hold_ups import suspicion
@@ -16,6 +16,7 @@ from tollgate.core.model import REPLACED_BY_RETRY, Build, Change
 from tollgate.core.records import MAIN
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.explanation import NOT_CHECKED
 
 OFF_MAIN = "main has since lost that commit"
 MOST_LAST_WORDS = 200
@@ -63,7 +64,7 @@ def describe_change(
         view.build, view.reason, view.merged_as = change.build, change.reason, change.merged_as
         view.withdrawn_by = change.withdrawn_by
         view.because_of, view.passes_alone = because_of(change), bool(change.passed_alone)
-        view.evidence = tuple(filter(None, (*change.evidence, change.finding)))
+        view.evidence = _evidence(change)
         view.verdict, view.searching = _verdict(change), gate.seeks_partner(change.id)
         view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
         view.overturned_by, view.retried_as = change.overturned_by, change.retried_as
@@ -125,13 +126,19 @@ def _verdict(change: Change) -> str:
     return f"{name} was withdrawn" + (f" by {change.withdrawn_by}" if change.withdrawn_by else f": {note}")
 
 
+def _evidence(change: Change) -> tuple[str, ...]:
+    if change.confirmation == "overturned":
+        return tuple(each for each in change.evidence if each != NOT_CHECKED)
+    return tuple(filter(None, (*change.evidence, change.finding)))
+
+
 def _since_its_failure(change: Change) -> str:
     sequel, is_overturned = "", change.confirmation == "overturned"
     if is_overturned:
         sequel = ". That verdict was overturned, since the same tree then passed again and again"
     if change.retried_as:
         return f"{sequel}. The gate has queued it again as change {change.retried_as}"
-    if is_overturned or change.is_called_off:
+    if is_overturned or change.is_called_off or change.no_return == JOBS_EDITED:
         by = f" by {change.withdrawn_by}" if change.withdrawn_by else ""
         return f"{sequel}. The gate will not queue it again: {change.no_return}{by}"
     return ""

@@ -66,61 +66,87 @@ def close(state: State, id: int) -> None:
 
 
 def rebuild_ended(state: State, build: Build) -> None:
-    id, limits = build.change or 0, state.thresholds
+    id = build.change or 0
     if not (appeal := state.appeals.get(id)) or appeal.is_won:
         return
-    if build.id < appeal.first_build:
-        # Its try is over.
-        pass
-    elif build.state == "passed" and state.candidates[build.candidate].tree == appeal.tree:
-        if build.is_uncached:
-            appeal.passes.append(build.id)
-            appeal.longest_pass_seconds = max(appeal.longest_pass_seconds, round(_seconds(build), 3))
-            appeal.is_won = len(appeal.passes) >= limits.passes_to_overturn
-        else:
-            appeal.opening = build.id
-    elif not _counts_against(state, appeal, build):
-        appeal.losses += build.state == "lost"
-        if appeal.losses >= limits.losses_a_round:
-            _end_round(state, appeal, build)
-    elif appeal.opening:
-        appeal.failed_tries, appeal.passes, appeal.first_build = appeal.failed_tries + 1, [], state.next_build
-        if appeal.failed_tries >= limits.tries_a_round:
-            _end_round(state, appeal, build)
-    elif not (build.excused or state.doubt.failing):
-        # While main fails too, the round only waits.
-        _end_round(state, appeal, build)
+    # Otherwise its try is over.
+    if build.id >= appeal.first_build:
+        _count(state, appeal, build)
     state.indexes.note_appeal(id, appeal)
     if not appeal.rounds:
         close(state, id)
 
 
-def _counts_against(state: State, appeal: Appeal, build: Build) -> bool:
-    """One that was stopped counts if it was going badly, or only a tree's lucky runs would ever end."""
+def _count(state: State, appeal: Appeal, build: Build) -> None:
+    limits = state.thresholds
+    has_passed = build.state == "passed" and state.candidates[build.candidate].tree == appeal.tree
+    has_failed = not has_passed and _went_badly(build)
+    if build.is_uncached and not has_failed:
+        _time(appeal, build, has_passed=has_passed)
+        has_failed = _may_hide_a_hang(appeal)
+    if has_failed and appeal.opening:
+        appeal.failed_tries += 1
+        _begin_try(state, appeal)
+        if appeal.failed_tries >= limits.tries_a_round:
+            _end_round(state, appeal, build)
+    elif has_failed:
+        # While main fails too, the round only waits.
+        if not (build.excused or state.doubt.failing):
+            _end_round(state, appeal, build)
+    elif build.is_uncached and has_passed:
+        appeal.is_won = len(appeal.passes) >= limits.passes_to_overturn
+    elif has_passed:
+        appeal.opening = build.id
+    else:
+        appeal.losses += build.state == "lost"
+        if appeal.losses >= limits.losses_a_round:
+            _end_round(state, appeal, build)
+
+
+def _went_badly(build: Build) -> bool:
+    """One that was stopped counts too, or only a tree's lucky runs would ever end."""
     if build.state in ("passed", "failed") or build.failure or build.symptoms:
         return True
-    if build.aborted_on or build.by_error:
-        return not build.ci or build.ci.was_tried
-    limits = state.thresholds
-    usual_seconds = max(appeal.longest_pass_seconds, limits.least_run_seconds)
-    return bool(appeal.passes) and _seconds(build) > limits.overdue_rebuild_factor * usual_seconds
+    return bool(build.aborted_on or build.by_error) and (not build.ci or build.ci.was_tried)
+
+
+def _time(appeal: Appeal, build: Build, *, has_passed: bool) -> None:
+    seconds = round(_seconds(build), 3)
+    if has_passed:
+        appeal.shortest_pass_seconds = (
+            min(appeal.shortest_pass_seconds, seconds) if appeal.passes else seconds
+        )
+        appeal.passes.append(build.id)
+    else:
+        appeal.longest_stop_seconds = max(appeal.longest_stop_seconds, seconds)
+
+
+def _may_hide_a_hang(appeal: Appeal) -> bool:
+    """Any margin here would be a span of time in which a build can pass, and can't fail."""
+    return bool(appeal.passes) and appeal.longest_stop_seconds > appeal.shortest_pass_seconds
 
 
 def _seconds(build: Build) -> float:
-    return (build.ended_at or 0) - (build.started_at or build.ended_at or 0)
+    return (build.ended_at or 0) - (build.first_started_at or build.ended_at or 0)
 
 
 def _end_round(state: State, appeal: Appeal, last: Build) -> None:
     """It stands for every round that was due when its last build was planned."""
     appeal.rounds = [due for due in appeal.rounds[1:] if due > last.planned_at]
     appeal.opening, appeal.failed_tries, appeal.losses = None, 0, 0
+    _begin_try(state, appeal)
+
+
+def _begin_try(state: State, appeal: Appeal) -> None:
     appeal.passes, appeal.first_build = [], state.next_build
+    appeal.shortest_pass_seconds = appeal.longest_stop_seconds = 0.0
 
 
 def overturned(state: State, record: r.Overturned) -> None:
     change = state.changes[record.change]
     change.no_return, change.retried_as = record.no_return, record.retried_as
     _overturn(state, change, record.passes)
+    _bar_children(state, change)
     close(state, change.id)
 
 
@@ -132,12 +158,25 @@ def _overturn(state: State, change: Change, passes: tuple[int, ...]) -> None:
 def dropped(state: State, record: r.AppealDropped) -> None:
     change = state.changes[record.change]
     change.no_return = change.no_return or record.no_return
+    _bar_children(state, change)
     close(state, change.id)
 
 
 def called_off(state: State, record: r.CalledOff) -> None:
     change = state.changes[record.change]
     change.is_called_off, change.no_return, change.withdrawn_by = True, record.note, record.by
+    _bar_children(state, change)
+
+
+def _bar_children(state: State, change: Change) -> None:
+    """If it will not return, then neither will those that wait for it."""
+    barred = [change] if change.no_return and not change.retried_as else []
+    while barred:
+        appeal = state.appeals.get((parent := barred.pop()).id)
+        for id in appeal.children if appeal else ():
+            if id in state.appeals and not (child := state.changes[id]).no_return:
+                child.no_return = f"it depends on change {parent.id}, which will not return by itself"
+                barred.append(child)
 
 
 def approved(state: State, change: Change) -> None:
@@ -153,9 +192,10 @@ def approved(state: State, change: Change) -> None:
     alike = {id for name in names_of(change) for id in by_name.get(name, ())}
     # One that only waits for the failed change does not ask for its commit.
     held = {id for commit in change.covers for id in by_name.get(f"commit {commit}", ())} - {*change.needs}
-    for earlier in map(state.changes.__getitem__, alike | held):
+    for earlier in map(state.changes.__getitem__, sorted(alike | held, reverse=True)):
         # Branches of two forks may have one name.
         is_other_pull = earlier.pull and change.pull and earlier.pull != change.pull
         is_same_work = earlier.id in held or earlier.commit == change.commit or not is_other_pull
         if is_same_work and change.id >= earlier.next_change and not earlier.no_return:
             earlier.no_return = f"its work has been approved again since, as change {change.id}"
+            _bar_children(state, earlier)

@@ -8,6 +8,7 @@
 The opening build runs just as the verdict's did. The others run as builds of main do, with caches of results
 off, so that no pass is a replay of another. A tree that fails half its runs gets through one try in 2,048,
 so through 4 rounds of 3 tries under 0.6 times in 100 even if its opening builds always pass.
+A try also fails if one of its builds is stopped after it has run for longer than another took to pass.
 See journal/overturned-verdicts.md.
 """
 
@@ -37,7 +38,9 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     # The try under way has the builds from this id on, of which these have passed.
     first_build: int = 0
     passes: list[int] = field(default_factory=list)
-    longest_pass_seconds: float = 0.0
+    # In that try: the quickest pass, and the longest that a build ran before it was stopped.
+    shortest_pass_seconds: float = 0.0
+    longest_stop_seconds: float = 0.0
     # The changes that it failed for, each with the change that the gate has queued in its place.
     parents: dict[int, int | None] = field(default_factory=dict)
     # The changes that wait for it in that way.

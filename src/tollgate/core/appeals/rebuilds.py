@@ -7,6 +7,7 @@ import heapq
 import math
 
 from tollgate.base.config import Config
+from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
 from tollgate.core.appeals.returns import without_return
@@ -28,6 +29,8 @@ CI_RESERVE = 0.5
 REST_SHARE = 0.25
 # Of rebuilds, in one step.
 MOST_STARTS = 50
+# An edit of the jobs ends every appeal, so many a second.
+MOST_DROPS = 50
 
 
 class Rebuilds:
@@ -48,6 +51,9 @@ class Rebuilds:
         # The changes whose round has begun, and that may lack builds. Those that have passed once come first.
         self._trying: dict[int, None] = {}
         self._opening: dict[int, None] = {}
+        # The changes that failed under other jobs, so that no build could overturn their verdicts.
+        self._outdated: list[int] = []
+        self._drop_at = 0.0
         self._state.indexes.stirred_appeals.update(self._state.appeals, self._live)
         self._held = 0
 
@@ -59,6 +65,8 @@ class Rebuilds:
             if (appeal := state.appeals.get(id := heapq.heappop(self._deadlines)[1])) and not appeal.is_won:
                 self._ledger.write(r.AppealDropped(now, id))
                 self._follow_news()
+        if self._outdated and self._drop_at <= now:
+            self._drop_outdated()
         while self._rounds and self._rounds[0][0] <= now:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
@@ -69,13 +77,22 @@ class Rebuilds:
             self._start_some(free_workers - reserve)
         return self._next_moment(crowded_at if self._live else math.inf)
 
+    def _drop_outdated(self) -> None:
+        for id in self._outdated[-MOST_DROPS:]:
+            if (appeal := self._state.appeals.get(id)) and not appeal.is_won:
+                self._ledger.write(r.AppealDropped(self._ledger.now, id, JOBS_EDITED))
+        del self._outdated[-MOST_DROPS:]
+        self._drop_at = self._ledger.now + 1
+        self._follow_news()
+
     def _next_moment(self, crowded_at: float) -> float | None:
         heaps = (self._rounds, self._deadlines)
         for heap in heaps:
             while heap and heap[0][1] not in self._state.appeals:
                 heapq.heappop(heap)
         rested_at = self._rest_until if self._rest_until > self._ledger.now else math.inf
-        moment = min([crowded_at, rested_at, *(heap[0][0] for heap in heaps if heap)])
+        drop_at = self._drop_at if self._outdated else math.inf
+        moment = min([crowded_at, rested_at, drop_at, *(heap[0][0] for heap in heaps if heap)])
         return moment if moment < math.inf else None
 
     def _follow_news(self) -> None:
@@ -98,6 +115,8 @@ class Rebuilds:
         if appeal and appeal.rounds and id not in self._scheduled:
             self._scheduled[id] = 0
             heapq.heappush(self._deadlines, (appeal.rounds[-1] + state.thresholds.appeal_grace_seconds, id))
+            if appeal.job != state.job:
+                self._outdated.append(id)
         if not appeal:
             self._opening.pop(id, None)
             self._scheduled.pop(id, None)
@@ -138,7 +157,6 @@ class Rebuilds:
                     del waiting[id]
 
     def _lacks_a_build(self, id: int) -> bool:
-        """Under other jobs than the verdict's, no build could overturn it. A new term may bring them back."""
         appeal, live = self._state.appeals.get(id), len(self._live.get(id, ()))
         if not appeal or appeal.is_won or appeal.job != self._state.job:
             return False

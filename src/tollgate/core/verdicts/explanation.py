@@ -10,7 +10,7 @@ from tollgate.core.state import State
 MOST_CAUSES, MOST_SENTENCES, MOST_CHARACTERS = 20, 12, 500
 NOT_CHECKED = (
     "No control can run a test that this change adds. If only such a test needs a service that was down,"
-    " the gate overturns this verdict once that is back, within a day. Or retry the change."
+    " the verdict is wrong. A rebuild within a day may overturn it, or you can retry the change."
 )
 
 Explanation = tuple[tuple[int, ...], tuple[str, ...]]

@@ -169,9 +169,14 @@ class GiteaForge:
             if each and each.type in ("comment", "review") and each.by != self.standing.account
         }
         last_at = max((each.created_at for each in entries if each), default=pull.created_at).timestamp()
-        reading = _Reading(pull, reviews)
+        own = (each for each in entries if each and each.by == self.standing.account)
         return replace(
-            _outline(pull), events=events, comments=comments, last_entry_at=last_at, reading=reading
+            _outline(pull),
+            events=events,
+            comments=comments,
+            last_entry_at=last_at,
+            named_at=tuple(each.created_at.timestamp() for each in own if each.type == "comment_ref"),
+            reading=_Reading(pull, reviews),
         )
 
     async def ruling(self, pull: Pull, people: set[str]) -> Ruling:
