@@ -8,11 +8,20 @@ FORGES, CI = "tests/forge/test_overturns.py", "tests/ci/test_overturns.py"
 LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
         ("it takes many passes", "len(appeal.passes) >= limits.passes_to_overturn", "True"),
-        ("a pass that may be a replay does not count", "if build.is_uncached:", "if True:"),
-        ("a pass from before a failure does not count", "if build.id < appeal.first_build:", "if False:"),
+        (
+            "a pass that may be a replay does not count",
+            "if build.is_uncached and not has_failed:",
+            "if not has_failed:",
+        ),
+        ("a pass from before a failure does not count", "if build.id >= appeal.first_build:", "if True:"),
         ("a round has few tries", "if appeal.failed_tries >= limits.tries_a_round:", "if False:"),
         ("a rebuild that is stopped in trouble counts", " or build.failure or build.symptoms", ""),
         ("so does one that outlasted a pass", "return bool(appeal.passes) and", "return False and"),
+        (
+            "even one that ended before that pass",
+            "max(appeal.longest_stop_seconds, seconds)",
+            "seconds * bool(appeal.passes)",
+        ),
         ("a newer approval bars a return", "if is_same_work and change.id", "if False and change.id"),
         ("so does a fix-up on top", "alike | held", "alike"),
     ],

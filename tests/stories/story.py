@@ -321,6 +321,8 @@ class Story:
     def the_end(self) -> None:
         """The referee checked the promises at every step. Now all must have ended, and no worker be held."""
         self.settle()
-        while rebuilds := self.rebuilds:
+        for _ in range(1000):
+            if not (rebuilds := self.rebuilds):
+                break
             self.shard_ends(rebuilds[0], rebuilds[0].unfinished[0], "failed")
         self.world.check_drained()

@@ -80,12 +80,11 @@ def erased_at(pull: Pull, log: Sequence[Push], known_heads: Container[str], sinc
 
 def unseen_change(pull: Pull, date: float, since: float, noticed_at: float, account: str) -> float:
     """Of one whose date fell in a blind spell: from when its requests stand. 0 if all do."""
-    # What the gate wrote before it lost sight shows that it has had the webhooks for all that came earlier.
-    if any(date <= at <= noticed_at for at in pull.named_at):
+    own = (each.at for each in pull.events if (each.kind, each.by) == ("comment", account))
+    # The gate wrote that before it lost sight, so it has had the webhooks for all that came earlier.
+    if any(date <= at <= noticed_at for at in (*own, *pull.named_at)):
         return 0
     for each in pull.events:
-        if (each.kind, each.by) == ("comment", account) and date <= each.at <= noticed_at:
-            return 0
         # The forge dates the pull request a moment after the request.
         if may_ask(each) and since < each.at == date - 1:
             return each.at
