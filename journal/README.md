@@ -139,6 +139,8 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [job-processes](job-processes.md): Killing a job whatever happens to its worker
 - [test-names](test-names.md): Reading failed tests from a job's output
 - [same-job](same-job.md): Turning caches of results off without changing the job
+- [sealed-jobs](sealed-jobs.md): A root and a network for each job, and why pasta lost
+- [job-caches](job-caches.md): Which caches outlast a job
 - [alone-on-a-host](alone-on-a-host.md): A job that is not sealed has its host, which counts as one worker
 - [signals](signals.md): Seeing signals without a tracer
 - [one-protocol](one-protocol.md): Nodes refuse other protocols, and a shard has one tagged outcome

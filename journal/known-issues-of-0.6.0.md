@@ -2,7 +2,7 @@
 
 That release listed 72 open bugs, which an outside review numbered K1 to K72. The review added nine, U1 to U9. It found that the list kept growing because each fix inferred something from outside, and each inference erred both ways. So this release replaces guesses by rules, even where one needs an upgrade step.
 
-Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 12 are assumptions, and 7 are open. "Overturned" means that the first verdict is still wrong, and undoes itself once the trouble ends. [Known issues](../docs/known-issues.md) also has the bugs that the new rules brought.
+Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 11 are assumptions, and 8 are open. "Overturned" means that the first verdict is still wrong, and undoes itself once the trouble ends. [Known issues](../docs/known-issues.md) also has the bugs that the new rules brought.
 
 | | Issue | Outcome | Note |
 | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 12
 | K31 | `kill 0` in a namespace | Fixed | See [signals](signals.md). |
 | K32 | A job notices its tracer | Fixed | There is none. See [signals](signals.md). |
 | K33 | A flapping service or a bad flake | Overturned | If one build in five flakes, about half of such verdicts stand. See [overturned-verdicts](overturned-verdicts.md). |
-| K34 | Links between the home and the checkout | Assumption | One mount for both would end it for private folders. That was not built. See [sealed-jobs](sealed-jobs.md). |
+| K34 | Links between the home and the checkout | Open | It is wider than it was, since a listed folder is now a mount too. One mount would end it for private folders, which was not built. See [sealed-jobs](sealed-jobs.md). |
 | K35 | A silent want of disk | Overturned | See [overturned-verdicts](overturned-verdicts.md). |
 | K36 | A new host of content is down | Overturned | The test is of a host that answers 404. See [overturned-verdicts](overturned-verdicts.md). |
 | K37 | A restore withdraws a later id | Fixed | See [confirmed-restores](confirmed-restores.md). |

@@ -8,8 +8,8 @@ These options were reasoned, and none was measured.
 | Refuse only the other gates' origins | Their private submodules stay open. |
 | A file of logins for each gate | It copies secrets, and every place that hides or masks that file must learn the new names. |
 | Only what a gate's own list has, even if main names it | After the upgrade, main's own submodules would fail until someone had listed them. |
-| **What main names, and the gate's own `may_read`** | Kept. It applies by itself once the gates serve several repositories. Gates of one repository hide nothing from each other, so nothing changes for them. |
+| **What main names, and the gate's own `may_read`** | Kept. It applies by itself wherever there are several gates. |
 
 "What main names" is sound only if a change can't make main name a repository without reading it. A submodule is fetched before it lands. An address in `.lfsconfig` is not, if no file uses it, and it counted too. It no longer opens a submodule.
 
-The cost is that the gates restart once, at the SIGHUP that adds the first gate of another repository, since their default changes.
+The first version applied only once the gates served several repositories, since gates of one repository hide nothing from each other. But adding the first gate of another repository then changed the others' default, and restarted them. A test of a gate that joins while others run showed that. So gates of one repository now need the list too.

@@ -54,16 +54,11 @@ def test_a_gate_inherits_what_it_leaves_out_and_has_addresses_of_its_own(load):
     assert own.cluster.coordinators == {"a": "http://127.0.0.1:1/gates/rel"}
     assert own.dashboard_url == "https://gate.example.com/gates/rel"
     assert config.for_gate("default").cluster == config.cluster
-    assert config.for_gate("default").repo == config.repo
+    assert config.for_gate("default").repo == replace(config.repo, may_read=())
 
 
 def test_another_gate_changes_nothing_that_this_one_runs_on(load):
-    another = RELEASE.replace("rel", "next")
-    assert load(RELEASE).every_gate == load(RELEASE + another).every_gate[:2]
-    assert load(TOOLS).every_gate == load(TOOLS + TOOLS.replace("tools", "site")).every_gate[:2]
-    # But for this, when the first gate of another repository comes.
-    before = [replace(each, repo=replace(each.repo, may_read=())) for each in load(RELEASE).every_gate]
-    assert before == load(RELEASE + TOOLS).every_gate[:2]
+    assert load(RELEASE).every_gate == load(RELEASE + TOOLS).every_gate[:2]
 
 
 @pytest.mark.parametrize("keys", ["", 'name = "test"\nhang_after_seconds = 3600.0'])
@@ -154,11 +149,12 @@ def test_they_divide_it_by_their_shares(tmp_path, more, parts):
     assert [each.ci.max_builds for each in load_config(tmp_path / "file").every_gate] == parts
 
 
-def test_with_several_repositories_each_gate_reads_only_what_is_listed_for_it(load, tmp_path):
+def test_with_several_gates_each_gate_reads_only_what_is_listed_for_it(load, tmp_path):
     def may_read(config):
         return [each.repo.may_read for each in config.every_gate]
 
-    assert may_read(load(RELEASE)) == [None, None]
+    assert may_read(load("")) == [None]
+    assert may_read(load(RELEASE)) == [(), ()]
     assert may_read(load(RELEASE + TOOLS)) == [(), (), ()]
     team, lib = "https://git.example.com/team/*", "ssh://git@git.example.com/lib.git"
     (tmp_path / "file").write_text(BASE.replace("share = 8", f'may_read = ["{team}"]') + RELEASE + TOOLS)

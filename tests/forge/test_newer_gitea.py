@@ -148,9 +148,11 @@ def test_a_closed_one_that_is_not_shown_does_not_claim_later_work_on_its_branch(
     team.gate.kill("coordinator-1")
     old = team.open("reused")
     old.edit(state="closed")
-    # The gate would ask about a commit from before the last change of one that it can't read.
+    # The gate would ask about a commit on a main from before the last change of one that it can't read.
     seconds_pass(2)
-    later = team.project.branch("reused", {"later": "1"})
+    team.main()
+    team.force_main(newer_main := team.project.branch("newer", on="FETCH_HEAD"))
+    later = team.project.branch("reused", {"later": "1"}, on=newer_main)
     pull = team.open("on-later", on=later)
     break_paths(newer, failing.format(old.number))
     team.gate.cli("up")

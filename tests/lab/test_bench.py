@@ -182,4 +182,5 @@ def test_a_late_write_to_the_work_folder_does_not_fail_the_run(tmp_path, monkeyp
     with work_folder(None) as folder:
         (folder / "early").touch()
         monkeypatch.setattr(os, "rmdir", write_then_remove)
+    monkeypatch.undo()
     assert [each.name for each in folder.iterdir()] == ["late"]

@@ -92,7 +92,7 @@ class Repo(Section, frozen=True, kw_only=True):
         Annotated[str, form(r"^(?!.*-----BEGIN)[^\n\x00]+\Z", "the path of an SSH private key")] | None
     ) = None
     # The private repositories that a change may name as a submodule or LFS server, besides those that main
-    # does. If it is unset, git-credentials lists them, unless the gates serve several repositories.
+    # does. If it is unset, git-credentials lists them, unless there are several gates.
     may_read: tuple[Readable, ...] | None = None
 
     def __post_init__(self) -> None:
@@ -471,7 +471,7 @@ class Config(Section, frozen=True, kw_only=True):
     def for_gate(self, name: str) -> "Config":
         """What one gate runs on.
 
-        Adding or removing another changes only its secrets, its part of a CI and the default of `may_read`.
+        Adding or removing another changes only its secrets and its part of a CI.
         """
         if name not in self.gate_names:
             raise TollgateError(f"there is no gate named {name}, only {', '.join(self.gate_names)}")
@@ -505,13 +505,11 @@ class Config(Section, frozen=True, kw_only=True):
         tenant = self._tenant(self._repository_of(gate))
         return _OneOfSeveral(**tables, gate=name, tenant=tenant, default_branch=self.repo.branch)
 
-    def _may_read(self, gate: OtherGate) -> tuple[str, ...] | None:
-        """All gates have the same logins, so with several repositories each lists what it uses them for."""
-        usual = repository_of(self.repo.url)
-        if gate.may_read is not None or self._repository_of(gate) != usual:
+    def _may_read(self, gate: OtherGate) -> tuple[str, ...]:
+        """All gates have the same logins, so each lists what it uses them for."""
+        if gate.may_read is not None or self._repository_of(gate) != repository_of(self.repo.url):
             return gate.may_read or ()
-        is_alone = all(self._repository_of(each) == usual for each in self.gates)
-        return self.repo.may_read if is_alone else self.repo.may_read or ()
+        return self.repo.may_read or ()
 
     def _part_of(self, ci: Ci, gate: OtherGate) -> Ci:
         """The gates that inherit `[ci]` divide its builds, since more would time out in the CI's queue."""
