@@ -298,6 +298,17 @@ def test_a_change_that_undoes_a_queued_fix_of_main_fails(gate, project, declared
     assert api.endings(*changes) == ["merged", "failed"]
 
 
+@OPEN
+def test_a_good_edit_of_a_file_that_main_has_moved_lands_though_another_package_is_red(gate, project):
+    filled = project.branch("filled", {"b/old": (lines := "".join(f"{n}\n" for n in range(20)))})
+    project.git("mv", "b/old", "b/moved")
+    project.branch("red", {"a/test.sh": "false\n"}, on=filled)
+    project.git("push", "origin", "red:main")
+    api = gate.up(settings=SELECTS)
+    good = api.approve(project.branch("good", {"b/old": f"{lines}more\n"}, on=filled))
+    assert ending_or_pause(api, good) == "merged"
+
+
 @pytest.mark.parametrize("diff", [OWN, pytest.param(CHANGED, marks=OPEN)], ids=["true base", "origin/main"])
 def test_changes_without_the_news_file_that_the_job_demands_fail(gate, project, diff):
     gate.job += f"; ! {diff} | grep -q ^a/ || {diff} | grep -q ^news/"
