@@ -61,10 +61,29 @@ A change that broke only a package's dependents failed. So did one that removed 
 
 **The cases of an independent, model-run tester** for bugs 1 to 4, 6, 110, 111, 148 and 201, and one of bug 7, hold with a job that declares nothing. Five needed copies, which only repeat a request that got 428, or read the manual's new recipe.
 
+## What an independent, model-run tester found
+
+Nine seeded runs on real gates, of about 20 changes each, covered the three kinds, mixed jobs, `[ci]` and both merge methods. They mixed stacks, reverts, retries, promotions, renames, links and a leader's death. No broken tree landed.
+
+**A change that undid the queued fix of a red main landed** under `selects_tests`, since the two together leave no diff. Now the files of each change that a build could land show, as near copies if they equal the base.
+Those are the last `max_carry` changes, so the work does not grow with the queue, and nothing is stored. Controls show them too, and so does a verdict's rebuild, which would otherwise overturn a right verdict. With Nx 24.2 the fix landed and its undoing failed.
+
+- Showing the files of all of a build's changes was not built. Only those that it can land matter, and it may hold thousands.
+- Comparing the trees of the steps would be exact about moved files, but most of those trees are never written.
+- With 500 changes ahead and a job that declares `selects_tests`, a dispatch took 4.3 ms of the leader's CPU time, against 0.5 ms. That is one run on busy cores. Other jobs pay nothing.
+
+**A near copy of an LFS pointer** had one more line break. Git then found the file modified in a job that checked its base out, so a broken change paused the gate. A pointer now differs only in its mode.
+
 ## What is left
 
 - **A tree that failed before a slow change landed runs the slow tests again.** The aim was to end that for `selects_tests`, but it is what keeping a base means. In the tester's case one flake failed seven such trees, and nothing ended for 67 s, with 30 s of slow tests. Other trees no longer run them.
-- **A broken change that adds or deletes a file pauses the gate if another package is red.** Its control shows every file. Stand-ins were the earlier answer, and they failed good changes in outages.
-- **A selector trusts its base.** If main is red, a change that undoes the queued fix has no diff in that package, and lands. Showing every touched path would catch it, at the price of the deleted search for hidden paths.
-- **A rule about which files changed can't use a base that shows them all.** "Add a news file" then always passes. No base serves both that rule and a script that picks tests by the same command, so such rules use the true base, and `init`, `up` and `check` say so.
-- **A job that chooses by changed lines** sees only the true ones, so its controls run nothing. Release 0.6.0 gave those controls the suspect's edits undone, which failed checks of compatibility instead.
+- **A broken change that adds or deletes a file pauses the gate if another package is red.** Its control shows every file, and a verdict needs a control that passes. Any narrower control must guess which tests a new file selects. Stand-ins were such a guess, and they failed good changes in outages.
+- **An edit of a file that main has moved shows every file,** in the builds that could land it, so it too waits for a red package. Its old path is in neither tree. Leaving such paths out would let an undoing through if both changes began before the move.
+- **A rule about which files changed can't use a base that shows them all.** "Add a news file" then always passes. No base serves both that rule and a script that picks tests by the same command, so such rules use the true base. `init`, `up`, `check`, each coordinator's log and the pause after an upgrade say so. A gate under `[ci]` has no such pause.
+- **A job that chooses by changed lines, or by added files,** sees only the true ones, so its controls run nothing and an outage fails a good change. The verdict is overturned once the outage ends, which was run for both. Giving those controls near copies of the suspect's files was tried on a real gate, and dropped, since it traded a fault that mends itself for a pause in plain use:
+
+| An undeclared job | Every file, by modes | Also near copies |
+| --- | --- | --- |
+| Chooses by changed lines, in an outage | Fails a good change, until overturned | Pauses, as it should |
+| Chooses by added files, in an outage | Fails a good change, until overturned | Still fails it |
+| Compares a file's bytes with the base, and a change breaks that | Fails it, as it should | Pauses the gate |
