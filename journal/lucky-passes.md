@@ -66,6 +66,7 @@ The waits of whole days, in minutes, on seeds that nothing was tuned on. Each is
 | `small` | 3 | 17, 18 | 45.7 (84.5) | 45.7 (85.4) |
 
 All were played before the fixes below. One seed of `field` lost 1.4 minutes of p99, and five none. The other rows compare one commit with the rule on and off, where off also lacks the old policy's second pass.
+The final code gave p99s of 170.8 and 144.6 on two more seeds of `field`, and 170.8 and 144.4 with the rule off.
 We expected carried changes to hold up a busy queue while they waited for a second pass. They do not, since the chain above them passes many times within minutes.
 
 ## What went wrong on the way
