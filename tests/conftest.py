@@ -3,9 +3,9 @@ import contextlib
 import itertools
 import os
 import shutil
+import sys
 import tempfile
 from collections import deque
-from importlib import import_module
 from pathlib import Path
 
 import pytest
@@ -110,7 +110,9 @@ def own_temporary_folder(tmp_path_factory):
         patch.setenv("TMPDIR", folder)
         # Tests talk to their jobs through files.
         patch.setenv("TOLLGATE_SHOW", str(shared))
-        patch.setitem(import_module("tests.cluster.harness").ENVIRONMENT, "TOLLGATE_SHOW", str(shared))
+        # It has copied the environment at its import.
+        if harness := sys.modules.get("tests.cluster.harness"):
+            patch.setitem(harness.ENVIRONMENT, "TOLLGATE_SHOW", str(shared))
         patch.setattr(tempfile, "tempdir", folder)
         yield
 

@@ -51,7 +51,7 @@ async def test_comparing_many_versions_of_a_wide_folder_keeps_no_listing(leader)
     try:
         for version in versions[1:]:
             assert list(differences(objects.read_tree, versions[0], version))
-            assert next(Folders(objects, version).files_in(b"", version))
+            assert Folders(objects, version).entry(b"019999").mode == stat.S_IFREG
         gc.collect()
         assert tracemalloc.get_traced_memory()[0] < len(content)
     finally:

@@ -91,7 +91,9 @@ def test_half_a_proof_ends_in_the_right_verdict(old):
 
 
 def test_a_backup_from_before_the_proofs_catches_up(old):
-    old.start_from_early_backup("as it was")
+    old.install(restored_from="early.backup")
+    # Another restore has since replaced the gate that made this backup, so the restore's flag is not enough.
+    old.gate.cli("up", "--take-over")
     assert "for the upgrade" in old.gate.api.status()["paused"]
     assert old.gate.api.change(old.ids["withdrawn"])["state"] == "withdrawn"
     check_that_the_queue_ends(old)
