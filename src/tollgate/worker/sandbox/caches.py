@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
+from tollgate.worker.checkout.leftovers import remove
 from tollgate.worker.sandbox import weeding
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.programs import links_to
@@ -111,6 +112,8 @@ class JobCaches:
                         for files in loan.glob(f"{cache.name}-*/files"):
                             cache.weed(files, checkout)
                 self._loan = loan
+                _clear_overlays_work(loan)
+                held.callback(_clear_overlays_work, loan)
             yield
 
     def give(self, mounts: Mounts, environment: Mapping[str, str], *, whole_cache_folder: bool) -> None:
@@ -199,6 +202,13 @@ class JobCaches:
             subprocess.run(
                 [command, *missing], user=self._user, group=group, capture_output=True, check=False
             )
+
+
+def _clear_overlays_work(loan: Path) -> None:
+    """An overlay refuses the folder of the last one, and `rm -r` can't enter it."""
+    for work in loan.glob("*/work"):
+        with contextlib.suppress(OSError):
+            remove(work)
 
 
 def _place(cache: Cache, home: Path, environment: Mapping[str, str]) -> Path:

@@ -244,8 +244,6 @@ class Mounter:
         """What the job writes goes to the layer's `files`, and lasts."""
         self.make(folder)
         (work := self._layer / "work").mkdir(exist_ok=True)
-        # An overlay that was `volatile` leaves this, and refuses to be mounted again with it.
-        shutil.rmtree(work / "work/incompat", ignore_errors=True)
         options = f"lowerdir={self._original(folder)},upperdir={self._layer}/files,workdir={work},volatile"
         # With user attributes, a folder that one job has made hides none that the machine gets later.
         with contextlib.suppress(OSError):
