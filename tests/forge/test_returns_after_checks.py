@@ -72,6 +72,16 @@ def test_a_withdrawal_of_the_first_change_reaches_the_last_in_its_place(forge, i
     assert not forge.may_land(pull.changes[1])
 
 
+def test_also_if_the_gate_queued_that_one_after_an_overturn(forge):
+    pull = leaves(forge, queued(forge))
+    forge.require()
+    forge.queue.amend(pull.changes[1].id, state="failed", reason="tests", ended_at=forge.now)
+    forge.tick()
+    pull.say("/merge")
+    forge.queue.amend(pull.changes[2].id, retry_of=pull.changes[1].id)
+    assert call_off(forge, pull.changes[0]) == pull.changes[2]
+
+
 def test_but_not_a_change_that_a_later_request_queued(forge):
     pull = leaves(forge, queued(forge))
     call_off(forge, pull.changes[0])
@@ -131,6 +141,7 @@ def test_on_a_forge_it_returns_with_the_layer_that_fell_with_it(new_team):
     bottom = team.open("bottom")
     top, other = team.open("top", on=bottom.commit), team.open("other")
     assert team.api.endings(*held_up(team, bottom, top, other)) == ["withdrawn", "failed", "merged"]
+    top.is_told("so may this pull request, by itself. `/cancel` prevents that.")
     team.report(bottom.commit, "scan", "success")
     bottom.merged()
     top.merged()
@@ -147,7 +158,8 @@ def test_a_withdrawal_through_the_api_is_final_on_a_forge(new_team, has_returned
     if has_returned:
         team.report(pull.commit, "scan", "success")
         pull.queued()
-    assert team.api.ask("DELETE", f"/v1/changes/{first}")[0] == 200
+    status, reply = team.api.ask("DELETE", f"/v1/changes/{first}")
+    assert (status, reply["called_off"]) == (200, True) and "will not return by itself" in reply["verdict"]
     assert [each["state"] for each in pull.changes()] == ["withdrawn"] * (1 + has_returned)
     team.restart()
     team.report(pull.commit, "scan", "success")
@@ -156,3 +168,17 @@ def test_a_withdrawal_through_the_api_is_final_on_a_forge(new_team, has_returned
     team.report(later.commit, "scan", "success")
     later.queued()
     assert len(pull.changes()) == 1 + has_returned
+
+
+def test_it_also_reaches_a_change_in_its_place_that_has_failed_and_might_be_overturned(github_team):
+    team = github_team
+    team.gate.job += "; [ ! -e unwanted ] || [ ! -e other ]"
+    team.start(settings="hold_seconds = 1", connected=True)
+    team.gate.hold()
+    first, second = held_up(team, pull := team.open("unwanted"), other := team.open("other"))
+    assert team.api.endings(second) == ["merged"] and other.merged()
+    team.report(pull.commit, "scan", "success")
+    returned = team.api.verdict(pull.queued()["id"])
+    assert (returned["reason"], returned["may_return"]) == ("tests", True)
+    assert team.api.ask("DELETE", f"/v1/changes/{first}")[0] == 200
+    assert not team.api.change(returned["id"])["may_return"]

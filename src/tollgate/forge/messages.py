@@ -24,6 +24,10 @@ RETURNS_IF_CLEARED = (
     "If the failure turns out within a day not to be its own, the gate queues it again by itself."
     " To prevent that, comment `/cancel`."
 )
+RETURNS_WITH_ITS_BOTTOM = (
+    "What it is built on has left the queue only for a pending check. Once that returns, so may this pull"
+    " request, by itself. `/cancel` prevents that."
+)
 PHASES = {
     "waiting": "Queued",
     "scouting": "Queued",
@@ -214,6 +218,8 @@ class Messages:
         elif change.state == "failed":
             parts = [f"**Failed.** {subject} {self.cause(story)}", *self._failure(story)]
             parts += [evidence, again, RETURNS_IF_CLEARED if change.may_return else ""]
+            if change.reason == "parent" and any(map(left_for_a_check, story.causes)):
+                parts.append(RETURNS_WITH_ITS_BOTTOM)
         else:
             parts = [f"**Merged.** {subject} landed as {change.merged_as or change.commit}."]
         return list(filter(None, parts))

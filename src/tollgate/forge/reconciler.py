@@ -89,7 +89,7 @@ class Reconciler:
             return None
         await self._requests.call_off_returns([change.id])
         line = [await self._service.latest(change.commit) or change]
-        while change.id <= (earlier := came_back_from(line[-1])) < line[-1].id:
+        while change.id <= (earlier := line[-1].retry_of or came_back_from(line[-1])) < line[-1].id:
             line.append(await self._service.change(earlier))
         return line[0] if line[-1].id == change.id else change
 

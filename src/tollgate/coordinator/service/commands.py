@@ -73,20 +73,26 @@ class Commands:
             meant = await self._guard.settled_change(change.retried_as) if change.retried_as else change
             may_return = self._engine.state.may_return(meant)
             if meant.reason == "parent" and not may_return and await self._stop_return(meant, note, by):
-                return self._views.change(change)
+                return self._called_off(change)
             await self._between_landings(
                 lambda: self._engine.request(Requests.withdraw, meant, note, by.name)
             )
-            await self._stop_return(meant, note, by)
+            might_have_returned = await self._stop_return(meant, note, by)
             await self._telling_of_a_push(self._pins.outbox.require_withdrawal(meant.id))
-            return self._views.change(change)
+            return self._called_off(change) if might_have_returned else self._views.change(change)
+
+    def _called_off(self, change: Change) -> ChangeView:
+        """Its stored ending still says that it may return."""
+        verdict = f"Change {change.id} has left the queue, and will not return by itself"
+        return replace(self._views.change(change), called_off=True, verdict=verdict)
 
     async def _stop_return(self, ended: Change, note: str, by: Caller) -> bool:
         """Whether its pull request might have returned after a check. Neither it nor that return can land."""
         if by is THE_GATE or not (self.call_off_return and ended.pull):
             return False
         last = await self.call_off_return(self._views.change(ended))
-        if last and last.id != ended.id and (last.state != "failed" or last.reason == "parent"):
+        is_over = last and last.state == "failed" and last.reason != "parent" and not last.may_return
+        if last and last.id != ended.id and not is_over:
             await self.withdraw(last.id, note, by)
         return last is not None
 
