@@ -168,3 +168,17 @@ def test_one_that_changed_while_the_gate_was_blind_stays_out_and_holds_nobody_up
     assert "could not see it" in said or "cancelled it" in said
     top.merged()
     team.gate.check_promises()
+
+
+def test_one_that_has_landed_by_a_retry_is_not_told_how_to_ask_again(github_team, outage):
+    team = github_team
+    start(team, outage)
+    pull = team.open("a.db")
+    pull.say("/merge", team.reviewer)
+    failed = fails(pull)
+    outage.unlink()
+    seconds_pass()
+    pull.say("/merge", team.reviewer)
+    pull.merged()
+    assert overturned(team, failed)["retried_as"] is None
+    assert "/merge" not in pull.is_told("**Overturned.**")

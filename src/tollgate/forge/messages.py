@@ -145,7 +145,7 @@ class Messages:
             parts.append(f"{NOT_LANDED} It needs a new approval, on a pull request that is open.")
         return "\n\n".join([marker(change), *parts])
 
-    def cleared(self, change: ChangeView) -> str:
+    def cleared(self, change: ChangeView, *, is_superseded: bool) -> str:
         """For a failed change whose verdict was overturned, or that has followed its parents back."""
         again = f"[change {change.retried_as}]({self._dashboard}/#/changes/{change.retried_as})"
         queued = f"It is queued again as {again}, and `/cancel` withdraws it."
@@ -157,6 +157,8 @@ class Messages:
         )
         if change.retried_as:
             return f"{wrong} {queued}"
+        if is_superseded:
+            return wrong
         why = _block(_no_return(change))
         return f"{wrong} The gate has not queued it again:\n\n{why}\n\nIf it is still to land, {self._ways}."
 

@@ -142,7 +142,10 @@ class Report:
 
     def _tell_of_appeal(self, change: ChangeView) -> Iterator[Write]:
         if change.confirmation == "overturned" or change.retried_as:
-            opening, text = appeal_marker(change, "cleared"), self._messages.cleared(change)
+            latest = self._look.latest or change
+            is_superseded = self._pull.state == "merged" or latest.state in ("queued", "merged")
+            opening = appeal_marker(change, "cleared")
+            text = self._messages.cleared(change, is_superseded=is_superseded)
         elif change.called_off and not self._look.elsewhere:
             opening, text = appeal_marker(change, "called off"), self._messages.called_off(change)
         elif change.no_return == JOBS_EDITED and not self._look.elsewhere:

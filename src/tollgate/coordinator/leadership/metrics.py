@@ -50,19 +50,23 @@ class Metrics(Collector):
             "tollgate_wait_seconds", "From approval to verdict.", buckets=WAIT_BUCKETS, registry=registry
         )
         self._landing: Landing | None = None
+        # A restore writes again what the lost records had decided.
+        self._is_catching_up = False
         # By id: those that are not counted yet, since they are not shown until the origin has them.
         self._ended: dict[int, Change] = {}
         self.requests = Histogram("tollgate_request_seconds", "API requests.", ["route"], registry=registry)
 
     def count(self, state: State, records: Sequence[r.Record]) -> None:
         for record in records:
+            if isinstance(record, r.Restored | r.CaughtUp):
+                self._is_catching_up = isinstance(record, r.Restored)
             match record:
                 case r.BuildEnded() if record.build in state.builds:
                     self._builds.labels(state.builds[record.build].kind, record.state).inc()
                 case r.Approved():
                     self._approvals.inc()
-                    self._overturned.inc(bool(record.overturns))
-                case r.Overturned():
+                    self._overturned.inc(bool(record.overturns) and not self._is_catching_up)
+                case r.Overturned() if not self._is_catching_up:
                     self._overturned.inc()
                 case r.MainMoved() if state.outside_push:
                     self._pushes.inc()
