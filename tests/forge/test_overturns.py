@@ -182,3 +182,21 @@ def test_one_that_has_landed_by_a_retry_is_not_told_how_to_ask_again(github_team
     pull.merged()
     assert overturned(team, failed)["retried_as"] is None
     assert "/merge" not in pull.is_told("**Overturned.**")
+
+
+def test_a_commit_that_has_used_its_return_is_promised_no_other(github_team, outage):
+    team = github_team
+    start(team, outage)
+    pull = team.open("a.db")
+    pull.say("/merge", team.reviewer)
+    failed = fails(pull)
+    team.gate.cli("pause", "--reason", "so that it stays queued")
+    outage.unlink()
+    returned = overturned(team, failed)["retried_as"]
+    outage.touch()
+    team.gate.cli("resume", "--all")
+    assert team.api.endings(returned) == ["failed"]
+    seconds_pass()
+    pull.say("/merge", team.reviewer)
+    third = until(lambda: next((each for each in pull.changes() if each["id"] > returned), None))
+    assert team.api.endings(third["id"]) == ["failed"] and not now(team, third)["may_return"]

@@ -27,8 +27,16 @@ LISTED = {
     ],
     ("core/appeals/model.py", STORIES): [
         ("only a pull request returns", "change.pull is not None and ", ""),
-        ("a returned change does not", "(change.retry_of or change.no_return)", "change.no_return"),
-        ("nor one that is withdrawn", "(change.retry_of or change.no_return)", "change.retry_of"),
+        (
+            "a returned change does not",
+            "(has_used_its_return(change) or change.no_return)",
+            "change.no_return",
+        ),
+        (
+            "nor one that is withdrawn",
+            "(has_used_its_return(change) or change.no_return)",
+            "has_used_its_return(change)",
+        ),
     ],
     ("core/appeals/rebuilds.py", STORIES): [
         ("a rebuild gives way", "if held > max(0, free_workers):", "if False:"),

@@ -107,6 +107,8 @@ class Approval(Struct, kw_only=True, omit_defaults=True, gc=False):
     # If the gate itself has queued it in place of a failed change: that change, and its key.
     retry_of: int | None = None
     first_key: str = ""
+    # The gate has queued an earlier change of this commit in that way, and does so only once.
+    has_returned_before: bool = False
     # For the failures of this commit's earlier approvals.
     inherited: PassesOwed = NOTHING_OWED
 

@@ -145,7 +145,7 @@ class Messages:
             parts.append(f"{NOT_LANDED} It needs a new approval, on a pull request that is open.")
         return "\n\n".join([marker(change), *parts])
 
-    def cleared(self, change: ChangeView, *, is_superseded: bool) -> str:
+    def cleared(self, change: ChangeView, *, is_superseded: bool = False) -> str:
         """For a failed change whose verdict was overturned, or that has followed its parents back."""
         again = f"[change {change.retried_as}]({self._dashboard}/#/changes/{change.retried_as})"
         queued = f"It is queued again as {again}, and `/cancel` withdraws it."

@@ -16,7 +16,7 @@ from tollgate.coordinator.landing.queue_pins import QueuePins
 from tollgate.coordinator.merging.assembler import Assembler
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
-from tollgate.core.appeals.returns import in_place_of, require_returnable
+from tollgate.core.appeals.returns import in_place_of, require_returnable, return_key
 from tollgate.core.limits import MOST_KEYS
 from tollgate.core.model import Approval, Change
 from tollgate.core.pause_wording import pause_in_words
@@ -431,8 +431,13 @@ class Admission:
         # Before anything is awaited, or the withdrawal of a parent could be missed.
         approvals = self._with_needs([approval for _, approval in accepted])
         inherited = await self._archive.passes_owed([each.commit for each in approvals])
+        returned = await self._archive.by_keys([return_key(each) for each in approvals if each.pull])
         approvals = [
-            each if each.retry_of else msgspec.structs.replace(each, inherited=passes)
+            each
+            if each.retry_of
+            else msgspec.structs.replace(
+                each, inherited=passes, has_returned_before=return_key(each) in returned
+            )
             for each, passes in zip(approvals, inherited, strict=True)
         ]
         await self._pins.add(approvals, other_keys, at := self._engine.now())

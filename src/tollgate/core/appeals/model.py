@@ -51,7 +51,11 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
 
 def is_returnable(change: Change) -> bool:
     """Whether the gate would queue it again, if it won an appeal. Only a pull request shows it is wanted."""
-    return change.pull is not None and not (change.retry_of or change.no_return)
+    return change.pull is not None and not (has_used_its_return(change) or change.no_return)
+
+
+def has_used_its_return(change: Change) -> bool:
+    return bool(change.retry_of or change.has_returned_before)
 
 
 def names_of(change: Change) -> list[str]:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tollgate.base.errors import Conflict
 from tollgate.core import records as r
-from tollgate.core.appeals.model import RETURN_KEY_PREFIX
+from tollgate.core.appeals.model import RETURN_KEY_PREFIX, has_used_its_return
 from tollgate.core.model import Approval, Change
 from tollgate.core.state import State
 
@@ -12,7 +12,7 @@ ONLY_ONCE = "the gate has queued this commit again before, and does so only once
 NO_PULL_REQUEST = "it has no pull request to show that it is still wanted"
 
 
-def return_key(change: Change) -> str:
+def return_key(change: Approval) -> str:
     return RETURN_KEY_PREFIX + change.commit
 
 
@@ -33,5 +33,5 @@ def in_place_of(failed: Change, approval: Approval) -> Approval:
 def without_return(state: State, id: int, now: float, why: str = "") -> r.Overturned | r.AppealDropped:
     """The record that ends a won appeal, if the change stays out of the queue."""
     change, appeal = state.changes[id], state.appeals[id]
-    why = change.no_return or why or (ONLY_ONCE if change.retry_of else NO_PULL_REQUEST)
+    why = change.no_return or why or (ONLY_ONCE if has_used_its_return(change) else NO_PULL_REQUEST)
     return r.Overturned(now, id, tuple(appeal.passes), why) if appeal.tree else r.AppealDropped(now, id, why)

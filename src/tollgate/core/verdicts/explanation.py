@@ -10,7 +10,7 @@ from tollgate.core.state import State
 MOST_CAUSES, MOST_SENTENCES, MOST_CHARACTERS = 20, 12, 500
 NOT_CHECKED = (
     "No control can run a test that this change adds. If only such a test needs a service that was down,"
-    " the verdict is wrong. A rebuild within a day may overturn it, or you can retry the change."
+    " this verdict is wrong, and a retry will pass once that is back."
 )
 
 Explanation = tuple[tuple[int, ...], tuple[str, ...]]
