@@ -50,7 +50,7 @@ been aborted, or run for longer than the shortest pass of its try, whichever of 
 
 The first rule allowed twice the longest pass. A tester's change that hung in half its runs was overturned at once: on three busy workers, twelve hangs
 were stopped within that margin, between its eleven passes. Any margin is a span in which a build can pass and can't fail. Discarding the passes without
-using up a try would not do either, since tries would then have no limit. The price is that a good tree with uneven runs loses tries in a busy pool.
+using up a try would not do either, since tries would then have no limit. The price is that a good tree with uneven runs loses tries in a busy pool. That was not measured.
 
 ### Why the first build differs
 
@@ -115,6 +115,8 @@ A CI may not stop a cancelled run at all, so there rebuilds leave half of the ro
 - The seeded simulation found that an appeal never ended if a new leader inherited its round under other jobs.
 - The new change first inherited the very failures that had been overturned, since admission reads them before the overturn is recorded.
 - A retry of a parent brought back a child that had been withdrawn after it failed.
+- A pull request that had changed in a blind spell returned, and then held the whole queue while the gate asked about it. It is now declined at the return.
+  On Gitea the gate's own comment on a child moves the parent's date, which looked like such a change.
 
 ## Left open
 
