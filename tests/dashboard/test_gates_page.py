@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from playwright.sync_api import expect
 
 from tests.cluster.conftest import gate, project  # noqa: F401
@@ -67,16 +68,19 @@ def test_a_stopped_or_mistyped_gate_has_a_page_that_leads_to_the_others(gate, pa
         page.get_by_role("link", name="rel", exact=True).wait_for()
 
 
-def test_a_mistyped_job_on_another_branch_names_that_branch_and_the_typo_and_no_change(gate, page):
+@pytest.mark.parametrize("kind", ["", "[[jobs]]\nruns_all_tests = true\n"], ids=["undeclared", "declared"])
+def test_a_mistyped_job_on_another_branch_names_that_branch_and_the_typo_and_no_change(gate, page, kind):
     gate.project.git("push", "origin", "HEAD:refs/heads/release/1.x")
     gate.job = "pytset"
-    api = gate.up(settings='[repo]\nbranch = "release/1.x"\n')
+    api = gate.up(settings=f'[repo]\nbranch = "release/1.x"\n{kind}')
     change = api.approve(gate.project.branch("innocent"))
     page.goto(f"{api.urls[0]}/#/changes/{change}?token={api.token}")
     banners = page.get_by_role("status")
     expect(banners).to_contain_text("release/1.x itself fails its tests")
     expect(banners).to_contain_text(re.compile("pytset: (command )?not found"))
-    assert not re.search(rf"\bmain\b|\bdiff\b|change {change}\b", banners.inner_text())
+    assert not re.search(rf"\bmain\b|change {change}\b", banners.inner_text())
+    # Only the diff of a job that declares nothing can be the cause.
+    assert ("diff" in banners.inner_text()) == (not kind)
     assert not re.search(r"\bmain\b", page.locator(".summary").inner_text())
     gate.project.git("push", "origin", f"{gate.project.branch('outside')}:refs/heads/release/1.x")
     expect(banners).to_contain_text("release/1.x was moved")

@@ -56,8 +56,9 @@ async def test_what_dies_before_its_worker_neither_fails_nor_aborts(rig, first, 
 
 
 async def test_a_job_that_is_signalled_on_a_machine_that_stays_has_failed(rig):
-    _, _, rest = await run_one(rig)
-    send(signal.SIGTERM, *rest)
+    _, reaper, rest = await run_one(rig)
+    # The keeper of the job's network is a copy of the reaper, and no part of the job.
+    send(signal.SIGTERM, *(each for each in rest if each.cmdline() != reaper.cmdline()))
     assert await outcome(rig) == ["failed"]
 
 

@@ -130,7 +130,8 @@ async def test_only_the_very_name_of_a_group_gives_a_right(idp, groups):
 @pytest.mark.parametrize("verified", [False, "false", None])
 async def test_nobody_is_known_by_an_unverified_address_or_a_display_name(idp, verified):
     token = id_token(idp, email_verified=verified, name="Bob", preferred_username="Ann")
-    assert await identify(coordinator(idp), token, *READ) == ("Ann (7)", "approver", {"ann (7)", "7"})
+    caller = await identify(coordinator(idp), token, *READ)
+    assert (caller.name, caller.right, caller.known_as) == ("Ann (7)", "approver", {"ann (7)", "7"})
 
 
 async def test_nor_by_a_username(idp):

@@ -44,7 +44,7 @@ async def outcome(network, folder, commit, attempt=PATIENT_ATTEMPTS):
     host = Host("m", folder, cache, None, None, Sandbox(Isolation(enabled=False), folder, folder / "tokens"))
     uplink = SimpleNamespace(attached=attached, lease_seconds=60)
     shard = Shard(order, host, Workspace(cache, folder / "w"), "w", uplink, dict)
-    return (await shard.run()).outcome
+    return (await shard.run()).name
 
 
 @pytest.mark.parametrize("files", TOO_LARGE.values(), ids=TOO_LARGE)
