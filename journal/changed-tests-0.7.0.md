@@ -1,7 +1,7 @@
 # The tests that 0.7.0 removed or changed
 
 Release 0.7.0 deleted the sandbox's watches, the account of tests that a change owes, and all support for mixed pools. Their tests went too, and many others changed.
-An independent, model-run reader, who wrote none of this, compared them by what they check, from 5a053da7 to 7b7a3f41. What follows is that reader's account.
+An independent, model-run reader, who wrote none of this, compared them by what they check, from 5a053da7 to 10200376. What follows is that reader's account.
 
 I found no check dropped of a lost approval, of an untested landing or of the order of a proof's four steps. Most removed tests went with their features.
 But some checks had been lost for behaviour that still exists, and are restored. **Some things that passed in 0.6.0 no longer do,** and the rows marked "looser" name each.
@@ -31,8 +31,10 @@ But some checks had been lost for behaviour that still exists, and are restored.
 | The independent check's `same_tests` and `job_base` | The same, from outside. Builds from before an upgrade had their bases checked too. | `job_base` demands every file, and `content` and `justified` lost their exemptions. | Stricter by default, but **no trial declares `selects_tests`**, so nothing outside checks its kept base or its controls. |
 | K64's expected failure | No pause while an outsider takes one change's machines down. | `stories/test_outside_losses.py`: the pause still begins and names the change. It drops the name, and ends, only if builds of main are lost too. | The old case is that of a deadly change. It is an assumption now, and K64 is fixed only in part. |
 | `_check_stall`, and the landmark `stalled` | The gate names a head that has waited four runs. Each 50 seeds had such a case. | A head is excused for up to 51 runs while results of its proof come. Each policy's 200 seeds must have a case. `coordinator/test_hold_ups.py` pins both ends. | The old check demanded bug 252. The exception is the gate's own, with a run of slack, except that any build of main counts. |
+| The independent check's `stalls_show` | The same, from outside | Each result of a failed head's proof begins that time anew. `progress` still limits the whole wait, and five new doctored records are caught. | Bug 252 again |
+| `test_gates_config.py` | The default gate's `[repo]` is the same among several. Another gate changes no gate's settings. | The second is as in 0.6.0. With several gates, an unset `may_read` now means an empty list, even in one repository. | U7's fix. The changelog has a step for it. |
 | `worker/test_signals.py` | A signal to one process of a job loses the build, as any account. | With BPF. Without it, only signals to the group or the service, and a strict expected failure. | The tracer is deleted. |
-| `forge/test_claims.py`, `test_blind_spells.py`, and the fixture `team` (K14) | Nobody is asked about a commit that was made after an outage. | Only if it is built on a newer main. The fixture replaces a gate after a blind spell, so no later story meets the question. | The fix's stated cost: more questions, and no more landings. |
+| `forge/test_claims.py`, `test_blind_spells.py`, `test_newer_gitea.py`, and the fixture `team` (K14) | Nobody is asked about a commit that was made after an outage. | Only if it is built on a newer main. The fixture replaces a gate after a blind spell, so no later story meets the question. | The fix's stated cost: more questions, and no more landings. |
 | `forge/test_stack_rules.py`, `test_requests.py` | Which requests lift a cancel before a squash by hand | None does. Some refusals became a question, which only a later request answers. | A person decides. |
 | `policy/test_drawn_days.py`, `test_backlogs.py`, `test_untidy.py` | Limits on waits and on runs for each change | The same numbers, without rebuilds. Two are strict expected failures: 306 minutes against 295, and 1.403 runs against 1.4. | Rebuilds use only spare workers, and four looser limits on runs still count them. The two misses are open. |
 
@@ -46,7 +48,7 @@ But some checks had been lost for behaviour that still exists, and are restored.
 | Group V's expected failures | A first verdict is right. | Tests that it is overturned. None of the old ones passed. | Gone with the feature |
 | `worker/test_result_caches.py`, `ci/test_crowding.py` | The reading of output, and guesses about neighbours | The tools' switches keep their tests. What the guesses prevented is now a verdict that is overturned. | Gone with the feature |
 | `pool/test_abilities.py`, `test_old_workers.py`, `git/test_roll_back.py`, two tests of `cell/test_hub.py` | Mixed pools, roll-backs, and single workers' links | `pool/test_protocol.py`. `test_labels.py` and `test_hub.py` have what was not about those. | Gone with the feature |
-| The tests of restores, held orders and late requests | A restore acts at once, and replays orders. | An admin confirms it, and a pause lists doubtful orders. The rig confirms by itself, and `test_confirmed_restores.py` does not. | Kept, under the new rule |
+| The tests of restores, held orders and late requests | A restore acts at once, and replays orders. | An admin confirms it, and a pause lists doubtful orders. The rig confirms by itself, and `test_confirmed_restores.py` does not. One test of an old backup now runs `up --take-over`. | Kept, under the new rule |
 | Stories with one failure and one pass | Other things | The same assertions, with a second pass | Kept |
 | The audit's and the referee's other changes | | They add overturns, refusals and one clock. A rebuild is exempt only as a partner's probe is, since it lands nothing. | Kept |
 
