@@ -832,6 +832,13 @@ LISTED = (
             ("forge/clearance.py", "a question is no check", "finding.pending != ASK_AGAIN", "True"),
             ("forge/eligibility.py", "a return can be called off", "if is_called_off:", "if False:"),
             ("forge/reconciler.py", "a restore ends a return", "if request.renewed_after:", "if False:"),
+            ("forge/reconciler.py", "a withdrawal follows an overturn", "line[-1].retry_of or ", ""),
+            (
+                "coordinator/service/commands.py",
+                "a withdrawal ends a failed return",
+                " and not last.may_return",
+                "",
+            ),
         ]
     ),
     (
