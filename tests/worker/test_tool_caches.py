@@ -85,7 +85,7 @@ async def test_a_cache_lasts_until_another_workers_job(tmp_path, home, place, ex
     if exists:
         write(home / place / "old", "old\n")
     await output_of(tmp_path / "a", f"mkdir -p ~/{place} && echo new > ~/{place}/new")
-    assert await output_of(tmp_path / "b", f"cat ~/{place}/*") == "new\n" + "old\n" * exists
+    assert await output_of(tmp_path / "b", f"cd ~/{place}; cat new old 2>&-; :") == "new\n" + "old\n" * exists
 
 
 @pytest.mark.parametrize(
