@@ -56,4 +56,33 @@ A wrong guess on the way: that smaller packets or buffers would keep pasta's soc
 
 ## What it costs
 
-See the manual.
+All figures are from four cores of a machine with 32, which other test runs kept at a load of 25 to 160. Plain runs alone varied by up to three times, so they show no cost beyond that noise, and can't show one of 5%. They have not been repeated on a quiet machine.
+
+Each ratio is the median of three runs under the gate, over that of three in a plain clone, in turns. The job timed itself, so its start is left out. The targets were 1.05 for the suites and 1.25 for the rest. Where there are two figures, the first missed, and was measured once more at a lower load. The last column is from an outside study.
+
+| job | root | ordinary account | 0.6.0 |
+| --- | --- | --- | --- |
+| click, pytest | 0.96 | 1.01 | 0.96 |
+| Four packages of Go's library | 1.02 | **1.17**, 0.98 | 1.11, for others |
+| semver, `cargo test` | 0.88 | 1.02 | 1.07 |
+| ws, mocha | **1.10**, 1.00 | 0.72 | 1.14 |
+| Commons Codec, `javac` and JUnit | 0.91 | 0.99 | |
+| zlib, `configure` and `make test` | **1.12**, 0.98 | 0.97 | 1.23, for jq |
+| 3,000 forks | 0.79 | 1.10 | 1.64 |
+| 10,000 threads | **1.30**, 0.88 | 0.98 | 1.99 |
+| 3,000 servers, each with a client | 1.02 | 1.19 | 7.1 |
+| 20,000 files | 0.95 | 0.92 | 1.19 |
+
+`python -m experiments.sealed_costs` gave these as root, in three rounds at a load of 65 to 100:
+
+| | not sealed | sealed |
+| --- | --- | --- |
+| An empty job | 190 to 379 ms | 385 to 761 ms |
+| A round trip to a service of the machine | 20 to 34 µs | 54 to 152 µs |
+| 2 GiB from the outside | 774 to 1,318 MiB/s | 346 to 412 MiB/s |
+| 1 GiB to the outside | 453 to 853 MiB/s | 310 to 366 MiB/s |
+| A short connection to the outside | 0.5 to 3.2 ms | 2.6 to 7.4 ms |
+
+At a load of 32, an empty sealed job took 189 to 272 ms. That has not been profiled. It makes about 60 mounts.
+
+Eight workers then had twelve changes whose job slept, wrote in its home, held a fixed port, or ran Go, Cargo, npm or pytest. Under both accounts every change landed, and no build was lost. The script saw eight jobs at once in 11 of those 16 runs, and seven in the other five. It leaves cancelled jobs out, and each of the five had one. Under 0.6.0, most of those jobs ran one at a time.
