@@ -187,6 +187,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [one-simulator](one-simulator.md): One simulator for workloads and faults
 - [seeded-storms](seeded-storms.md): What the seeded simulation found on new seeds
 - [pool-teeth](pool-teeth.md): Whether tests notice a missing check in the pool
+- [operations-from-outside](operations-from-outside.md): The history checker on new seeds, and what plain use of restores, refusals and returns found
 - [real-suite](real-suite.md): What a real test suite showed
 
 ## Measurements

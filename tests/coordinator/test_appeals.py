@@ -252,10 +252,12 @@ async def test_what_was_forced_off_main_is_not_built_again(site):
     await until(lambda: state.main == site.host.first)
     trouble_ends(site)
     first = state.next_build
-    await until(
-        lambda: any(id > first and not each.live for id, each in state.builds.items() if each.is_spare)
-    )
-    later = [each for id, each in state.builds.items() if id >= first and each.purpose == "rebuild"]
+
+    def rebuilds():
+        return [each for id, each in state.builds.items() if id >= first and each.purpose == "rebuild"]
+
+    await until(lambda: any(not each.live for each in rebuilds()))
+    later = rebuilds()
     assert later and not any(each.seats for each in later) and failed.id in state.appeals
 
 

@@ -168,6 +168,7 @@ async def test_recovered_endings_are_the_same_from_the_archive_and_after_a_secon
         state = (await go_back_to_backup(site)).leader.engine.state
         await site.change(changes[0].id)
         while state.changes:
+            site.let_appeals_lapse()
             await site.ask(lambda service: service.resume(every=True))
             await site.ask(lambda service: service.pause("for a moment"))
         assert [await told(site, change) for change in changes] == before

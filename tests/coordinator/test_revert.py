@@ -10,6 +10,7 @@ from tests.git.rig import LINES
 from tollgate.api.schemas import RetryRequest
 from tollgate.base.errors import Conflict, NotFound, TollgateError
 from tollgate.coordinator.service.commands import THE_GATE
+from tollgate.core.gate import Gate
 from tollgate.runtime.tokens import Caller, Forbidden
 
 
@@ -77,9 +78,10 @@ async def test_each_change_of_one_carried_landing_is_undone_alone(site):
     b = host.commit(a, {"src/B.txt": "B", "src/lines.txt": LINES.replace("line 3", "B")})
     changes = [await site.approve(commit) for commit in (a, b, host.change("C"), host.change("D"))]
     await until(lambda: {state.builds[id].change for id in site.farm.running} >= {1, 2, 3, 4})
-    site.farm.running = {
-        id: (tree, state.builds[id].change in (4, None)) for id, (tree, _) in site.farm.running.items()
-    }
+    # Only the last change's build ends, and the others are lost at that moment.
+    for id in [id for id in site.farm.running if state.builds[id].change in (1, 2, 3)]:
+        del site.farm.running[id]
+        leader.leader.engine.submit(Gate.build_lost, id, "its worker has gone", None)
     site.farm.held = False
     assert len({(await site.verdict(change.id)).merged_as for change in changes}) == 1
     for id, left, line in ((2, "ACD", "A"), (4, "AC", "A"), (1, "C", "line 3")):

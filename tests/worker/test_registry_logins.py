@@ -25,7 +25,7 @@ FILES = {
     ),
     ".m2/settings.xml": (MAVEN % (SERVER % "SECRET", "SECRET", "SECRET"), MAVEN % ("", "", "")),
     **dict.fromkeys(
-        (".pypirc", ".pgpass", ".gem/credentials", ".cargo/credentials.toml"), ("SECRET", "absent")
+        (".pypirc", ".pgpass", ".my.cnf", ".gem/credentials", ".cargo/credentials.toml"), ("SECRET", "absent")
     ),
     ".docker/config.json": ('{"auths": "SECRET"}', "absent"),
 }

@@ -13,7 +13,8 @@ from tollgate.worker.sandbox.ssh_settings import account_homes
 
 # These hold nothing else.
 _LOGINS_ALONE = (
-    *(".pypirc", ".pgpass", ".cargo/credentials", ".cargo/credentials.toml", ".gem/credentials"),
+    *(".pgpass", ".my.cnf", ".mylogin.cnf"),
+    *(".pypirc", ".cargo/credentials", ".cargo/credentials.toml", ".gem/credentials"),
     *(".local/share/gem/credentials", ".local/share/uv/credentials", ".m2/settings-security.xml"),
     *(".ivy2/.credentials", ".sbt/.credentials", ".sbt/1.0/credentials.sbt", ".composer/auth.json"),
     *(".config/composer/auth.json", ".config/pypoetry/auth.toml", ".config/dart/pub-credentials.json"),
