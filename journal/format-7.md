@@ -41,7 +41,7 @@ Format 6 was refused at first, as another gate's. Its fence says where the gate 
 | --- | --- |
 | [Sealed jobs](alone-on-a-host.md) | `Elected.jobs_say_sealed`, `State.awaits_sealing_choice` and the pause `sealing_choice`. `sealed = true` is left out of the jobs' digest, and `false` changes it. |
 | [Three kinds of job](three-kinds-of-job.md) | `selects_tests` and `shows_every_file` in `Configured` and `State` |
-| [Overturned verdicts](overturned-verdicts.md) | The records `overturned`, `called_off` and `appeal_dropped`. The table `State.appeals`, the purpose `rebuild`, `is_uncached` of a build, `Approved.overturns`, and `retry_of`, `first_key` and `has_returned_before` of an approval. A change's `confirmation`, `overturned_by`, `retried_as`, `no_return` and `is_called_off`. Nine thresholds, of which `passes_to_overturn` is 0 in old terms. An ending is written again when one of these changes. |
+| [Overturned verdicts](overturned-verdicts.md) | The records `overturned`, `called_off` and `appeal_dropped`. The table `State.appeals`, the purpose `rebuild`, `is_uncached` of a build, `Approved.overturns`, and `retry_of`, `first_key` and `has_returned_before` of an approval. A change's `confirmation`, `overturned_by`, `retried_as`, `no_return` and `is_called_off`. Ten thresholds, of which `passes_to_overturn` is 0 in old terms. An ending is written again when one of these changes. |
 | [Lucky passes](lucky-passes.md) | `Approval.inherited`, `Change.owed` and `owed_by_tree`, the rows `passes/COMMIT`, and the thresholds `passes_per_failure` and `most_guessed_excuses` |
 | [Two clocks](two-clocks.md) | `Build.planned_in` and `ended_in`, and `ShardResult.greeted_by` |
 | [Refused changes](refused-changes.md) | The records `refused` and `awaited`, the reason `refused`, and `State.awaited_instead`. A landing may have no steps of its own. |

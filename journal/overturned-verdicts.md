@@ -50,7 +50,9 @@ been aborted, or run for longer than the shortest pass of its try, whichever of 
 
 The first rule allowed twice the longest pass. A tester's change that hung in half its runs was overturned at once: on three busy workers, twelve hangs
 were stopped within that margin, between its eleven passes. Any margin is a span in which a build can pass and can't fail. Discarding the passes without
-using up a try would not do either, since tries would then have no limit. The price is that a good tree with uneven runs loses tries in a busy pool. That was not measured.
+using up a try would not do either, since tries would then have no limit. The price is that a good tree with uneven runs loses tries in a busy pool. A seeded storm then showed that price: a sound tree lost the last try of its last round to a stop, and stayed failed.
+
+So up to eight spoilt tries are given back, and each makes all later ones a pass longer. Their chances then halve, and sum to under two tries' worth. By calculation the bound goes from 0.59% to 0.69%, which leaves 0.31% for a proof that follows the verdict. How often a busy pool still leaves a good tree failed was not measured.
 
 ### Why the first build differs
 

@@ -7,7 +7,8 @@ FORGES, CI = "tests/forge/test_overturns.py", "tests/ci/test_overturns.py"
 
 LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
-        ("it takes many passes", "len(appeal.passes) >= limits.passes_to_overturn", "True"),
+        ("it takes many passes", "len(appeal.passes) >= appeal.passes_needed(limits)", "True"),
+        ("few tries are given back", "appeal.spoilt_tries < limits.most_spoilt_tries", "True"),
         (
             "a pass that may be a replay does not count",
             "if build.is_uncached and not has_failed:",

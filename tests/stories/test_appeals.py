@@ -181,7 +181,22 @@ def test_so_does_one_that_is_stopped_after_longer_than_a_pass(begin, stop_is_fir
     for seconds, end in reversed(ends) if stop_is_first else ends:
         gate.wait(seconds)
         end("~B")
-    assert (appeal.failed_tries, len(appeal.passes)) == ((1, 0) if counts else (0, 1))
+    assert (appeal.spoilt_tries, len(appeal.passes)) == ((1, 0) if counts else (0, 1))
+
+
+def test_a_try_that_a_stop_has_spoilt_is_given_back_and_the_next_takes_one_more_pass(begin):
+    gate = begin(workers=2, machines=2)
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    gate.passes("~B")
+    for seconds, end in [(10, gate.passes), (11, gate.loses)] * THRESHOLDS.tries_a_round:
+        gate.wait(seconds)
+        end("~B")
+    for _ in range(PASSES + THRESHOLDS.tries_a_round):
+        assert failed.confirmation == "confirmed"
+        gate.passes("~B")
+    assert failed.confirmation == "overturned"
+    gate.play()
 
 
 def test_a_change_that_hangs_half_its_runs_is_not_cleared_though_the_queue_stops_each_hang(begin):
@@ -215,6 +230,8 @@ def test_a_change_that_fails_half_its_runs_gets_through_under_once_in_a_hundred(
     tries = (len(THRESHOLDS.rebuild_after_runs) + 1) * THRESHOLDS.tries_a_round
     # The rest is kept for a proof that follows the verdict.
     assert tries / 2**PASSES < 0.006
+    given_back = sum(1 / 2 ** (PASSES + each) for each in range(THRESHOLDS.most_spoilt_tries))
+    assert tries / 2**PASSES + given_back < 0.007
     chance, endings = random.Random(1), Counter()
     for _ in range(100):
         gate = Story(workers=12, shards=1)

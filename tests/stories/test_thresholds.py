@@ -91,6 +91,7 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "rebuild_after_runs": (2, 8, 32),
         "last_rebuild_seconds": 86_400,
         "tries_a_round": 3,
+        "most_spoilt_tries": 8,
         "losses_a_round": 10,
         "appeal_grace_seconds": 3 * 86_400,
         "most_appeals": 10_000,

@@ -53,6 +53,8 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     rebuild_after_runs: tuple[int, ...] = (2, 8, 32)
     last_rebuild_seconds: float = 86_400.0
     tries_a_round: int = 3
+    # So many tries that a stopped build has spoilt are given back, over all rounds.
+    most_spoilt_tries: int = 8
     losses_a_round: int = 10
     # The last round waits so long for spare workers.
     appeal_grace_seconds: float = 3 * 86_400.0

@@ -311,7 +311,8 @@ class Retry:
             if not isinstance(answer, BaseException):
                 self._made[commit], self._bringers[commit] = answer[0], answer[0].id
             elif isinstance(answer, TollgateError) and not isinstance(answer, Unavailable):
-                refusal = TollgateError(f"change {self._chosen[commit].id} was not retried: {answer}")
+                kind = Conflict if isinstance(answer, Conflict) else TollgateError
+                refusal = kind(f"change {self._chosen[commit].id} was not retried: {answer}")
                 refusal.status = answer.status
                 self._refusals.append(refusal)
             else:

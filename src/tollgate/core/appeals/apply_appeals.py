@@ -84,6 +84,10 @@ def _count(state: State, appeal: Appeal, build: Build) -> None:
     if build.is_uncached and not has_failed:
         _time(appeal, build, has_passed=has_passed)
         has_failed = _may_hide_a_hang(appeal)
+        if has_failed and appeal.spoilt_tries < limits.most_spoilt_tries:
+            appeal.spoilt_tries += 1
+            _begin_try(state, appeal)
+            return
     if has_failed and appeal.opening:
         appeal.failed_tries += 1
         _begin_try(state, appeal)
@@ -94,7 +98,7 @@ def _count(state: State, appeal: Appeal, build: Build) -> None:
         if not (build.excused or state.doubt.failing):
             _end_round(state, appeal, build)
     elif build.is_uncached and has_passed:
-        appeal.is_won = len(appeal.passes) >= limits.passes_to_overturn
+        appeal.is_won = len(appeal.passes) >= appeal.passes_needed(limits)
     elif has_passed:
         appeal.opening = build.id
     else:

@@ -8,13 +8,15 @@
 The opening build runs just as the verdict's did. The others run as builds of main do, with caches of results
 off, so that no pass is a replay of another. A tree that fails half its runs gets through one try in 2,048,
 so through 4 rounds of 3 tries under 0.6 times in 100 even if its opening builds always pass.
-A try also fails if one of its builds is stopped after it has run for longer than another took to pass.
+A try is spoilt if one of its builds is stopped after it has run for longer than another took to pass. A few
+of those are given back, each for one more pass, which raises that figure to under 0.7.
 See journal/overturned-verdicts.md.
 """
 
 from msgspec import Struct, field
 
 from tollgate.core.model import Change
+from tollgate.core.thresholds import Thresholds
 
 # The verdicts that rest on runs of a job, which trouble outside the tree can fail.
 RUN_REASONS = ("tests", "timeout", "unbuildable")
@@ -35,6 +37,8 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     opening: int | None = None
     failed_tries: int = 0
     losses: int = 0
+    # In all rounds: the tries that were given back, because a stopped build may have hidden a hang.
+    spoilt_tries: int = 0
     # The try under way has the builds from this id on, of which these have passed.
     first_build: int = 0
     passes: list[int] = field(default_factory=list)
@@ -47,6 +51,10 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     children: list[int] = field(default_factory=list)
     # Its tree has passed often enough, or all its parents have returned.
     is_won: bool = False
+
+    def passes_needed(self, limits: Thresholds) -> int:
+        """Each try that is given back halves the chance of a lucky one, so together they add little to it."""
+        return limits.passes_to_overturn + self.spoilt_tries
 
 
 def is_returnable(change: Change) -> bool:

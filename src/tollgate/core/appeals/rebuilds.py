@@ -163,7 +163,9 @@ class Rebuilds:
         if not appeal.opening:
             return not live and appeal.rounds[0] <= self._ledger.now
         passes = len(appeal.passes)
-        return live < min(BUILDS_PER_PASS * (1 + passes), self._state.thresholds.passes_to_overturn - passes)
+        return live < min(
+            BUILDS_PER_PASS * (1 + passes), appeal.passes_needed(self._state.thresholds) - passes
+        )
 
     def _start(self, id: int, appeal: Appeal) -> None:
         state, ledger = self._state, self._ledger
