@@ -58,3 +58,17 @@ But some checks had been lost for behaviour that still exists, and are restored.
 - I did not read `upgrade/rolling.py`, the makers of fixtures, the dashboard's tests, or the adapted copies of outside cases. I read new tests only where they replace old ones.
 - I compared the 84 removed mutations by name, and looked into seven. I ran none.
 - I ran only the tests that I restored, once each, as root. The search for a partner under `selects_tests` still has no test of its diff on real git.
+
+## Changed after that reading
+
+These have had no second reader.
+
+| Test | Change |
+| --- | --- |
+| `pool/test_shutdown.py`, a job that is signalled on a machine that stays | It spares the keeper of the job's network, whose death loses the build. |
+| `dashboard/test_gates_page.py`, a mistyped job | The banner must speak of diffs for a job that declares nothing, and must not for one that declares its kind. |
+| `coordinator/test_revert.py`, a carried landing | The carried builds are lost, where they used to fail, since one pass no longer makes up for a failure. |
+| `coordinator/test_restore.py`, recovered endings | It lets the appeal lapse, so that the failed change is archived. |
+| `coordinator/test_appeals.py`, a commit that was forced off main | It waits for a rebuild to end, and not for any spare build. |
+| `stories/test_appeals.py`, a stop after longer than a pass | The try is spoilt and given back, where it had failed. The bound on luck is 0.7%, from 0.6%. |
+| `signin/test_tokens.py` and `worker/test_large_trees.py` | They read the same values from changed types. |

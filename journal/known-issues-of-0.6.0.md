@@ -88,6 +88,17 @@ Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 11
 | U8 | A removed person stays signed in | Fixed | See [sign-in](sign-in.md). |
 | U9 | A restore loses a `resume` | Fixed | See [undated-requests](undated-requests.md). |
 
+## What the rules cost together
+
+`python -m benchmarks.policies table field --undeclared --seeds 27001-27006` played six new days under each release. These are the median day's figures, with the worst in brackets. No good change failed, and the floor's p99 is 70 minutes. The p99s differ by less than the days do.
+
+| | Median wait, minutes | p99 wait | Runs per change |
+| --- | --- | --- | --- |
+| 0.6.0 | 108 | 153 (180) | 2.32 |
+| At commit 33d82b45 | 107 | 145 (191) | 2.29 |
+
+The simulator charges nothing for a diff of every file, or for the 0.2 s that sealing adds to a job.
+
 ## Those with no fix
 
 The review argued that fourteen of them have no fix, since the gate sees the same in a harmless case. A model that wrote none of those arguments tested each, and K12's, against the code. It only read, and ran nothing.
