@@ -55,6 +55,20 @@ async def test_what_dies_before_its_worker_neither_fails_nor_aborts(rig, first, 
     assert machine == (None if number == signal.SIGTERM else "m0")
 
 
+async def test_nor_does_a_job_whose_network_dies_first(rig):
+    worker, reaper, rest = await run_one(rig)
+    (job,), (keeper,) = rig.pids(1), [each for each in rest if each.cmdline() == reaper.cmdline()]
+    send(signal.SIGKILL, keeper)
+    await until(lambda: not alive(keeper.pid))
+    send(signal.SIGKILL, *rest)
+    await until(lambda: not alive(job))
+    # Time enough for a result to get out.
+    await asyncio.sleep(0.3)
+    send(signal.SIGKILL, worker)
+    await outcome(rig)
+    assert rig.heard.lost and not rig.heard.aborted
+
+
 async def test_a_job_that_is_signalled_on_a_machine_that_stays_has_failed(rig):
     _, reaper, rest = await run_one(rig)
     # The keeper of the job's network is a copy of the reaper, and no part of the job.

@@ -108,8 +108,8 @@ class JobProcess:
         await asyncio.wait([self._answer])
 
     def was_signalled(self) -> bool:
-        """Whether a signal has ended the job or its reaper."""
-        job_was = self._answer.done() and self._answer.result().startswith(reaper.SIGNALLED)
+        """Whether a signal has ended the job, the keeper of its network, or its reaper."""
+        job_was = self._answer.done() and self._answer.result().startswith((reaper.SIGNALLED, reaper.CUT_OFF))
         return job_was or self._reaper.process.poll() is not None
 
     async def end(self, seconds: float) -> bytes:
