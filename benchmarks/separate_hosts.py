@@ -27,6 +27,7 @@ import psutil
 import tomlkit
 from yarl import URL
 
+from benchmarks import host_usage
 from benchmarks.real_day import MOST_NODES_PER_PROCESS, cut_to_size, in_whole_machines
 from tollgate.api.client import Client
 from tollgate.base.config import load_config
@@ -100,7 +101,7 @@ class Day:
 
 class Host:
     def __init__(self, day: Day, name: str, data: Path, out: Path) -> None:
-        self._day, self._data, self._out = day, data, out
+        self._day, self._name, self._data, self._out = day, name, data, out
         self._commands = day.commands(name)
         self._running: dict[str, psutil.Popen] = {}
         # Faults may overlap, and the last one lets go.
@@ -150,19 +151,9 @@ class Host:
                 self._start(name)
 
     async def _record_usage(self) -> None:
-        with (self._out / "usage.jsonl").open("ab", buffering=0) as file:
+        with (self._out / host_usage.FILE).open("ab", buffering=0) as file:
             while True:
-                for name, process in self._running.items():
-                    with contextlib.suppress(*processes.GONE):
-                        family = processes.with_descendants([process])
-                        sample = {
-                            "at": round(time.time()),
-                            "name": name,
-                            "own_cpu": round(sum(process.cpu_times()[:2]), 1),
-                            "cpu": round(sum(sum(each.cpu_times()[:4]) for each in family), 1),
-                            "mib": sum(each.memory_info().rss for each in family) >> 20,
-                        }
-                        file.write(msgspec.json.encode(sample) + b"\n")
+                file.write(msgspec.json.encode(host_usage.take_sample(self._name, self._running)) + b"\n")
                 await asyncio.sleep(SAMPLE_SECONDS)
 
 
