@@ -1,6 +1,6 @@
 """Times a real leader from the plan of a build until the pool has it, at any depth of the queue.
 
-    python -m benchmarks.dispatch --ahead 2000 [--undeclared]
+    python -m benchmarks.dispatch --ahead 2000 [--declared]
 
 The repository and the changes are those of a workload. No policy runs, and no job.
 Each line is one step, with the CPU time of the leader's own process, and the bytes that machines must fetch.
@@ -20,6 +20,7 @@ import uvloop
 from msgspec.structs import replace
 
 from tests.coordinator import rig
+from tollgate.cli.options import declared_option
 from tollgate.coordinator.merging.rehearsal import Line
 from tollgate.core.model import Candidate, Change, Seat, ShardResult
 from tollgate.core.policy import Idle
@@ -113,7 +114,7 @@ async def replace_leader(site: rig.Site, *, rehearses: bool):
         return (await site.elect()).leader
 
 
-async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared: bool, busy: float) -> None:
+async def measure(folder: Path, name: str, ahead: int, undone: float, declared: bool, busy: float) -> None:
     workload = compatible(load_workload(name, 1), ahead + BEHIND)
     repository, chance = Repository(folder / "authors.git", workload, is_lean=True), random.Random(1)
     commits = []
@@ -127,9 +128,7 @@ async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared
     repository.make_origin(folder / "large.git")
     async with rig.open_site(folder) as site:
         site.configure("repo", url=str(folder / "large.git"), poll_seconds=30)
-        site.config = replace(
-            site.config, jobs=(replace(site.config.jobs[0], runs_all_tests=not undeclared),)
-        )
+        site.config = replace(site.config, jobs=(replace(site.config.jobs[0], runs_all_tests=declared),))
         bench = Bench((await site.elect()).leader, busy / 1000)
         for first in range(0, len(commits), 250):
             await asyncio.gather(*map(site.approve, commits[first : first + 250]))
@@ -160,15 +159,15 @@ async def measure(folder: Path, name: str, ahead: int, undone: float, undeclared
 @click.option("--workload", default="target", show_default=True)
 @click.option("--ahead", default=2000, show_default=True, type=click.IntRange(2 * LANDED, 10_000))
 @click.option("--undone", default=0.01, show_default=True, help="The share of changes that the next undoes.")
-@click.option("--undeclared", is_flag=True, help="The job does not declare runs_all_tests.")
+@declared_option
 @click.option("--busy", default=0.0, help="Milliseconds of other work in each round of the event loop.")
-def main(workload: str, ahead: int, undone: float, undeclared: bool, busy: float) -> None:
+def main(workload: str, ahead: int, undone: float, declared: bool, busy: float) -> None:
     with (
         tempfile.TemporaryDirectory(prefix="tollgate-dispatch-") as folder,
         mock.patch.dict(POLICIES, classic=Idle),
         mock.patch.multiple(rig, FakePool=InstantPool, PATIENCE_SECONDS=900),
     ):
-        uvloop.run(measure(Path(folder), workload, ahead, undone, undeclared, busy))
+        uvloop.run(measure(Path(folder), workload, ahead, undone, declared, busy))
 
 
 if __name__ == "__main__":

@@ -37,8 +37,8 @@ class Case(NamedTuple):
     thin: bool = False
     squash: bool = False
     rough: bool = False
-    # The job does not declare that it runs every test.
-    undeclared: bool = False
+    # The job declares that it runs every test.
+    declared: bool = False
     rerun_lost_shards: bool = False
     # Gives the workload's job `rerun_minutes`.
     short: float | None = None
@@ -94,7 +94,7 @@ def simulation_of(case: Case, make_policy: MakePolicy | None = None) -> Simulati
         workload,
         queue,
         squash=case.squash,
-        runs_all_tests=not case.undeclared,
+        runs_all_tests=case.declared,
         rerun_lost_shards=case.rerun_lost_shards,
     )
     return Simulation(workload, config, make_policy or usual, ROUGH if case.rough else None)

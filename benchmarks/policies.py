@@ -36,6 +36,7 @@ from benchmarks.plays import (
     workload_of,
 )
 from tollgate.base.config import Queue
+from tollgate.cli.options import declared_option
 from tollgate.coordinator.storage.snapshots import snapshot_lines
 from tollgate.core import records as r
 from tollgate.core.gate import Gate
@@ -81,7 +82,7 @@ def main() -> None:
 )
 @click.option("--thin", is_flag=True, help="Set `queue.thin_chain`.")
 @click.option("--squash", is_flag=True)
-@click.option("--undeclared", is_flag=True, help="Leave `runs_all_tests` off.")
+@declared_option
 @click.option("--rerun-lost-shards", is_flag=True, help="Set that key of the job.")
 @click.option("--short", type=float, help="The job can run named tests, in so many minutes.")
 @click.option("--rough", is_flag=True, help="Slow merges and checkouts, and a new leader every hour.")

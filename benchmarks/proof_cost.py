@@ -13,6 +13,7 @@ from functools import partial
 import click
 
 from benchmarks.plays import Case, run_bounded, seed_range, simulation_of
+from tollgate.cli.options import declared_option
 from tollgate.core import records as r
 from tollgate.core.model import Build
 
@@ -104,7 +105,7 @@ def measure(case: Case, trace: int) -> tuple[dict[str, float], list[str]]:
 @click.command()
 @click.argument("workloads", nargs=-1, required=True)
 @click.option("--seeds", default="1-4", callback=seed_range)
-@click.option("--undeclared", is_flag=True, help="Leave `runs_all_tests` off.")
+@declared_option
 @click.option("--short", type=float, help="The job can run named tests, in so many minutes.")
 @click.option("--limit", default=1800.0, help="Processor seconds for each day.")
 @click.option("--trace", default=0, help="Show the builds of so many changes of each day.")

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from tollgate.audit.shell import Git
 from tollgate.base.config import Queue
 from tollgate.cli.bench import run_to_end, watching
-from tollgate.cli.options import undeclared_option
+from tollgate.cli.options import declared_option
 from tollgate.cli.output import print_json
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, default_shape, work_folder
@@ -63,8 +63,8 @@ def in_whole_machines(workload: Workload, machines: int) -> Workload:
     return Workload(workload.header, tuple(events))
 
 
-def simulated_waits(workload: Workload, queue: Queue, undeclared: bool) -> dict[str, float]:
-    report = Simulation(workload, sim_config(workload, queue, runs_all_tests=not undeclared)).run()
+def simulated_waits(workload: Workload, queue: Queue, declared: bool) -> dict[str, float]:
+    report = Simulation(workload, sim_config(workload, queue, runs_all_tests=declared)).run()
     return {"sim_p50": report.wait_p50, "sim_p99": report.wait_p99}
 
 
@@ -80,7 +80,7 @@ def simulated_waits(workload: Workload, queue: Queue, undeclared: bool) -> dict[
 @click.option("--machines", default=20, show_default=True, help="Each has its own copy of the trees.")
 @click.option("--lean", is_flag=True, help="Make the files that nobody edits alike, to save room.")
 @click.option("--simulate/--no-simulate", default=True, help="Play the day in the simulator too.")
-@undeclared_option
+@declared_option
 @click.option("--short", type=float, help="The job can run named tests, in so many minutes.")
 @click.option("--out", type=click.Path(path_type=Path), help="Keep the evidence and logs here.")
 def main(
@@ -95,7 +95,7 @@ def main(
     machines,
     lean,
     simulate,
-    undeclared,
+    declared,
     short,
     out,
 ) -> None:
@@ -113,14 +113,14 @@ def main(
 
     async def play(folder: Path, watcher: Watcher) -> Result:
         local = LocalBench(
-            workload, speed, shape, queue, folder, watcher, runs_all_tests=not undeclared, is_lean=lean
+            workload, speed, shape, queue, folder, watcher, runs_all_tests=declared, is_lean=lean
         )
         add_branches(Git(local.origin), branches)
         async with local:
             return await local.play(waits_for_probes=False)
 
     with multiprocessing.Pool(1) as aside:
-        simulated = aside.starmap_async(simulated_waits, [(workload, queue, undeclared)] * simulate)
+        simulated = aside.starmap_async(simulated_waits, [(workload, queue, declared)] * simulate)
         with work_folder(out) as folder, watching() as watcher:
             result = run_to_end(play(folder, watcher))
         figures = result.figures() | {"builds": len(result.history.builds)}

@@ -14,6 +14,7 @@ import click
 
 from benchmarks.foresight import Foresight
 from benchmarks.plays import Case, run_bounded, simulation_of
+from tollgate.cli.options import declared_option
 from tollgate.core.gate import Gate, Ready
 from tollgate.core.records import Record, encode_record
 
@@ -44,11 +45,11 @@ class Meter:
 @click.argument("workload")
 @click.option("--seed", default=1)
 @click.option("--policy", default="scouted", help="Or `foresight`, which is told the truth.")
-@click.option("--undeclared", is_flag=True, help="The job does not declare that it runs every test.")
+@declared_option
 @click.option("--limit", default=600.0, help="Processor seconds after which the day is given up.")
-def main(workload, seed, policy, undeclared, limit) -> None:
+def main(workload, seed, policy, declared, limit) -> None:
     is_told = policy == "foresight"
-    case = Case(workload, seed, "wide" if is_told else policy, undeclared=undeclared)
+    case = Case(workload, seed, "wide" if is_told else policy, declared=declared)
     simulation = simulation_of(case, (lambda *_: Foresight(simulation)) if is_told else None)
     meter = Meter()
     simulation.on_record = meter.note

@@ -20,6 +20,7 @@ import click
 
 from benchmarks.plays import Case, Played, run_bounded, seed_range, simulation_of
 from benchmarks.policies import tunings
+from tollgate.cli.options import declared_option
 from tollgate.core import records as r
 from tollgate.core.model import Build, Change
 from tollgate.core.trend import worker_seconds
@@ -180,7 +181,7 @@ def _shares(counts: Counter[str], days: int) -> str:
 @click.argument("workloads", nargs=-1, required=True)
 @click.option("--seeds", default="1-14", callback=seed_range)
 @click.option("--set", "settings", multiple=True, callback=tunings, help="NAME=VALUE, for the Tuning.")
-@click.option("--undeclared", is_flag=True, help="Leave `runs_all_tests` off.")
+@declared_option
 @click.option("--short", type=float, help="The job can run named tests, in so many minutes.")
 @click.option("--files", type=click.Path(exists=True, path_type=Path))
 @click.option("--limit", default=600.0, help="Processor seconds for each run.")

@@ -124,14 +124,14 @@ def test_fake_jobs_keep_going_hang_and_suffer_on_a_sour_machine(tmp_path):
     assert {("failed", "early", True), ("failed", None, False), ("timeout", None, True)} <= endings
 
 
-@pytest.mark.parametrize("options", [(), ("--undeclared",)])
-def test_the_fake_job_declares_that_it_runs_all_tests_unless_told_not_to(tmp_path, options):
+@pytest.mark.parametrize("options", [(), ("--undeclared",), ("--declared",)])
+def test_the_fake_job_declares_that_it_runs_all_tests_only_if_told_to(tmp_path, options):
     workload = saved(tmp_path, approval(1, at=0), approval(2, at=0, defects=BROKEN), workers=4)
     report = figures(workload, "--speed=1", "--out", tmp_path / "run", *options)
     assert (report["merged"], report["failed"]) == (1, 1)
     events = read_lines(tmp_path / "run" / "events.jsonl", Event)
     (configured,) = (event for event in events if event["type"] == "configured")
-    assert configured.get("runs_all_tests", False) == (not options)
+    assert configured.get("runs_all_tests", False) == ("--declared" in options)
 
 
 def test_the_driver_withdraws_pushes_and_promotes_the_fix_for_a_red_main(tmp_path):

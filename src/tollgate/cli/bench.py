@@ -18,7 +18,7 @@ from tollgate.base.config import HANG_AFTER_SECONDS, Queue
 from tollgate.base.errors import TollgateError
 from tollgate.cli.audit import print_findings
 from tollgate.cli.connection import find_gate
-from tollgate.cli.options import FOLDER, undeclared_option
+from tollgate.cli.options import FOLDER, declared_option
 from tollgate.cli.output import print_json, progress, say
 from tollgate.lab.bench.faults import cuttable, plan_faults
 from tollgate.lab.bench.figures import Result
@@ -41,7 +41,7 @@ COUNT = click.IntRange(min=1)
 @click.option("--policy", type=click.Choice(["classic", "wide", "scouted"]), help="[default: the gate's]")
 @click.option("--store", type=click.Choice(["sqlite", "etcd"]), help="[default: etcd if a fault strikes it]")
 @click.option("--merge-method", type=click.Choice(["merge", "squash"]), help="[default: merge]")
-@undeclared_option
+@declared_option
 @click.option("--workers-per-machine", type=COUNT, help="[default: 12, or what gives 250 machines]")
 @click.option("--nodes-per-process", type=COUNT, help="[default: a machine's, in a large pool]")
 @click.option("--out", type=FOLDER, help="Keep the evidence and logs here, for `tollgate audit --run`.")
@@ -136,8 +136,8 @@ def _prepare(workload: Workload, origin: Path) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         Repository(Path(scratch), workload).make_origin(origin)
     header = workload.header
-    say(f'Start a gate on {origin} with {header.workers} workers, and a job with runner = "fake",')
-    say(f"shards = {header.shards} and runs_all_tests = true.")
+    say(f'Start a gate on {origin} with {header.workers} workers, and a job with runner = "fake"')
+    say(f"and shards = {header.shards}.")
     say("Its command is the file or URL that you will give to --script.")
     say(
         f"Set its hang_after_seconds to {HANG_AFTER_SECONDS:g} divided by the --speed at which you will play."
@@ -151,7 +151,7 @@ def _on_new(
     out: Path | None,
     store: Literal["sqlite", "etcd"] | None = None,
     merge_method: Literal["merge", "squash"] = "merge",
-    undeclared: bool = False,
+    declared: bool = False,
     **sizes: int,
 ) -> Result:
     shape = replace(default_shape(workload, store), **sizes)
@@ -160,7 +160,7 @@ def _on_new(
 
     async def play(folder: Path, watcher: Watcher) -> Result:
         local = LocalBench(
-            workload, speed, shape, queue, folder, watcher, merge_method, runs_all_tests=not undeclared
+            workload, speed, shape, queue, folder, watcher, merge_method, runs_all_tests=declared
         )
         async with local:
             return await local.play()

@@ -7,7 +7,7 @@ import click
 
 from tollgate.base.config import Queue
 from tollgate.cli.bench import print_result, run_to_end, watching
-from tollgate.cli.options import undeclared_option
+from tollgate.cli.options import declared_option
 from tollgate.cli.output import say
 from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.run import LocalBench, Watcher, work_folder
@@ -49,8 +49,8 @@ def demo_workload() -> Workload:
 @click.command()
 @click.option("--speed", type=click.FloatRange(1, 2000), default=240, help="Lower it to watch for longer.")
 @click.option("--stay", is_flag=True, help="Keep the cluster and its dashboard up until Ctrl-C.")
-@undeclared_option
-def demo(speed: float, stay: bool, undeclared: bool) -> None:
+@declared_option
+def demo(speed: float, stay: bool, declared: bool) -> None:
     """Start a cluster of real processes, play a short workload, print the report and audit, and stop."""
 
     async def play(folder: Path, watcher: Watcher) -> Result:
@@ -58,9 +58,7 @@ def demo(speed: float, stay: bool, undeclared: bool) -> None:
         with work_folder(None) as trial:
             await merge_one_change(trial)
         say("A real shell job ran, and its change merged. The workload's job is a fake one, to save time.")
-        local = LocalBench(
-            demo_workload(), speed, SHAPE, Queue(), folder, watcher, runs_all_tests=not undeclared
-        )
+        local = LocalBench(demo_workload(), speed, SHAPE, Queue(), folder, watcher, runs_all_tests=declared)
         async with local:
             gate, leader = local.cluster.manifest, await local.cluster.leader()
             # A standby's address, since the leader is about to be killed.

@@ -13,7 +13,8 @@ _gate_option = functools.partial(click.option, "--gate", "gate_name", metavar="N
 gate_option = _gate_option(help="One of several gates.  [default: TOLLGATE_GATE, or the gate of [repo]]")
 gate_or_all_option = _gate_option(help="One of several gates.  [default: TOLLGATE_GATE, or every gate]")
 json_option = click.option("--json", "as_json", is_flag=True, help="Print JSON, for scripts.")
-undeclared_option = click.option(
-    "--undeclared", is_flag=True, help="Don't declare `runs_all_tests`, though the fake job runs them all."
+declared_option = click.option(
+    "--declared/--undeclared",
+    help="Whether the fake job declares `runs_all_tests`.  [default: undeclared]",
 )
 branch_option = click.option("--branch", help="The branch to guard.  [default: main]")

@@ -6,7 +6,7 @@ import click
 from rich.console import Console
 
 from tollgate.base.config import Queue
-from tollgate.cli.options import undeclared_option
+from tollgate.cli.options import declared_option
 from tollgate.cli.output import print_table, say
 from tollgate.lab.sim import Simulation, sim_config
 from tollgate.lab.workloads.catalog import RECIPES, generate, load_workload
@@ -21,16 +21,16 @@ seed_option = click.option("--seed", default=1, help="The seed of a named worklo
 @click.option("--policy", type=click.Choice(list(POLICIES)), default=Queue().policy, help="What to build.")
 @seed_option
 @click.option("--squash", is_flag=True, help="Land squashed commits, so that no pass carries another change.")
-@undeclared_option
+@declared_option
 @click.option("--json", "as_json", is_flag=True, help="Print the figures as one JSON object.")
-def sim(source: str, policy: str, seed: int, squash: bool, undeclared: bool, as_json: bool) -> None:
+def sim(source: str, policy: str, seed: int, squash: bool, declared: bool, as_json: bool) -> None:
     """Play WORKLOAD, a file or a name from `tollgate workload`, on the real core in virtual time.
 
     Exits 1 if a promise was broken, a worker leaked or an approval never ended.
     """
     workload = load_workload(source, seed)
     queue = Queue(policy=policy)  # type: ignore[arg-type]
-    config = sim_config(workload, queue, squash=squash, runs_all_tests=not undeclared)
+    config = sim_config(workload, queue, squash=squash, runs_all_tests=declared)
     simulation = Simulation(workload, config)
     report = simulation.run()
     for violation in simulation.violations:

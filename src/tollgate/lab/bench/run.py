@@ -171,7 +171,7 @@ class LocalBench:
         job: Job | None = None,
         security: Security | None = None,
         *,
-        runs_all_tests: bool = True,
+        runs_all_tests: bool = False,
         is_lean: bool = False,
     ) -> None:
         plan = plan_faults(workload, shape)
@@ -233,7 +233,7 @@ class LocalBench:
         self._ran += evidence.read_ran([folder])
 
 
-def fake_job(header: Header, script: str, speed: float, *, runs_all_tests: bool = True) -> Job:
+def fake_job(header: Header, script: str, speed: float, *, runs_all_tests: bool = False) -> Job:
     return Job(
         runner="fake",
         command=script,
