@@ -608,6 +608,7 @@ def _prove_machines(state: State, passed: Build, seats: Iterable[Seat]) -> None:
 
 
 def _note_sign(state: State, build: Build, cause: str) -> None:
+    state.indexes.troubled.add(build.change)
     if cause == HUNG:
         build.silent_index = build.silent_index or state.index
     else:
@@ -623,7 +624,7 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build = state.builds[record.build]
     build.state, build.reason, build.note = record.state, record.reason, record.note
     if (build.kind, build.state) == ("chain", "passed"):
-        state.indexes.passed_on_top.clear()
+        state.note_pass_on_top(build)
     build.ended_at, build.ended_index, build.lost_machine = record.at, state.index, record.lost_machine
     build.ended_in = state.epoch
     state.live_builds.discard(build.id)

@@ -31,8 +31,10 @@ class Indexes:
         self.ended: dict[str, set[int]] = {}
         # By candidate, what earlier walks towards the root have found. See `State.runs`.
         self.rows: dict[int, tuple[int, Candidate]] = {}
-        # By candidate: the chain builds on top of it that had passed. Each new pass empties this.
+        # For the candidates that have asked: the chain builds on top of each that have passed.
         self.passed_on_top: dict[int, list[int]] = {}
+        # The changes of which some build has failed a test or gone silent. No other has a failure to tally.
+        self.troubled: set[int | None] = set()
         # The changes of `State.appeals`: by each of their names, and those that are won.
         self.appeals_by_name: dict[str, set[int]] = {}
         self.won_appeals: set[int] = set()
@@ -65,12 +67,15 @@ class Indexes:
         self.ended.setdefault(change.commit, set()).add(change.id)
 
     def remove_ended(self, change: Change) -> None:
+        self.troubled.discard(change.id)
         if others := self.ended.pop(change.commit, set()) - {change.id}:
             self.ended[change.commit] = others
 
     def add(self, build: Build, tree: str | None) -> None:
         self.trees[tree] += 1
         self.bases[build.base_depth] += 1
+        if build.failed_index or build.silent_index:
+            self.troubled.add(build.change)
         if build.kind == "main":
             self.main_builds[build.id] = build
         elif build.kind == "chain":

@@ -333,6 +333,8 @@ class State(Struct, kw_only=True, dict=True):
         change = self.changes.get(candidate.change or 0)
         if candidate.landed or not change:
             return 0
+        if not (change.id in self.indexes.troubled or change.inherited.passes or change.owed_by_tree):
+            return 0
         counted = self._tally(candidate)
         earlier = change.owed_besides(candidate.tree).given(counted.longest_pass)
         owed = max(0, counted.owed + earlier - counted.passes)
@@ -387,6 +389,13 @@ class State(Struct, kw_only=True, dict=True):
         passes = (b for b in builds if b.state == "passed" and not self.candidates[b.candidate].void)
         return len([*islice((each for each in passes if self.selects_what_failed(each, candidate)), most)])
 
+    def note_pass_on_top(self, passed: Build) -> None:
+        """Keeps the index of `passes_on_top` up to date."""
+        known, top = self.indexes.passed_on_top, self.candidates[passed.candidate]
+        for below in islice(self.lineage(top, self.root.depth), 1, None) if known and not top.void else ():
+            if below.id in known:
+                known[below.id].append(passed.id)
+
     def can_land(self, build: Build, candidate: Candidate) -> bool:
         """Whether a build of the candidate, or on top of it, selects every test that has failed for it.
 
@@ -397,8 +406,10 @@ class State(Struct, kw_only=True, dict=True):
         return self.selects_what_failed(build, candidate)
 
     def selects_what_failed(self, build: Build, candidate: Candidate) -> bool:
+        if not self.selects_tests:
+            return True
         failed = (each for each in self.chain_builds(candidate) if each.may_have_failed)
-        return not self.selects_tests or all(self.selects_all_of(build, each) for each in failed)
+        return all(self.selects_all_of(build, each) for each in failed)
 
     def selects_all_of(self, build: Build, other: Build) -> bool:
         """Whether it runs every test that the other does, apart from their changes'. See `diffs`."""
