@@ -201,6 +201,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [real-machines](real-machines.md): Runs on separate machines
 - [hard-days-on-machines](hard-days-on-machines.md): Two hard days on separate machines, against the simulator
 - [target-on-machines](target-on-machines.md): 4,000 approvals an hour on separate machines
+- [where-the-time-goes](where-the-time-goes.md): The main job at full size, beside its limit, before and after each big change
 - [measurements-0.2.0](measurements-0.2.0.md): Every benchmark figure of 0.2.0
 - [measurements-0.4.0](measurements-0.4.0.md): The figures that release 0.4.0 published
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on real processes

@@ -140,6 +140,8 @@ def test_separate_hosts(three_changes, tmp_path):
     apart = ["unshare", "-Urn", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", script]
     output = subprocess.check_output([*apart, sys.executable, three_changes, tmp_path], cwd=ROOT)
     assert json.loads(output)["merged"] == 3
+    tables = run("benchmarks.time_spent", "real", tmp_path / "evidence", "--speed=60")
+    assert "The whole wait" in tables and "A push" in tables
 
 
 def test_pools(tmp_path):
