@@ -32,6 +32,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [lost-shards](lost-shards.md): Running a lost shard again alone, and how little it gains
 - [three-kinds-of-job](three-kinds-of-job.md): Every file by default, two keys, and no debts
 - [overturned-verdicts](overturned-verdicts.md): Building a failed tree again, and what returns when its verdict was wrong
+- [verdict-first](verdict-first.md): Failing a suspect before its full proof, so that nobody waits for that
 - [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits
 - [three-hangs](three-hangs.md): Three hangs in a pool of one build
 - [two-clocks](two-clocks.md): The order of two ends, across a failover

@@ -27,7 +27,7 @@ LISTED = {
         ("so does a fix-up on top", "alike | held", "alike"),
     ],
     ("core/appeals/model.py", STORIES): [
-        ("only a pull request returns", "change.pull is not None and ", ""),
+        ("only a pull request returns", "return is_wanted and ", "return "),
         (
             "a returned change does not",
             "(has_used_its_return(change) or change.no_return)",

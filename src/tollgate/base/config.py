@@ -251,6 +251,11 @@ class Queue(Section, frozen=True, kw_only=True):
     # 0.79 runs a change in place of 1.71. It is off since 84% of changes then had no commit of their own on
     # main. Turn it on if workers are paid by the minute. See journal/measurements-0.2.0.md.
     thin_chain: bool = False
+    # No failure is reported until its full proof is complete, so no outage can fail a good change even for a
+    # while. It is off since every change then waits for the proofs ahead of it, which nearly doubles the wait
+    # in a busy queue. Turn it on if a failure sets off something that can't be undone. See
+    # journal/verdict-first.md.
+    confirm_first: bool = False
     # Unset: one build's worth.
     min_workers: Count | None = None
     # Unset: the policy's own start.

@@ -118,12 +118,18 @@ def apply(state: State, record: r.Record) -> None:
             change.build, change.reason = record.build, state.builds[record.build].reason
             change.owed = state.passes_left_by_verdict(state.builds[record.build])
             change.control, change.note, change.failed_on = record.control, record.note, record.main
+            if record.is_pending:
+                change.confirmation, change.failed_early = "pending", True
             if change.reason == "timeout":
                 _lengthen_timeout(state, change.commit)
             verdict = state.builds[record.build]
             apply_appeals.open_for(
                 state, change, verdict, state.candidates[verdict.candidate].tree, record.at
             )
+        case r.Upheld():
+            apply_appeals.upheld(state, record)
+        case r.Lapsed():
+            apply_appeals.lapsed(state, record)
         case r.Overturned():
             apply_appeals.overturned(state, record)
         case r.CalledOff():

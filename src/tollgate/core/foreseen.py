@@ -41,6 +41,8 @@ def _failed(then: State, rejection: Rejection, landed: set[str], now: float) -> 
     change.state, change.reason, change.failed_on = "failed", then.builds[rejection.build].reason, then.main
     change.owed = then.passes_left_by_verdict(then.builds[rejection.build])
     change.control, change.note = rejection.control, rejection.note
+    if rejection.is_pending:
+        change.confirmation, change.failed_early = "pending", True
     merged = {id for id in change.needs if id in then.changes and then.changes[id].merged_as}
     change.needs = tuple(id for id in change.needs if id not in merged)
     change.landed_meanwhile = tuple(

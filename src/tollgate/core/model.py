@@ -22,7 +22,9 @@ from tollgate.core.verdicts.passes_owed import NOTHING_OWED, PassesOwed
 ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
 # Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
-Purpose = Literal["queue", "control", "fix_search", "partner", "ladder", "sentry", "rebuild"]
+Purpose = Literal[
+    "queue", "control", "fix_search", "partner", "ladder", "sentry", "rebuild", "proof", "proof_control"
+]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused"]
 PauseKind = Literal[
@@ -151,8 +153,14 @@ class Change(Approval, kw_only=True):
     passed_alone: int | None = None
     finding: str = ""
     searched: bool = False
-    # Of a verdict that rests on runs of a job. Once it is overturned: the passes of its tree that did that.
+    # Of a verdict that rests on runs of a job. One for a parent is pending for as long as the parent's is.
     confirmation: Confirmation = "confirmed"
+    # Its verdict came before the full proof. Once that is complete: its four builds, as in `Upheld`.
+    failed_early: bool = False
+    upheld_by: tuple[int, ...] = ()
+    # Why that proof can't be completed. The verdict is then overturned, though its tree has not passed.
+    lapsed: str = ""
+    # Otherwise, the passes of its tree that overturned it.
     overturned_by: tuple[int, ...] = ()
     # The change that the gate has queued in its place, or why it will not.
     retried_as: int | None = None
@@ -350,7 +358,7 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     priority: int = 0
     why: str = ""
     purpose: Purpose = "queue"
-    # A rebuild that runs as a build of main does, with caches of results off.
+    # A build of an appeal that runs as a build of main does, with caches of results off.
     is_uncached: bool = False
     # A control runs the tests of this change.
     subject: int | None = None
@@ -430,12 +438,17 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     @property
     def is_spare(self) -> bool:
         """It builds a change that has failed, and gives its workers up to any other build."""
-        return self.purpose in ("partner", "rebuild")
+        return self.purpose == "partner" or self.is_of_appeal
+
+    @property
+    def is_of_appeal(self) -> bool:
+        """It tests a verdict again: on the failed tree, or for a `proof_control` on the main of that time."""
+        return self.purpose in ("rebuild", "proof", "proof_control")
 
     @property
     def job_kind(self) -> BuildKind:
         """The kind that its job is told."""
-        if self.purpose == "rebuild":
+        if self.is_of_appeal:
             return "main" if self.is_uncached else "chain"
         return self.kind
 
@@ -548,6 +561,9 @@ class Rejection(Struct, frozen=True, gc=False):
     last_control: int | None = None
     second_failure: int | None = None
     whole_results: bool = False
+    is_pending: bool = False
+    failures: tuple[int, ...] = ()
+    controls: tuple[int, ...] = ()
 
     @property
     def changes(self) -> tuple[int, ...]:

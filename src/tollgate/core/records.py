@@ -185,6 +185,29 @@ class Rejected(Fact, frozen=True):
     second_failure: int | None = None
     # It rests on tests, and on whole builds' results alone. Before format 6 names and silences counted too.
     whole_results: bool = False
+    # The full proof is yet to be completed. An `Upheld`, or an overturn, follows.
+    is_pending: bool = False
+    # Set if it rests on the short rule: the failures of its tree and the passed controls that meet that.
+    # It then has no `first_failure` or `last_control`, and `control` is the first of `controls`.
+    failures: tuple[int, ...] = ()
+    controls: tuple[int, ...] = ()
+
+
+class Upheld(Fact, frozen=True):
+    """The full proof of a pending verdict is complete. These are its four steps, as in `Rejected`."""
+
+    change: int
+    first_failure: int
+    control: int
+    build: int
+    last_control: int
+
+
+class Lapsed(Fact, frozen=True):
+    """The proof of a pending verdict can't be completed, so an overturn with no passes follows."""
+
+    change: int
+    why: str
 
 
 class LadderOpened(Fact, frozen=True):
@@ -549,6 +572,8 @@ Record = (
     | Withdrawn
     | Arrived
     | Rejected
+    | Upheld
+    | Lapsed
     | LadderOpened
     | Witnessed
     | Proved

@@ -58,6 +58,8 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     losses_a_round: int = 10
     # The last round waits so long for spare workers.
     appeal_grace_seconds: float = 3 * 86_400.0
+    # A verdict that is still pending after so long lapses.
+    pending_seconds: float = 86_400.0
     # Beyond so many, the oldest ends early.
     most_appeals: int = 10_000
 

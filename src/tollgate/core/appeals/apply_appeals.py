@@ -146,6 +146,18 @@ def _begin_try(state: State, appeal: Appeal) -> None:
     appeal.shortest_pass_seconds = appeal.longest_stop_seconds = 0.0
 
 
+def upheld(state: State, record: r.Upheld) -> None:
+    change = state.changes[record.change]
+    change.confirmation = "confirmed"
+    change.upheld_by = record.first_failure, record.control, record.build, record.last_control
+
+
+def lapsed(state: State, record: r.Lapsed) -> None:
+    appeal = state.appeals[record.change]
+    state.changes[record.change].lapsed, appeal.is_won, appeal.passes = record.why, True, []
+    state.indexes.note_appeal(record.change, appeal)
+
+
 def overturned(state: State, record: r.Overturned) -> None:
     change = state.changes[record.change]
     change.no_return, change.retried_as = record.no_return, record.retried_as
@@ -156,7 +168,8 @@ def overturned(state: State, record: r.Overturned) -> None:
 
 def _overturn(state: State, change: Change, passes: tuple[int, ...]) -> None:
     change.confirmation, change.overturned_by = "overturned", passes
-    change.owed = NOTHING_OWED
+    if not change.lapsed:
+        change.owed = NOTHING_OWED
 
 
 def dropped(state: State, record: r.AppealDropped) -> None:

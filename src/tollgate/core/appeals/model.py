@@ -58,8 +58,12 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
 
 
 def is_returnable(change: Change) -> bool:
-    """Whether the gate would queue it again, if it won an appeal. Only a pull request shows it is wanted."""
-    return change.pull is not None and not (has_used_its_return(change) or change.no_return)
+    """Whether the gate would queue it again, if it won an appeal.
+
+    Once a verdict is confirmed, only a pull request shows that the change is still wanted.
+    """
+    is_wanted = change.pull is not None or change.confirmation == "pending"
+    return is_wanted and not (has_used_its_return(change) or change.no_return)
 
 
 def has_used_its_return(change: Change) -> bool:
