@@ -40,8 +40,11 @@ def sees_every_file(undeclared: Sequence[str]) -> str:
 
 
 def every_file_notice(undeclared: Sequence[str]) -> str:
-    """For an operator. It takes `Config.undeclared`."""
-    return f"{sees_every_file(undeclared)}. To save that time, {HOW_TO_DECLARE}. {own_changes(undeclared)}."
+    """For an operator. It takes `Config.silent_on_kind`."""
+    return (
+        f"{sees_every_file(undeclared)}. {own_changes(undeclared)}. To save that time, {HOW_TO_DECLARE}."
+        " If it is neither, set sees_every_file = true."
+    )
 
 
 def own_changes(undeclared: Sequence[str]) -> str:

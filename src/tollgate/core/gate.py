@@ -104,7 +104,7 @@ class Gate:
         self.planner = Planner(config, self._ledger, self.pauses)
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
-        say_sealed = not config.silent_on_sealing
+        say_sealed = config.has_upgrade_choices
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
         finish_records(self._ledger)
         self._adopt_builds()
