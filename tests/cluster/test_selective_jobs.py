@@ -280,9 +280,6 @@ def test_a_red_mains_fix_lands_though_it_failed_behind_a_change_that_broke_a_rul
     gate.check_promises()
 
 
-OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
-
-
 @pytest.mark.parametrize("declared", ["", SELECTS])
 def test_a_change_that_undoes_a_queued_fix_of_main_fails(gate, project, declared):
     """Its tree is main's again, and only the fix's build shows that main fails."""
@@ -298,7 +295,6 @@ def test_a_change_that_undoes_a_queued_fix_of_main_fails(gate, project, declared
     assert api.endings(*changes) == ["merged", "failed"]
 
 
-@OPEN
 def test_a_good_edit_of_a_file_that_main_has_moved_lands_though_another_package_is_red(gate, project):
     filled = project.branch("filled", {"b/old": (lines := "".join(f"{n}\n" for n in range(20)))})
     project.git("mv", "b/old", "b/moved")

@@ -96,16 +96,7 @@ async def test_the_control_of_a_change_that_adds_or_deletes_a_file_shows_every_f
     assert jobs.tickets[control.id].every_file and "b/code" in jobs.diffs[control.id]
 
 
-async def test_so_does_that_of_one_whose_file_main_has_moved(site, jobs):
-    host = site.host
-    host.set_main(host.commit(host.main, {"a/code": (lines := "".join(f"{n}\n" for n in range(20)))}))
-    edit = host.commit(host.main, {"a/code": f"{lines}bad\n"})
-    host.set_main(host.commit(host.main, {"a/code": None, "c/moved": lines}))
-    await site.elect()
-    assert jobs.tickets[(await jobs.control_of(await site.approve(edit))).id].every_file
-
-
-async def test_and_that_of_a_very_large_one(site, jobs, monkeypatch):
+async def test_so_does_that_of_a_very_large_one(site, jobs, monkeypatch):
     monkeypatch.setattr(job_bases, "MOST_FILES", 2)
     await site.elect()
     suspect = await site.approve(site.host.commit(site.host.main, dict.fromkeys(FILES, "bad\n")))
@@ -192,6 +183,19 @@ async def test_a_change_that_undoes_one_ahead_shows_its_file(site, jobs, method,
     build = await jobs.of(undo)
     assert jobs.diffs[build.id] == {"a/code": (0, 1)}
     assert (jobs.tickets[build.id].true_base, jobs.tickets[build.id].every_file) == (site.host.main, False)
+
+
+@pytest.mark.parametrize("places", [["c/moved"], ["b/copy", "c/moved"]])
+async def test_a_file_that_main_has_moved_shows_at_its_new_path(site, jobs, places):
+    host = site.host
+    host.set_main(host.commit(host.main, {"a/code": (lines := "".join(f"{n}\n" for n in range(20)))}))
+    edit = host.commit(host.main, {"a/code": f"{lines}mended\n"})
+    undo = host.commit(edit, {"a/code": lines})
+    host.set_main(host.commit(host.main, {"a/code": None} | dict.fromkeys(places, lines)))
+    await site.elect()
+    edit, undo = await site.approve(edit), await site.approve(undo)
+    for build in (await jobs.of(undo), await jobs.of(edit), await jobs.control_of(edit)):
+        assert ([*jobs.diffs[build.id]], jobs.tickets[build.id].every_file) == (places, False)
 
 
 async def test_it_shows_every_file_if_neither_side_has_that_one(site, jobs):

@@ -77,6 +77,8 @@ LISTED = {
     "core/diffs.py": [
         ("a retry keeps the base", " or each.may_have_failed)", ")"),
         ("so does one beside a build that may yet fail", "if each.live or each.state", "if each.state"),
+        ("a promotion keeps it", "if state.selects_tests and state.main else", "if False else"),
+        ("a push from outside does not", "state.changes[id].kept_base = None", "pass"),
         ("or after one that was lost", ' or each.state == "lost"', ""),
     ],
     "core/state.py": [

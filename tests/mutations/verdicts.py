@@ -34,6 +34,7 @@ LISTED = {
         ("a control shows its suspect's files", "if not edits:", "if True:"),
         ("a new file takes every file", "or not all(_is_modified(", "and not all(_is_modified("),
         ("an LFS pointer keeps its spelling", "parse_pointer(content) is None", "True"),
+        ("a moved file shows wherever it may be", '"--find-copies"', '"--find-renames"'),
         ("an undone file shows", "if candidate.void:", "if True:"),
         ("a carrier shows it too", "state.root.depth), self._max_carry)", "state.root.depth), 1)"),
         ("so does a rebuild", 'if build.purpose == "rebuild":', "if False:"),

@@ -194,25 +194,53 @@ def test_a_pass_on_a_newer_base_lands_nothing_that_has_since_failed_on_an_older_
 
 
 @pytest.mark.parametrize(
-    "upset",
-    [
-        "a failover",
-        pytest.param(
-            "a promotion that is withdrawn",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md"),
-        ),
-    ],
+    "upset", ["a failover", "a promotion that is withdrawn", "two such promotions and a failover"]
 )
 def test_a_failed_tree_keeps_its_base_through(gate, upset):
     first = start(gate, "AB")
     gate.fails("AB")
     land_a(gate)
-    if upset == "a failover":
+    for name in "GF"[: 2 if "two" in upset else "promotion" in upset]:
+        gate.promote(name)
+        gate.withdraw(name)
+    if "failover" in upset:
         gate.fail_over()
-    else:
-        gate.promote("G")
-        gate.withdraw("G")
     assert start(gate, "B").base == first.base
+
+
+def test_after_a_promotion_so_does_each_build_that_holds_it_until_it_has_left(gate):
+    first = start(gate, "ABC")
+    gate.fails("ABC")
+    gate.promote("G")
+    gate.withdraw("G")
+    land_a(gate)
+    assert [start(gate, names).base == first.base for names in ("B", "BC", "BCD")] == [False, True, True]
+    gate.withdraw("C")
+    assert start(gate, "BD").base == gate.origin.main
+
+
+def test_a_push_from_outside_ends_that(gate):
+    start(gate, "AB")
+    gate.fails("AB")
+    gate.promote("G")
+    gate.pushes_to_main("X")
+    assert start(gate, "GAB").base == gate.origin.main
+
+
+@pytest.mark.parametrize("promoted", ["lands", "is withdrawn"])
+def test_a_declared_selector_that_misses_a_test_lands_no_failed_change_after_a_promotion(
+    begin, policy, promoted
+):
+    gate = begin(policy, selective=True, selects_tests=True)
+    gate.approve("A")
+    gate.approve("B", effect="breaks", only_with="A", tested_with="A")
+    gate.play(rounds=1)
+    gate.approve("G")
+    gate.promote("G")
+    if promoted == "is withdrawn":
+        gate.withdraw("G")
+    gate.play()
+    assert gate.change("B").state == "failed"
 
 
 def test_a_failed_scout_binds_no_base(gate):
@@ -272,7 +300,7 @@ def test_once_a_slow_change_has_landed_only_a_tree_that_failed_runs_its_tests_ag
     ]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only that base selects the failed test")
 def test_not_even_that_tree_waits_for_them(gate):
     start(gate, "AB")
     gate.fails("AB")

@@ -7,7 +7,7 @@ from typing import assert_never
 
 import msgspec
 
-from tollgate.core import apply_orders, urgency
+from tollgate.core import apply_orders, diffs, urgency
 from tollgate.core import records as r
 from tollgate.core.appeals import apply_appeals
 from tollgate.core.limits import MOST_OFF_MAIN
@@ -312,7 +312,7 @@ def _promote(state: State, record: r.Promoted) -> None:
             state.changes[id].urgent, state.changes[id].promoted_by = record.urgent, record.by
             state.changes[id].taken_along = id in record.taken_along
     if tuple(state.queue[: len(record.changes)]) != record.changes:
-        with _keeping_failures(state):
+        with _keeping_failures(state), diffs.keeping_bases(state):
             _put_first(state, record)
     urgency.drop_needless(state)
 
@@ -504,6 +504,7 @@ def _land(state: State, record: r.Landed) -> None:
 
 def _new_root(state: State, id: int, main: str, tree: str | None, why: str) -> None:
     apply_doubt.main_replaced(state, sound_from=state.index)
+    diffs.forget_bases(state)
     _void(state, [state.root_id], why)
     state.main = main
     _prune(state, state.candidates.get(state.root_id))

@@ -7,8 +7,8 @@
 
 Only the last kind runs fewer tests on a newer base. Say that the build of main+A+B fails, and A then lands.
 The same tree on the new main might skip the test that failed, and B would land as a flake. So a candidate
-keeps the base on which it failed, and `State.can_land` accepts no pass on a newer one. Nothing else is
-remembered.
+keeps the base on which it failed, and `State.can_land` accepts no pass on a newer one. A promotion
+voids the candidate, so its change then keeps that base, for every build that holds it.
 
 If B undoes A, neither shows against a real base, and B could break what A has mended. So that kind also
 sees the files of each change that the build could land, through a made base if they equal the real one.
@@ -16,6 +16,7 @@ sees the files of each change that the build could land, through a made base if 
 """
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 from tollgate.core.model import Base, Build, Candidate
 from tollgate.core.state import State
@@ -31,7 +32,27 @@ def base_for(state: State, candidate: Candidate) -> Base:
         return main_as_base(state)
     own = state.chain_builds(candidate)
     kept = (each for each in own if each.live or each.state == "lost" or each.may_have_failed)
-    return min([main_as_base(state), *map(Base.of, kept)])
+    held = (state.changes.get(each.change or 0) for each in state.lineage(candidate, state.root.depth))
+    of_changes = (each.kept_base for each in held if each and each.kept_base)
+    return min([main_as_base(state), *map(Base.of, kept), *of_changes])
+
+
+@contextmanager
+def keeping_bases(state: State) -> Iterator[None]:
+    """Around a promotion. The failed builds stay for as long as their change is queued, and so do bases."""
+    standing = [*state.subtree(state.root)] if state.selects_tests and state.main else []
+    standing = [each for each in standing if not each.void]
+    yield
+    for candidate in (each for each in standing if each.void):
+        if failed := [Base.of(each) for each in state.chain_builds(candidate) if each.may_have_failed]:
+            change = state.changes[candidate.change or 0]
+            change.kept_base = min(filter(None, [change.kept_base, *failed]))
+
+
+def forget_bases(state: State) -> None:
+    """Main was replaced, so no earlier base leads to it."""
+    for id in state.queue:
+        state.changes[id].kept_base = None
 
 
 def stranded(state: State, failed: Candidate, max_carry: int) -> Candidate | None:

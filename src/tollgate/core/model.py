@@ -139,6 +139,8 @@ class Change(Approval, kw_only=True):
     owed: PassesOwed = NOTHING_OWED
     # For its own failures on trees that a promotion or a push from outside has voided.
     owed_by_tree: dict[str, PassesOwed] = field(default_factory=dict)
+    # The oldest base on which it had failed when a promotion voided that build. See `diffs`.
+    kept_base: "Base | None" = None
     # If it did not merge: the commits of `covers` that landed while it was queued.
     landed_meanwhile: tuple[str, ...] = ()
     # How often main has got some of its commits without it. Its paths may then be fewer.

@@ -3,8 +3,8 @@
 Every other job compares with the build's real base, or with what its worker makes of that.
 """
 
-from collections.abc import Callable, Iterator, Set
-from itertools import chain, islice
+from collections.abc import AsyncIterator, Callable, Set
+from itertools import islice
 from typing import NamedTuple
 
 from tollgate.core.model import Build, Candidate, Change
@@ -102,13 +102,13 @@ class JobBases:
         """The base gets near copies of hidden files, so a selector that hashes contents sees them."""
         objects, turns = self._mirror.objects, Turns()
         base, tested = (Folders(objects, bytes.fromhex(each)) for each in (objects.tree_of(build.base), tree))
-        files, every_file = list[Iterator[Difference]](map(self._files_of, carried)), False
+        files, every_file = [e for work in carried async for e in self._files_in(work, base, tested)], False
         if suspect:
-            suspects = [*islice(self._files_of(await self._work_of(suspect, build)), MOST_FILES + 1)]
+            suspects = [e async for e in self._files_in(await self._work_of(suspect, build), base, tested)]
             every_file = len(suspects) > MOST_FILES or not all(_is_modified(e, tested) for e in suspects)
-            files.append(iter(suspects))
+            files += suspects[: MOST_FILES + 1]
         edits = dict[bytes, Entry]()
-        for edit in chain(*files):
+        for edit in files:
             if (present := as_file(tested.entry(edit.path))) == as_file(base.entry(edit.path)):
                 if present.id:
                     edits[edit.path] = near_copy(objects, present, _is_no_pointer)
@@ -120,10 +120,28 @@ class JobBases:
         made = objects.write_base(await base.write_edited(edits), build.base, "tests", build.planned_at)
         return Diff((made, build.base), every_file)
 
-    def _files_of(self, work: Work) -> Iterator[Difference]:
-        objects = self._mirror.objects
+    async def _files_in(self, work: Work, base: Folders, tested: Folders) -> AsyncIterator[Difference]:
+        """The edit of a file that main has moved is given at its new path, where the merge has put it."""
+        objects, turns, moves = self._mirror.objects, Turns(), None
         old, new = (bytes.fromhex(objects.tree_of(each)) for each in work)
-        return (each for each in objects.differences(old, new) if not each.is_directory)
+        for edit in (each for each in objects.differences(old, new) if not each.is_directory):
+            paths = [edit.path]
+            is_gone = not any(as_file(each.entry(edit.path)).id for each in (base, tested))
+            if is_gone and as_file(edit.old).id and as_file(edit.new).id:
+                moves = await self._moves(old, base.id) if moves is None else moves
+                paths = moves.get(edit.path, paths)
+            for path in paths:
+                yield edit._replace(path=path)
+            await turns.take()
+
+    async def _moves(self, old: bytes, new: bytes) -> dict[bytes, list[bytes]]:
+        """Copies count too, since a merge may take any of several like files for the moved one."""
+        options = "-r", "-z", "--name-status", "--find-copies", "--diff-filter=RC"
+        words = (await self._mirror.git("diff-tree", *options, old.hex(), new.hex())).split(b"\0")
+        moves = dict[bytes, list[bytes]]()
+        for source, target in zip(words[1::3], words[2::3], strict=True):
+            moves.setdefault(source, []).append(target)
+        return moves
 
     async def _history_for(self, build: Build) -> str:
         """A probe is on an earlier main. Its partner has landed since, and so has no fork from today's."""
@@ -134,7 +152,7 @@ class JobBases:
 
 
 def _is_modified(edit: Difference, tested: Folders) -> bool:
-    """No path of a control's tree leads a selector to what a new, deleted or since moved file affects."""
+    """No path of a control's tree leads a selector to what a new or deleted file affects."""
     return all(as_file(each).id for each in (edit.old, edit.new, tested.entry(edit.path)))
 
 
