@@ -110,6 +110,18 @@ LISTED = {
         (NETWORK,),
         ("a socket that was linked into place is found", "if not os.path.lexists(name))", "if False)"),
     ),
+    "worker/sandbox/late_sockets.py": (
+        (NETWORK,),
+        (
+            "a late socket stays hidden",
+            "if (real := os.path.realpath(path)) in shown:",
+            "if real := str(path):",
+        ),
+    ),
+    "worker/sandbox/grafting.py": (
+        (NETWORK,),
+        ("a job keeps its own socket", "if has_own_network and any(", "if False and any("),
+    ),
     "worker/sandbox/outbound.py": (
         (NETWORK,),
         ("a closed port outside is refused", "if error != errno.ETIMEDOUT:", "if False:"),

@@ -10,6 +10,20 @@ SCOPES = "@tokens:registry=https://a/\n@secret:registry=https://b/\n"
 CARGO = '[env]\nTOKENIZERS = "1"\n[source.a]\ngit = "ssh://git@a/"\n[registries]\na = { token = "%s" }\n'
 GRADLE = "org.gradle.jvmargs=-DtrustStorePassword=changeit\nbypass=1\n"
 YARN = "npmScopes:\n  tokens:\n    npmAuthToken: %s\n"
+GROOVY = """// The team's mirror
+allprojects { repositories { maven {
+    url 'https://%sa/'
+    credentials { username 'me'; password '%s' }
+    credentials(HttpHeaderCredentials) {
+        name = "Private-Token"
+        value = "%s"
+    }
+} } }
+System.setProperty("https.proxyPassword", "%s")
+ext.apiKey = "${System.getenv('TOKEN')}"
+if (System.properties.containsKey("mirror")) println(findToken("name"))
+"""
+KOTLIN = 'credentials { password = "%s"; setPassword("%s") }\nextra["token"] = "%s"\nval value = "kept"'
 # Each file's text, and what a job finds of it.
 FILES = {
     ".npmrc": (f"{SCOPES}//a/:_authToken=SECRET\n; //b/:_password=SECRET\n", SCOPES),
@@ -18,6 +32,11 @@ FILES = {
     ".config/pip/pip.conf": ("index-url = https://me@a:SECRET@a/", "index-url = https://a/"),
     ".config/go/env": ("GOPROXY=https://me:SECRET@a,direct", "GOPROXY=https://a,direct"),
     ".gradle/gradle.properties": (f"gpr.key=SECRET\n{GRADLE}nexusPass = \\\nSECRET", GRADLE),
+    **dict.fromkeys(
+        (".gradle/init.gradle", ".gradle/init.d/mirror.gradle"),
+        (GROOVY % ("me:SECRET@", "$SECRET", "Bearer SECRET", r"a\"SECRET"), GROOVY % (("",) * 4)),
+    ),
+    ".gradle/init.d/mirror.gradle.kts": (KOTLIN % (("SECRET",) * 3), KOTLIN % (("",) * 3)),
     ".cargo/config.toml": (CARGO % "SECRET", CARGO % ""),
     ".bundle/config": (
         '---\nBUNDLE_GEMS__EXAMPLE__COM: "me:SECRET"\nBUNDLE_JOBS: "4"',

@@ -20,6 +20,7 @@ from tests.pool.rig import until
 from tests.worker import own_host
 from tests.worker.jobs import shell_runner, start
 from tests.worker.own_host import output_on_own_host
+from tests.worker.test_like_a_shell import passes_in_user_namespace
 from tollgate.local.ports import reserve_ports
 from tollgate.packs.faults import TreeFault
 from tollgate.worker.runner import Verdict
@@ -32,7 +33,7 @@ pytestmark = pytest.mark.skipif(
     not os.access(sealing.TUN, os.W_OK), reason="only root can open a tunnel here"
 )
 _HELPERS = """
-import os, socket, sys, time
+import contextlib, os, socket, sys, time
 def fetch(*address, family=None):
     with socket.socket(family) if family else socket.create_connection(address, 30) as client:
         if family:
@@ -193,18 +194,81 @@ async def test_a_job_reaches_a_services_unix_socket(tmp_path, monkeypatch, place
             assert await output_of(tmp_path, code, sealed=sealed) == "b'service'\n"
 
 
-@pytest.mark.parametrize(
-    "is_listed", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
-async def test_a_job_reaches_a_unix_socket_that_is_made_while_it_runs(tmp_path, monkeypatch, is_listed):
-    with tempfile.TemporaryDirectory() as folder:
-        monkeypatch.setenv("HOME", folder)
-        code = f"print(), wait_for('{tmp_path}/made'), fetch('{folder}/db.sock', family=socket.AF_UNIX)"
-        job, output = start(tmp_path, python(code), Isolation(show=(Path(folder),) * is_listed))
-        await until(lambda: output)
-        with service(f"{folder}/db.sock", socket.AF_UNIX):
-            (tmp_path / "made").touch()
-            assert await job == Verdict(True), output
+def reaching(path, tmp_path, marker):
+    """Code that marks its start in `tmp_path`, and waits until a service at `path` says `marker`."""
+    return f"""
+os.path.exists('{path}'), os.mkdir('{tmp_path}/waits-for-{marker}')
+for _ in range(3000):
+    with contextlib.suppress(OSError):
+        if fetch('{path}', family=socket.AF_UNIX) == b'{marker}':
+            break
+    time.sleep(0.01)
+else:
+    sys.exit('never reached')"""
+
+
+def says(marker):
+    return lambda client: client.sendall(marker.encode())
+
+
+@pytest.mark.parametrize("account", ["own", "own, not sealed", "ordinary"])
+@pytest.mark.parametrize("place", ["home", "listed", "temporary folder", "memory", "link"])
+@pytest.mark.parametrize("first", ["before the job", "during the job"])
+async def test_a_job_reaches_a_unix_socket_that_is_made_and_made_anew_while_it_runs(
+    tmp_path, monkeypatch, account, place, first
+):
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(
+            tempfile.TemporaryDirectory(dir="/dev/shm" if place == "memory" else None)
+        )
+        called = bound = Path(folder, "new/db.sock")
+        if place in ("home", "listed"):
+            monkeypatch.setenv("HOME", folder)
+        if place == "link":
+            stack.callback((called := Path(f"/tmp/{uuid.uuid4().hex}.sock")).unlink, missing_ok=True)
+        shown = (Path(folder),) * (place == "listed")
+        command = python(reaching(called, tmp_path, "first") + reaching(called, tmp_path, "second"))
+
+        async def passes():
+            if account == "ordinary":
+                return await asyncio.to_thread(passes_in_user_namespace, 1000, tmp_path, command, *shown)
+            job, _ = start(tmp_path, command, Isolation(show=shown), sealed=account == "own")
+            return (await job).passed
+
+        async def job_waits_for(marker):
+            await until(lambda: job.done() or (tmp_path / f"waits-for-{marker}").exists())
+
+        # It starts at the first await.
+        job = asyncio.create_task(passes())
+        if first == "during the job":
+            await job_waits_for("first")
+        bound.parent.mkdir()
+        if place == "link":
+            called.symlink_to(bound)
+        with service(str(bound), socket.AF_UNIX, says("first")):
+            await job_waits_for("second")
+        bound.unlink()
+        with service(str(bound), socket.AF_UNIX, says("second")):
+            assert await job
+
+
+@pytest.mark.parametrize("kind", ["an agent's", "an engine's", "hidden", "where the job has its own"])
+async def test_a_new_socket_stays_out_of_reach_if_it_would_have_at_the_start(tmp_path, kind):
+    """The job looks once it has reached a socket that was made later, so that one's turn has passed."""
+    with tempfile.TemporaryDirectory(prefix="ssh-" if kind == "an agent's" else "", dir="/tmp") as folder:
+        path = f"{folder}/docker.sock" if kind == "an engine's" else f"{folder}/agent.1"
+        own = f"os.mkdir('{folder}'); own = socket.create_server('{path}', family=socket.AF_UNIX)\n"
+        is_there = f"os.path.exists('{path}') and os.stat('{path}').st_ino"
+        with tempfile.TemporaryDirectory() as later:
+            code = own * kind.endswith("own") + f"before = {is_there}"
+            code += "".join(reaching(f"{later}/{name}", tmp_path, name) for name in "ab")
+            isolation = Isolation(hide=(Path(folder),) * (kind == "hidden"))
+            job, output = start(tmp_path, python(f"{code}\nassert before == ({is_there})"), isolation)
+            await until(lambda: job.done() or (tmp_path / "waits-for-a").exists())
+            with service(path, socket.AF_UNIX), service(f"{later}/a", socket.AF_UNIX, says("a")):
+                await until(lambda: job.done() or (tmp_path / "waits-for-b").exists())
+                with service(f"{later}/b", socket.AF_UNIX, says("b")):
+                    assert await job == Verdict(True), output
 
 
 async def test_also_through_a_link_in_the_temporary_folder(tmp_path):

@@ -67,6 +67,7 @@ class Mounts:
         self._stand_ins: dict[str, str] = {}
         self._never_shared: set[str] = set()
         self._sockets: set[str] = set()
+        self._in_reach: set[str] = set()
         self._frozen: set[str] = set()
         self._fixed_links: set[str] = set()
         self._fixed_folders: set[str] = set()
@@ -173,6 +174,15 @@ class Mounts:
         """Whether what the job writes there ends with it. Call it after `steps`."""
         return self._access_to(str(folder)) in (Access.COPY, *ON_OWN_DISK)
 
+    def is_in_machines_folder(self, path: str) -> bool:
+        """Whether the job sees at once what the machine puts at that real path. Call it after `steps`."""
+        return self._access_around(path) in (Access.WRITE, Access.READ)
+
+    def sockets_in_reach(self) -> set[str]:
+        """The real paths of those given to `connect` that are not hidden. It takes the place of `steps`."""
+        self._settle()
+        return self._in_reach
+
     def _existing(self, paths: Iterable[Path]) -> Iterator[str]:
         for path in paths:
             # A path that the account can't reach counts as a missing one.
@@ -225,6 +235,7 @@ class Mounts:
         for path in sockets:
             if self._access_to(path) in (Access.COPY, Access.FOREIGN, Access.SCRATCH, *ON_OWN_DISK):
                 access[path] = Access.WRITE
+        self._in_reach = {path for path in sockets if self._access_to(path) in (Access.WRITE, Access.READ)}
         self._drop_what_hides_nothing()
 
     def _settle_own_root(self) -> None:

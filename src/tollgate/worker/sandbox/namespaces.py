@@ -41,7 +41,7 @@ def greeter(line: socket.socket) -> int:
 
 def furnish(init: int, steps: Sequence[Step], errors: int) -> bool:
     """Returns whether all went well, and otherwise says why on `errors`. `INIT` then waits for a line."""
-    return _in_child(lambda: _join(init, steps, errors), errors)
+    return in_child(lambda: _join(init, steps, errors), errors)
 
 
 def owner_unless_ours(namespace: int) -> int | None:
@@ -54,7 +54,7 @@ def join(namespace: int) -> None:
     check(libc.setns(namespace, 0), "setns")
 
 
-def _in_child(work: Callable[[], bool], errors: int) -> bool:
+def in_child(work: Callable[[], bool], errors: int) -> bool:
     if child := os.fork():
         return os.waitpid(child, 0)[1] == 0
     worked = False
@@ -86,4 +86,4 @@ def _join(init: int, steps: Sequence[Step], errors: int) -> bool:
         return True
 
     # Only a new process is in the process namespace.
-    return _in_child(inside, errors)
+    return in_child(inside, errors)

@@ -30,6 +30,16 @@ _BUNDLERS_LINE = re.compile(r"(?m)^BUNDLE_\w+__(?:COM|ORG|NET|IO|DEV|\w+(?=: \"?
 _XML_VALUE = re.compile(rf"(<[\w.-]*(?:{_SECRET_WORDS})\s*>)([^<]+)")
 _XML_LOGIN = re.compile(r"(?s)<(server|packageSourceCredentials|apikeys)\s*>.*?</\1\s*>")
 _MAVENS_SECRET = re.compile(r"<(?:password|passphrase|privateKey|value)\s*>\s*(?!\s|\$\{)")
+# Of Groovy and Kotlin. Strings are matched whole, so that no search begins inside one.
+_STRING = r""""(?:[^"\\\n]|\\.)*"|'(?:[^'\\\n]|\\.)*'"""
+_SCRIPTS_WORDS = r"(?i:password|passwd|passphrase|token|secret|(?:api|access|secret)_?key)"
+_NAMES_A_SECRET = re.compile(
+    rf"""(?:{_SCRIPTS_WORDS}(?:["']\]?[ \t]*[=,]|[ \t]*[=:]?|\.set\()"""
+    rf"""|\b(?:set\w*)?{_SCRIPTS_WORDS}\()[ \t]*\Z"""
+)
+_NAMES_A_HEADERS_VALUE = re.compile(r"[cC]redentials[^{}\n]*\{[^{}]*\bvalue[ \t=(]*\Z")
+# A part that the script works out. Groovy takes it literally between single quotes.
+_TEMPLATE = re.compile(r'"[^"]*(?<!\\)\$[\w{]')
 _LOGIN_IN_URL = re.compile(r"(https?://)[^/\s\"'<,|]+@")
 _VARIABLE = re.compile(r"\$\{[\w.:-]+\}|[\"']\$\w+[\"']")
 
@@ -61,6 +71,17 @@ def _xml(text: str) -> str:
     return _urls(_replace(_XML_VALUE, r"\1", _XML_LOGIN.sub(kept, text)))
 
 
+def _script(text: str) -> str:
+    """A script may work a login out in any way. This finds those that it writes down by a secret's name."""
+
+    def kept(string: re.Match[str]) -> str:
+        before = text[max(string.start() - 500, 0) : string.start()]
+        is_secret = _NAMES_A_SECRET.search(before) or _NAMES_A_HEADERS_VALUE.search(before)
+        return string[0][0] * 2 if is_secret and not _TEMPLATE.match(string[0]) else string[0]
+
+    return _urls(re.sub(_STRING, kept, text))
+
+
 _AMONG_SETTINGS: dict[Callable[[str], str], tuple[str, ...]] = {
     _urls: (".pip/pip.conf", ".config/pip/pip.conf", ".config/go/env", ".condarc", ".gemrc"),
     _properties: (".npmrc", ".yarnrc", ".config/pnpm/rc", ".gradle/gradle.properties"),
@@ -70,6 +91,7 @@ _AMONG_SETTINGS: dict[Callable[[str], str], tuple[str, ...]] = {
     ),
     _yaml: (".yarnrc.yml", ".bundle/config", ".config/helm/repositories.yaml"),
     _xml: (".m2/settings.xml", ".nuget/NuGet/NuGet.Config", ".config/NuGet/nuget.config"),
+    _script: (".gradle/init.gradle", ".gradle/init.gradle.kts", ".gradle/init.d"),
 }
 _MOVED_BY = {".cargo": "CARGO_HOME", ".gradle": "GRADLE_USER_HOME", ".config": "XDG_CONFIG_HOME"}
 
@@ -81,11 +103,17 @@ def login_files() -> list[Path]:
 def settings_without_logins() -> Iterator[tuple[Path, str]]:
     """Each file of settings that holds a login, and its text without that."""
     for without_logins, names in _AMONG_SETTINGS.items():
-        for path in (path for name in names for path in _places_of(name)):
+        for path in (path for name in names for place in _places_of(name) for path in _files_at(place)):
             with contextlib.suppress(OSError):
                 text = os.fsdecode(path.read_bytes())
                 if (harmless := without_logins(text)) != text:
                     yield path, harmless
+
+
+def _files_at(place: Path) -> list[Path]:
+    with contextlib.suppress(OSError):
+        return [*place.iterdir()]
+    return [place]
 
 
 def _places_of(name: str) -> set[Path]:

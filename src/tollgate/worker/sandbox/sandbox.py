@@ -14,7 +14,7 @@ import re
 import stat
 import subprocess
 import tempfile
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 
 import structlog
@@ -50,6 +50,7 @@ from tollgate.worker.sandbox.isolation import (
     root_capabilities,
 )
 from tollgate.worker.sandbox.job_secrets import is_anothers
+from tollgate.worker.sandbox.late_sockets import LateSockets, identified
 from tollgate.worker.sandbox.mounter import Step
 from tollgate.worker.sandbox.mounts import Access, Mounts
 from tollgate.worker.sandbox.namespaces import furnish, greeter, line_to_init
@@ -85,6 +86,7 @@ class Launch(Struct, frozen=True):
     account: tuple[int, int] | None = None
     # Whether what the job writes at a path ends with it.
     is_own: Callable[[Path], bool] = lambda _: False
+    late_sockets: LateSockets | None = None
 
 
 class Sandbox:
@@ -160,7 +162,7 @@ class Sandbox:
         scratch = Path(tempfile.mkdtemp(prefix="tollgate-check-")).resolve()
         try:
             (scratch / ROOT).mkdir()
-            steps = self._mounts((), scratch, has_own_root=True).steps()
+            steps = self._mounts((), scratch, socket_files(), has_own_root=True).steps()
             why = _why_no_start([*bubblewrap_command(Path("/"), own_ipc=True), *self._as_user()], steps)
         finally:
             _delete(scratch)
@@ -205,7 +207,7 @@ class Sandbox:
         return variables
 
     @contextlib.asynccontextmanager
-    async def launch(self, checkout: Path, shared: Iterable[Path], *, sealed: bool) -> AsyncIterator[Launch]:
+    async def launch(self, checkout: Path, shared: Sequence[Path], *, sealed: bool) -> AsyncIterator[Launch]:
         """The job may write `checkout` and read `shared`. It must be gone before the block ends.
 
         `sealed` is what it asks for.
@@ -237,11 +239,16 @@ class Sandbox:
             slot.leave()
             _delete(scratch)
 
+        def mounts_for(sockets: set[Path]) -> Mounts:
+            mounts = self._mounts(shared, scratch, sockets, has_own_root=has_own_root)
+            mounts.allow(Access.HIDDEN, slot.others)
+            return mounts
+
         try:
             await to_the_end(enter)
-            mounts = self._mounts(shared, scratch, has_own_root=has_own_root)
+            sockets = identified(socket_files())
+            mounts = mounts_for({*sockets})
             caches.give(mounts, self.environment(), whole_cache_folder=not has_own_root)
-            mounts.allow(Access.HIDDEN, slot.others)
             if has_own_root:
                 seen_at, steps = JOB_FOLDER / slot.checkout.name, mounts.steps()
                 steps += [("show_own_network", "/sys", "")] if has_own_network else []
@@ -255,6 +262,7 @@ class Sandbox:
                 has_own_network,
                 self._account_ids(),
                 lambda path: mounts.is_own(Path(os.path.realpath(path))),
+                LateSockets(sockets, mounts, mounts_for),
             )
         finally:
             await to_the_end(leave)
@@ -279,14 +287,15 @@ class Sandbox:
         command = ["setpriv", f"--reuid={account.pw_uid}", f"--regid={account.pw_gid}"]
         return [*command, "--init-groups", "--inh-caps=-all"]
 
-    def _mounts(self, shared: Iterable[Path], scratch: Path, *, has_own_root: bool) -> Mounts:
+    def _mounts(
+        self, shared: Iterable[Path], scratch: Path, sockets: set[Path], *, has_own_root: bool
+    ) -> Mounts:
         mounts = Mounts(private_folder(), mount_points(), scratch)
         give_own_home(mounts, self.user)
         if has_own_root:
             give_own_root(mounts, scratch / ROOT, self.environment())
         elif Path(tempfile.gettempdir()).resolve() not in homes_of(self.user):
             mounts.exempt([Path(tempfile.gettempdir())])
-        sockets = socket_files()
         if has_own_root:
             sockets = {path for path in sockets if path.resolve().name not in ENGINE_SOCKETS}
             mounts.fix_links(link for path in sockets for link in links_to(path))

@@ -32,6 +32,12 @@ class Service(NamedTuple):
     is_ipv6_only: bool = False
 
 
+class Listener(NamedTuple):
+    name: bytes
+    kind: int
+    inode: bytes
+
+
 def port_services() -> set[Service]:
     found = set(_name_servers())
     for family in (socket.AF_INET, socket.AF_INET6):
@@ -56,14 +62,14 @@ def abstract_services() -> set[Service]:
     """Unix sockets that have no file belong to a network, as ports do."""
     return {
         Service(socket.AF_UNIX, socket.SOCK_STREAM, name.replace(b"@", b"\0"))
-        for name, kind in _unix_listeners()
+        for name, kind, _ in unix_listeners()
         if name.startswith(b"@") and kind == socket.SOCK_STREAM
     }
 
 
 def socket_files() -> set[Path]:
     """The kernel knows those of this network. Another container's are found if they are in /run."""
-    bound = {Path(os.fsdecode(name)) for name, _ in _unix_listeners() if not name.startswith(b"@")}
+    bound = {Path(os.fsdecode(name)) for name, *_ in unix_listeners() if not name.startswith(b"@")}
     names = {name for name in bound if name.is_absolute()}
     # Some servers bind a passing name, and then link the socket into its place beside that.
     folders = {Path("/run"), *(name.parent for name in names if not os.path.lexists(name))}
@@ -75,6 +81,11 @@ def socket_files() -> set[Path]:
     for folder in folders:
         names |= {Path(entry) for entry in _entries(folder) if not (entry.is_dir() or entry.is_file())}
     return set(filter(_is_socket, names))
+
+
+def socket_files_stamp() -> set[Listener]:
+    """It changes whenever a service of this network binds a file, and is far quicker than `socket_files`."""
+    return {each for each in unix_listeners() if not each.name.startswith(b"@")}
 
 
 def _entries(folder: Path) -> list[os.DirEntry[str]]:
@@ -89,12 +100,13 @@ def _is_socket(path: Path) -> bool:
     return False
 
 
-def _unix_listeners() -> Iterator[tuple[bytes, int]]:
-    for line in Path("/proc/net/unix").read_bytes().split(b"\n")[1:]:
+def unix_listeners(process: str = "self") -> Iterator[Listener]:
+    """Those in the network of that process."""
+    for line in Path(f"/proc/{process}/net/unix").read_bytes().split(b"\n")[1:]:
         if len(fields := line.split(maxsplit=7)) == 8:
             kind = int(fields[4], 16)
             if int(fields[3], 16) & ACCEPTS_CONNECTIONS or kind == socket.SOCK_DGRAM:
-                yield fields[7], kind
+                yield Listener(fields[7], kind, fields[6])
 
 
 def _name_servers() -> Iterator[Service]:

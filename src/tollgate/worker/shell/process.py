@@ -17,6 +17,7 @@ from tollgate.protocol.connection import BEATS_PER_LEASE
 from tollgate.runtime.memory_file import open_memory_file
 from tollgate.runtime.pipes import for_transport
 from tollgate.runtime.tasks import race
+from tollgate.worker.sandbox.grafting import Graft
 from tollgate.worker.sandbox.sandbox import Launch
 from tollgate.worker.shell import reaper
 
@@ -102,6 +103,9 @@ class JobProcess:
         transport, _ = await loop.connect_write_pipe(asyncio.Protocol, for_transport(write_end, "w"))
         transport.write(json.dumps(order).encode())
         transport.close()
+
+    def graft(self, what: Graft) -> None:
+        self._tell(reaper.GRAFT + json.dumps(what).encode())
 
     async def ended(self) -> None:
         """Returns once the job or its reaper has."""

@@ -24,6 +24,7 @@ from pathlib import Path
 from typing import Any
 
 from tollgate.worker.sandbox import sentinel
+from tollgate.worker.sandbox.grafting import Graft, graft
 from tollgate.worker.sandbox.host_lock import HostLock
 from tollgate.worker.sandbox.namespaces import LINGER, furnish, greeter, line_to_init
 from tollgate.worker.sandbox.network import Network
@@ -33,6 +34,8 @@ from tollgate.worker.sandbox.signal_watch import SignalWatch
 # RUN comes after GO, with descriptors: a pipe with the job as JSON, and its output. DONE
 # ends the turn, once the worker has deleted what the job left.
 WAIT, RUN, ALIVE, KILL, DONE = b"w", b"r", b"a", b"k", b"d"
+# From the worker, while the job runs. It is followed by a `Graft` as JSON.
+GRAFT = b"m"
 # To the worker, when it is the job's turn.
 GO = b"g"
 # To the worker, once a process of the job is seen to catch SIGTERM. A signal may then end in any status.
@@ -89,6 +92,8 @@ class Worker:
     def __init__(self, line: socket.socket, signals: int) -> None:
         self.line = line
         self._signals = signals
+        # Those that it has asked for, and that are not yet made.
+        self.grafts: list[Graft] = []
         self._lease_seconds = self._deadline = math.inf
 
     def begin_lease(self, seconds: float) -> None:
@@ -111,6 +116,8 @@ class Worker:
         message, descriptors = self.listen(max(min(self._deadline, until) - time.monotonic(), 0), *others)
         if message in (ALIVE, RUN):
             self.begin_lease(self._lease_seconds)
+        if message and message.startswith(GRAFT):
+            self.grafts.append(Graft(*json.loads(message.removeprefix(GRAFT))))
         if message == KILL or time.monotonic() >= self._deadline:
             raise Interrupted
         return descriptors
@@ -131,8 +138,8 @@ def wait_for(line: socket.socket, worker: Worker) -> None:
         worker.wait(math.inf, line.fileno())
 
 
-def watch(job: int, top: int, worker: Worker) -> bytes:
-    """All the job's processes descend from `top`."""
+def watch(job: int, top: int, init: int, worker: Worker) -> bytes:
+    """All the job's processes descend from `top`. `init` is the first one of its sandbox, if it has one."""
     began = time.monotonic()
     look_at = began + FIRST_LOOK_SECONDS
     while True:
@@ -146,6 +153,8 @@ def watch(job: int, top: int, worker: Worker) -> bytes:
             if any(map(catches_sigterm, descendants(top))):
                 worker.line.send(CATCHES)
                 look_at = math.inf
+        while worker.grafts:
+            graft(init, worker.grafts.pop())
         worker.wait(look_at if is_early else 0)
 
 
@@ -276,6 +285,7 @@ def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> byte
         job = start(given, its_input, output, needs_sentinel=not outsiders.is_available)
         # Outside a sandbox, the job's orphans become this process's children.
         ending, top, network = INTERRUPTED, job.pid if given["steps"] else os.getpid(), None
+        init, worker.grafts = 0, []
         try:
             if given["steps"]:
                 wait_for(line, worker)
@@ -293,7 +303,7 @@ def run(worker: Worker, outsiders: SignalWatch, order: int, output: int) -> byte
                 return NOT_STARTED
             with contextlib.suppress(ConnectionError):
                 line.send(b"\n")
-            ending = watch(job.pid, top, worker)
+            ending = watch(job.pid, top, init, worker)
         except Interrupted:
             ending = INTERRUPTED
         finally:

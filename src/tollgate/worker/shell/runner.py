@@ -243,6 +243,8 @@ class ShellRunner(Runner):
                 await job.start(launch, first, given.job, environment, write_end, mark=mark)
             reading = asyncio.create_task(self._read(output, log, watch, stop))
             pipe.callback(reading.cancel)
+            if launch.late_sockets:
+                pipe.callback(asyncio.create_task(launch.late_sockets.keep_passing_on(job.graft)).cancel)
             try:
                 await race(job.ended(), stop.wait())
                 self.report_end()

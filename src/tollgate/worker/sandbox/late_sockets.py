@@ -1,0 +1,83 @@
+"""Finds the socket files that the machine's services make, or make anew, while a job runs.
+
+A copy of a folder does not pass a socket on, and a mount keeps the one that it was given. So each new one is
+judged as at the job's start, and then goes to `grafting`. See journal/sealed-jobs.md.
+"""
+
+import asyncio
+import contextlib
+import os
+import threading
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from tollgate.packs.faults import MachineFault
+from tollgate.worker.sandbox.grafting import Graft
+from tollgate.worker.sandbox.mounts import Mounts
+from tollgate.worker.sandbox.network import LOOK_SECONDS
+from tollgate.worker.sandbox.services import socket_files, socket_files_stamp
+
+# By path: the device, the inode and its time, since a socket that is made anew may get the same number.
+Found = dict[Path, tuple[int, int, int]]
+# A server may link its socket into place a moment after it has begun to listen.
+SEARCHES_PER_CHANGE = 3
+
+
+def identified(paths: Iterable[Path]) -> Found:
+    found = {}
+    for path in paths:
+        with contextlib.suppress(OSError):
+            facts = path.stat()
+            found[path] = facts.st_dev, facts.st_ino, facts.st_ctime_ns
+    return found
+
+
+class _Survey:
+    """It serves all the jobs of a process, since a busy machine has thousands of sockets to read through."""
+
+    def __init__(self) -> None:
+        self._lock, self._next_at = threading.Lock(), 0.0
+        self._stamp: object = None
+        self._searches_left, self._found = 0, Found()
+
+    def present(self) -> Found:
+        with self._lock:
+            if time.monotonic() >= self._next_at:
+                if (stamp := socket_files_stamp()) != self._stamp:
+                    self._stamp, self._searches_left = stamp, SEARCHES_PER_CHANGE
+                if self._searches_left:
+                    self._searches_left -= 1
+                    self._found = identified(socket_files())
+                self._next_at = time.monotonic() + LOOK_SECONDS
+            return self._found
+
+
+_survey = _Survey()
+
+
+class LateSockets:
+    def __init__(self, first: Found, mounts: Mounts, anew: Callable[[set[Path]], Mounts]) -> None:
+        """The job's `mounts` were made for the `first`. `anew` gives those that it would get now."""
+        self._known, self._mounts, self._anew = first, mounts, anew
+
+    async def keep_passing_on(self, graft: Callable[[Graft], None]) -> None:
+        while True:
+            await asyncio.sleep(LOOK_SECONDS)
+            # The next look tries again. Meanwhile nothing new is shown.
+            with contextlib.suppress(OSError, MachineFault):
+                present = await asyncio.to_thread(_survey.present)
+                for each in self._grafts({path for path, _ in present.items() - self._known.items()}):
+                    graft(each)
+                self._known |= present
+
+    def _grafts(self, new: set[Path]) -> list[Graft]:
+        if not new:
+            return []
+        shown, grafts = self._anew(new).sockets_in_reach(), set[Graft]()
+        for path in new:
+            if (real := os.path.realpath(path)) in shown:
+                grafts.add(Graft(real))
+                if path.is_symlink():
+                    grafts.add(Graft(os.path.join(os.path.realpath(path.parent), path.name), real))  # noqa: PTH118
+        return [each for each in sorted(grafts) if not self._mounts.is_in_machines_folder(each.path)]
