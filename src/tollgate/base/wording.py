@@ -13,6 +13,8 @@ FAILURES = {
     "refused": "the git host refuses it",
 }
 MOST_LISTED = 5
+# How the pause of a gate that an earlier release has led begins.
+AFTER_UPGRADE = "since the upgrade, the configuration must say more"
 HOW_TO_DECLARE = (
     "set runs_all_tests = true if it runs every test anyway, or selects_tests = true only if its choice"
     " of tests follows dependencies, as Bazel's, Nx's and Pants's can"

@@ -3,11 +3,17 @@
 from collections.abc import Sequence
 
 from tollgate.base.config import Config
-from tollgate.base.wording import HOW_TO_DECLARE, every_file_notice, naming, own_changes, sees_every_file
+from tollgate.base.wording import (
+    AFTER_UPGRADE,
+    HOW_TO_DECLARE,
+    every_file_notice,
+    naming,
+    own_changes,
+    sees_every_file,
+)
 from tollgate.core.id_lists import listed
 from tollgate.core.model import Pause, PauseKind
 
-AFTER_UPGRADE = "since the upgrade, the configuration must say more"
 SEALING_CHOICE = (
     "A job has its own /tmp and home, where a lock keeps no other job out. Under [[jobs]], give these"
     " `sealed = true` and list any shared lock's folder in show_to_jobs, or `sealed = false` to run alone on"

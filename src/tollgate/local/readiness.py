@@ -7,7 +7,7 @@ from tollgate.api.client import Client, NoAnswer
 from tollgate.api.schemas import READING_FORGE
 from tollgate.base.errors import TollgateError
 from tollgate.base.gates import DEFAULT_GATE, gate_path
-from tollgate.core.pause_wording import AFTER_UPGRADE
+from tollgate.base.wording import AFTER_UPGRADE
 from tollgate.local import processes
 from tollgate.local.manifest import Manifest, Node
 
