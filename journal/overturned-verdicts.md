@@ -85,7 +85,7 @@ tree of candidates. Archiving the change too would make archived rows change, wh
 With 10,000 open appeals, the most that are kept, a step of an idle gate took 39 µs, against 40 µs with one. Each adds 0.9 kB to a snapshot,
 without its paths. Choosing a batch for the archive, which is no event, took 2 ms.
 
-The tree is merged again from the verdict's main and the commit, and counts only if its hash is the verdict's. Three ways to keep the commit were weighed, and none was built:
+The tree is merged again from the verdict's main and the commit, and counts only if its hash is the verdict's. Three ways to keep the commit were weighed:
 
 | Way | Why not |
 | --- | --- |
@@ -93,8 +93,13 @@ The tree is merged again from the verdict's main and the commit, and counts only
 | A ref of its own, or a parent of the fence | Each new holder costs the host a walk of the tree. It would keep a leaked secret on the origin against its author's purge. |
 | A pack in the store | It does not bound well at thousands of failures a day. |
 
-A pull request that stands keeps its commit and content on the origin, and every coordinator's mirror has fetched each pin and drops nothing.
-So a tree is lost only if its commit was deleted and pruned, and the leader's disk is new. Nothing could have returned then.
+At first none was built, on the argument that a pull request keeps its commit, and that nothing else could return. That was wrong twice. An author without a pull
+request was never told of a wrong verdict once the branch was pruned, and a verdict that is not yet confirmed must return however it was approved.
+
+So the second way was built, with both of its costs cut down. The push that drops a failed change's pin adds `@failed/COMMIT`, which needs no holder, and is
+one more ref in a push that was due anyway. Holders are made only at the sweep of pins, every two minutes, once 48 such refs have gathered. A ref is never
+made later, so a person can delete it for good. A withdrawal lets the commit go too.
+
 For the same worry about secrets, a tree whose main was forced off is not built again, and nor is a purged commit pushed to a CI.
 
 ## What it costs

@@ -209,9 +209,12 @@ class Origin:
             (self.repo / "read-only").unlink()
 
     def held(self, *, by_fence: bool = True) -> set[str]:
-        """The clients' commits that the gate's refs reach, however those are laid out."""
-        exclude = [] if by_fence else ["--exclude=refs/tollgate/branches/*/@fence"]
-        return self._reached(*exclude)
+        """The clients' commits that the gate's refs reach, however those are laid out.
+
+        Without `by_fence`, it leaves out the refs that outlast the queue: the fence, and `@failed/`.
+        """
+        lasting = () if by_fence else ("@fence", "@failed/*")
+        return self._reached(*(f"--exclude=refs/tollgate/branches/*/{name}" for name in lasting))
 
     def _reached(self, *exclude: str) -> set[str]:
         # Git gives up if a ref is deleted while it lists them.

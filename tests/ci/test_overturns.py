@@ -64,6 +64,20 @@ async def test_a_rebuild_gives_the_cis_only_room_to_the_queue(site, ci):
     assert rebuild.state == "cancelled"
 
 
+async def test_a_failed_commit_is_built_again_though_its_branch_was_pruned(site, ci):
+    ci.judge = lambda pushed, files: "failed" if "broken" in files else "passed"
+    async with ci.serving():
+        await fails(site, ci, site.host.change("broken"))
+        await until(lambda: not site.pins)
+        await site.current.kill()
+    site.host.delete_refs("refs/heads/tollgate-ci")
+    site.host.forget_branches()
+    state = (await site.elect()).leader.engine.state
+    ci.judge = lambda *_: "passed"
+    async with ci.serving():
+        await until(lambda: state.changes[1].confirmation == "overturned")
+
+
 async def test_a_commit_that_was_purged_from_the_origin_is_not_pushed_there_again(site, ci):
     ci.judge = lambda pushed, files: "failed" if "broken" in files else "passed"
     async with ci.serving():
@@ -72,6 +86,7 @@ async def test_a_commit_that_was_purged_from_the_origin_is_not_pushed_there_agai
     for branch in ci.branches():
         site.host.git("update-ref", "-d", f"refs/heads/{branch.branch}")
     site.host.delete_refs("refs/tollgate/branches/main/@pins")
+    site.host.delete_refs("refs/tollgate/branches/main/@failed")
     await site.start_standby()
     await site._standby[1].fetch([failed.commit])
     site.host.forget_branches()

@@ -62,6 +62,12 @@ LISTED = {
     ("coordinator/merging/probes.py", LEADER): [
         ("what was forced off is not rebuilt", 'if build.purpose == "rebuild" and', "if False and"),
     ],
+    ("coordinator/landing/failed_trees.py", LEADER): [
+        ("a landing keeps the commits that it fails", "each.id in failing or ", ""),
+        ("a verdict keeps its commit", " or self._is_wanted(each.commit)}", "}"),
+        ("a withdrawn commit is let go", "not (is_unwanted or ", "not ("),
+        ("what was forced off is let go", " or failed.failed_on in self._off_main", ""),
+    ],
     ("ci/preparer.py", CI): [("a purged commit is not pushed", "if build.is_spare:", "if False:")],
     ("coordinator/service/commands.py", FORGES): [
         ("a withdrawal passes on", "if change.retried_as else change", "if False else change"),

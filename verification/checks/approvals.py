@@ -130,9 +130,10 @@ def pins(run: Run):
         landed = run.came[run.index.get(change["merged_as"], -1)][0]
         if seen["at"] < min(run.ending(change["id"])[0], landed):
             yield f"change {change['id']} was acknowledged and queued without a pin at {seen['at']}"
-    # The fence stays for good, and may hold what has landed.
-    merged = {commit for change in run.ended("merged") for commit in run.lineage(change["commit"])}
-    for commit in sorted({*run.end["pins"], *(set(run.end["held"]) - merged)}):
+    # The fence stays for good, and may hold what has landed. A failed commit is kept while it may be rebuilt.
+    rebuilt = [change for change in run.ended("failed") if change["reason"] not in ("conflict", "refused")]
+    kept = {commit for change in (*run.ended("merged"), *rebuilt) for commit in run.lineage(change["commit"])}
+    for commit in sorted({*run.end["pins"], *(set(run.end["held"]) - kept)}):
         yield f"{commit} was still pinned at the end"
 
 

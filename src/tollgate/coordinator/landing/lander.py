@@ -277,7 +277,7 @@ class Lander:
             await self._check_trees(landing)
             return
         try:
-            pins, parcel = await self._pins.cleanup(landing)
+            pins, parcel, keeping = await self._pins.cleanup(landing)
             if not (await self._has_its_content(landing) and await self._is_cleared(landing)):
                 return
             if self._has_a_late_pass(landing):
@@ -287,7 +287,7 @@ class Lander:
             self._reads += 1
             own_endings = partial(self._pins.outbox.foresee, landing)
             commits, main = await self._origin.land(
-                self._engine.mark, landing.id, landing.base, steps, pins, *parcel, own_endings
+                self._engine.mark, landing.id, landing.base, steps, pins, *parcel, own_endings, keeping
             )
         except Fenced:
             raise

@@ -8,10 +8,13 @@ from typing import NamedTuple
 import structlog
 
 from tollgate.base.errors import Unavailable
+from tollgate.coordinator.landing.failed_trees import FailedTrees
 from tollgate.coordinator.landing.outbox import Outbox, Parcel
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.core.model import Approval, Landing
+from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.failed_commits import Keeping
 from tollgate.git.origin.origin import Origin, PushRefused
 from tollgate.git.origin.pins import OtherKey, Pin, pin_name
 
@@ -28,14 +31,17 @@ class Cleanup(NamedTuple):
 
     pins: list[str]
     parcel: Parcel
+    keeping: Keeping
 
 
 class QueuePins:
     """Nothing else adds or drops a pin."""
 
-    def __init__(self, engine: Engine, origin: Origin, outbox: Outbox, kept: KeptCommits) -> None:
+    def __init__(
+        self, engine: Engine, mirror: Mirror, origin: Origin, outbox: Outbox, kept: KeptCommits
+    ) -> None:
         self._engine, self._state, self.outbox, self._kept = engine, engine.state, outbox, kept
-        self._origin = origin
+        self._origin, self._failed = origin, FailedTrees(engine.state, mirror, origin.failed)
         # The pins of approvals that are about to be recorded.
         self._arriving: set[str] = set()
         self._retry_at = self._unpin_at = 0.0
@@ -80,6 +86,7 @@ class QueuePins:
             self._sweep_at = now
             await self._origin.read_pins()
             await self._replace_missing()
+            await self._failed.review()
             if self._sweep_at != now:
                 # Another was asked for meanwhile.
                 return
@@ -137,7 +144,8 @@ class QueuePins:
     def needs_push(self) -> bool:
         if time.monotonic() < self._retry_at:
             return False
-        may_gather = self._origin.pins.are_scattered and time.monotonic() >= self._unpin_at
+        is_untidy = self._origin.pins.are_scattered or self._failed.needs_push
+        may_gather = is_untidy and time.monotonic() >= self._unpin_at
         return bool(may_gather or not self.outbox.is_empty or self._spare_pins())
 
     async def cleanup(self, landing: Landing | None = None) -> Cleanup:
@@ -145,17 +153,17 @@ class QueuePins:
         spare = self._spare_pins()
         parcel = await self.outbox.parcel()
         left_behind = self.outbox.due.difference(ending.change.id for ending in parcel.endings)
-        pins = [pin.name for pin in spare if pin.approval.id not in left_behind]
+        pins = [pin for pin in spare if pin.approval.id not in left_behind]
         if landing:
             ended = set(landing.changes)
-            pins += [pin.name for pin in self._origin.pins if pin.approval.id in ended]
-        return Cleanup(pins, parcel)
+            pins += [pin for pin in self._origin.pins if pin.approval.id in ended]
+        return Cleanup([pin.name for pin in pins], parcel, self._failed.keeping(pins, landing))
 
     async def clean_up(self) -> None:
         """In a push of its own."""
-        pins, parcel = await self.cleanup()
+        pins, parcel, keeping = await self.cleanup()
         try:
-            unpinned = await self._origin.unpin(self._engine.mark, pins, *parcel)
+            unpinned = await self._origin.unpin(self._engine.mark, pins, *parcel, keeping)
         except PushRefused as refusal:
             log.warning("the origin refuses to take endings or to drop pins", error=str(refusal))
             self._retry_at = time.monotonic() + RETRY_SECONDS

@@ -112,7 +112,7 @@ class Leader:
         self._assembler = Assembler(engine, archive, mirror, context.merger, kept, config.queue.max_carry)
         self._outbox = mode.outbox(engine, archive, mirror, origin, lander_is_due)
         self._dispatcher = Dispatcher(engine, context.merger, self._assembler, self.pool, self.publisher.has)
-        self._pins = pins = mode.pins(engine, origin, self._outbox, kept)
+        self._pins = pins = mode.pins(engine, mirror, origin, self._outbox, kept)
         self._takeover = mode.takeover(
             store,
             term,

@@ -27,6 +27,7 @@ from tollgate.git.mirror.remote import DURABLE_REFS, PACKING, Credentials, Origi
 # Of the gate of one branch. No branch's name has an @, so none of these is inside another branch's folder.
 FENCE = "refs/tollgate/branches/{}/@fence"
 PINS = "refs/tollgate/branches/{}/@pins/"
+FAILED = "refs/tollgate/branches/{}/@failed/"
 LOST = "refs/tollgate/branches/{}/@lost/"
 # After this many failures of one fetch that are the mirror's own fault, it is rebuilt.
 LOCAL_FAULTS_TO_REBUILD = 3
@@ -49,6 +50,7 @@ class Mirror:
         self.repo = repo
         self.branch = f"refs/heads/{repo.branch}"
         self.fence_ref, self.pins_folder = FENCE.format(repo.branch), PINS.format(repo.branch)
+        self.failed_folder = FAILED.format(repo.branch)
         # The last fence that the origin was seen to have, in case someone deletes it.
         self.last_fence: str | None = None
         # Whether this process has. A mirror on the disk may be as old as any copy of the store.
@@ -113,7 +115,8 @@ class Mirror:
     async def refresh(self, *, pins: bool = True, also: Sequence[str] = (), padded: bool = False) -> Main:
         """Fetches main and the fence. With the pins, a standby has every queued commit when it takes over."""
         # A pattern may match nothing, where a plain name must exist.
-        patterns = [self.branch, f"{self.fence_ref}*", *([f"{self.pins_folder}*"] if pins else []), *also]
+        held = [f"{self.pins_folder}*", f"{self.failed_folder}*"] if pins else []
+        patterns = [self.branch, f"{self.fence_ref}*", *held, *also]
         refspecs = tuple(f"+{pattern}:{pattern}" for pattern in patterns)
         async with self._refs_lock:
             if self.objects.suspect or self._from_origin.suspect:
@@ -303,7 +306,9 @@ class Mirror:
         """By name, since a walk would compare the trees of all the queued commits, which are here."""
         tags = self._take_pushed(*(name for name in self._pushed if name.startswith(self.pins_folder)))
         held = [self.objects.target_of(tag) for tag in tags.values()]
-        await self._copy(tags, [*tags.values(), *held, *map(self.objects.tree_of, held)])
+        failed = self._take_pushed(*(name for name in self._pushed if name.startswith(self.failed_folder)))
+        held += failed.values()
+        await self._copy(tags | failed, [*tags.values(), *held, *map(self.objects.tree_of, held)])
 
     def _take_pushed(self, *names: str) -> dict[str, str]:
         taken = {name: self._pushed.pop(name) for name in names if name in self._pushed}

@@ -14,6 +14,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.git.command import GitFailed
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.origin.failed_commits import FailedCommits, Holds
 from tollgate.git.origin.fence import Fence, FenceCommit, Mark, Owner, read_fence, write_fence
 from tollgate.git.origin.pins import Edits, Pins
 from tollgate.git.origin.push import push
@@ -45,7 +46,7 @@ class FencedRefs:
         # The endings under the last of those that it was seen to have.
         self.newest_endings: str | None = None
         # As they were under the fence in `_seen`, with their commits in this generation of the mirror.
-        self.pins = Pins(mirror)
+        self.pins, self.failed = Pins(mirror), FailedCommits(mirror)
         self._generation = mirror.generation
         # In a row, of those that were meant to succeed.
         self.failed_pushes = 0
@@ -75,6 +76,7 @@ class FencedRefs:
         self._generation, seen = self._mirror.generation, self._parse_fence(tips.fence)
         main = await self._mirror.main_at(*tips)
         self.pins.apply({**outdated, **await self.pins.read()})
+        await self.failed.read()
         self.main, self._seen = main, seen
         return main, seen
 
@@ -128,6 +130,7 @@ class FencedRefs:
         kept: str | None,
         edits: Edits,
         move: tuple[str, str] | None = None,
+        holds: Holds | None = None,
     ) -> None:
         new, ref = write_fence(self._objects, fence, kept), self._mirror.fence_ref
         refspecs, leases = [f"{new.commit}:{ref}"], {ref: seen.commit or ""}
@@ -137,8 +140,10 @@ class FencedRefs:
         self._seen = None
         self._own_fences.add(new.commit)
         self._replicas.push_begins()
-        await self.pushes.lead([*refspecs, *self.pins.refspecs(edits)], leases)
+        refspecs += [*self.pins.refspecs(edits), *self.failed.refspecs(holds or {})]
+        await self.pushes.lead(refspecs, leases)
         self.pins.apply(edits)
+        self.failed.apply(holds or {})
         self._seen, self._own_fences, self.newest_endings = new, {new.commit}, fence.endings
         self._own_epoch = fence.mark.epoch
         self._replicas.pushed(new.commit, move and move[1])

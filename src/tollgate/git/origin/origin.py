@@ -11,6 +11,7 @@ from tollgate.git.commits import LandingCommit, LandingStep
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.mirror.remote import OriginDown
 from tollgate.git.origin.endings import read_endings, write_endings
+from tollgate.git.origin.failed_commits import Keeping
 from tollgate.git.origin.fence import Fence, Home, Mark, Orders, Owner
 from tollgate.git.origin.fenced_refs import Fenced, FencedRefs, FenceLost
 from tollgate.git.origin.host_check import HostCheck
@@ -35,6 +36,7 @@ __all__ = [
 ]
 
 FENCE_TRIES = 5
+_AS_IT_IS = Keeping()
 
 
 class MainMoved(PushRefused):
@@ -60,7 +62,7 @@ class Origin:
         # Whoever needs a turn of the pace too takes that first.
         self._lock = asyncio.Lock()
         self._refs = FencedRefs(mirror, owner, self._replicas)
-        self.pins = self._refs.pins
+        self.pins, self.failed = self._refs.pins, self._refs.failed
         self.host = self._host_check(mirror, self.read_main)
 
     @property
@@ -178,6 +180,7 @@ class Origin:
         endings: Sequence[Ending] = (),
         orders: Orders | None = None,
         own_endings: Callable[[Sequence[str]], Sequence[Ending]] = lambda _: (),
+        keeping: Keeping = _AS_IT_IS,
     ) -> tuple[tuple[str, ...], Main]:
         """Moves main from `base` through one commit for each step, or not at all.
 
@@ -202,14 +205,15 @@ class Origin:
                 fence = self._carrying(fence, [*endings, *own_endings(commits)], orders)
                 fence = replace(fence, orders=fence.orders and replace(fence.orders, main=""))
                 edits = self._refs.dropping(unpin, with_landing=True) if with_pins else {}
+                holds = self.failed.edits(keeping) if with_pins else {}
                 try:
-                    await self._refs.push_fenced(seen, fence, kept, edits, (base, landed.commit))
+                    await self._refs.push_fenced(seen, fence, kept, edits, (base, landed.commit), holds)
                 except PushRefused as error:
                     refusal, before = error, seen
                     main, seen = await self._refs.read()
                     if seen == before and await self._mirror.ancestry.holds(main.commit, landed.commit):
                         raise OriginDown(f"the origin took only part of an atomic push: {error}") from None
-                    if not (edits or error.was_shared) and seen == before and main.commit == base:
+                    if not (edits or holds or error.was_shared) and seen == before and main.commit == base:
                         break
                 else:
                     self._refs.main = landed
@@ -254,7 +258,12 @@ class Origin:
         self._refs.require_leading(mark, await self._refs.peek())
 
     async def unpin(
-        self, mark: Mark, names: Sequence[str], endings: Sequence[Ending] = (), orders: Orders | None = None
+        self,
+        mark: Mark,
+        names: Sequence[str],
+        endings: Sequence[Ending] = (),
+        orders: Orders | None = None,
+        keeping: Keeping = _AS_IT_IS,
     ) -> bool:
         """Also gathers pins that have spread over many refs. Pushes only if there is something to do.
 
@@ -265,16 +274,17 @@ class Origin:
             for _ in range(FENCE_TRIES):
                 self._refs.require_holding(mark, seen)
                 edits = self._refs.dropping(names, with_landing=False) if with_pins else {}
-                if not (edits or endings or orders):
+                holds = self.failed.edits(keeping) if with_pins else {}
+                if not (edits or holds or endings or orders):
                     return with_pins
                 fence = self._carrying(replace(seen.fence, mark=mark), endings, orders)
                 try:
-                    await self._refs.push_fenced(seen, fence, seen.history, edits)
+                    await self._refs.push_fenced(seen, fence, seen.history, edits, holds=holds)
                 except PushRefused as error:
                     before, seen = seen, (await self._refs.read())[1]
                     if error.was_shared:
                         continue
-                    if seen == before and not (edits and (endings or orders)):
+                    if seen == before and not ((edits or holds) and (endings or orders)):
                         raise
                     with_pins &= seen != before
                 else:

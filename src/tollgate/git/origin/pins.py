@@ -34,7 +34,7 @@ SMALL_GROUP, LARGEST_GROUP = 64, 256
 MOST_EDITED = 250
 _HOLDER = "Tollgate's hold on queued commits\n"
 # Git walks history newest first. Dated today, a holder would make each push read all its parents.
-_LONG_AGO = 10**9
+LONG_AGO = 10**9
 
 
 class Pin(Struct, frozen=True, omit_defaults=True, gc=False):
@@ -150,7 +150,7 @@ class Pins:
         for first in range(0, len(pins), LARGEST_GROUP):
             members = pins[first : first + LARGEST_GROUP]
             commits = [pin.approval.commit for pin in members]
-            holder = self._mirror.objects.write_commit(None, commits, _HOLDER, at=_LONG_AGO)
+            holder = self._mirror.objects.write_commit(None, commits, _HOLDER, at=LONG_AGO)
             yield f"{self._folder}group-{secrets.token_hex(8)}", Group(holder, _by_name(members))
 
     def _write_tag(self, ref: str, group: Group) -> str:
