@@ -200,10 +200,15 @@ class ChangeView(Struct, kw_only=True):
     searching: bool = False
     # Why it failed, or is expected to, in sentences.
     evidence: tuple[str, ...] = ()
-    # Null unless it failed by runs of its job. `overturned` once that same tree has passed again and again.
+    # Null unless it failed by runs of its job. `pending` while the full proof is still running.
     confirmation: Confirmation | None = None
-    # The builds whose passes overturned its verdict.
+    # Its verdict is pending, or that of a change for which it failed. A script should go on waiting.
+    awaits_proof: bool = False
+    # If it was pending at first: the failure, control, failure and control that then confirmed it.
+    upheld_by: tuple[int, ...] = ()
+    # The builds whose passes overturned its verdict. Or else why its proof could not be completed.
     overturned_by: tuple[int, ...] = ()
+    lapsed: str = ""
     # It has failed, and the gate might yet queue it again. A withdrawal meanwhile makes it `called_off`.
     may_return: bool = False
     called_off: bool = False
@@ -366,7 +371,8 @@ class Usage(Struct, kw_only=True):
     name: str
     merged: int
     failed: int
-    # Of those, the verdicts that turned out wrong.
+    # Of those, the verdicts that are not yet confirmed, and those that turned out wrong.
+    pending: int = 0
     overturned: int = 0
     # From approval to verdict.
     wait_p50_seconds: float | None
@@ -486,6 +492,8 @@ class Status(Struct, kw_only=True):
     # These two are null until the leader has compared its store with the origin. Only `paused` counts then.
     window: int | None = 0
     queued: int | None = 0
+    # Failing verdicts that are not yet confirmed.
+    pending_verdicts: int = 0
     # Null while nothing is queued.
     backlog: Backlog | None = None
     workers: Workers

@@ -20,6 +20,7 @@ HOW_TO_DECLARE = (
     " of tests follows dependencies, as Bazel's, Nx's and Pants's can"
 )
 
+NOT_CONFIRMED = "not yet confirmed"
 # Why a failed change will not return.
 JOBS_EDITED = "the jobs have been edited since it failed, so its tree is not built again"
 
@@ -70,6 +71,12 @@ def moment(at: float) -> str:
 def named_changes(ids: Sequence[int]) -> str:
     """Each id has its own noun, so that a page can link it."""
     return listed([f"change {id}" for id in ids])
+
+
+def why_overturned(lapsed: str) -> str:
+    if lapsed:
+        return f"its proof could not be completed ({lapsed})"
+    return "the same tree then passed again and again"
 
 
 def failure_cause(reason: str, because_of: Sequence[int], passes_alone: bool = False) -> str:

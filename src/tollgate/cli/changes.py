@@ -24,7 +24,7 @@ FULL_ID = re.compile(r"[0-9a-fA-F]{40}")
 
 @click.command()
 @click.argument("rev")
-@click.option("--wait", is_flag=True, help="Wait for the verdict. Exits 0 only if the change merged.")
+@click.option("--wait", is_flag=True, help="Wait for the final verdict. Exits 0 only if the work merged.")
 @click.option(
     "--timeout", type=click.FloatRange(min=0), metavar="SECONDS", help="Stop waiting after this long."
 )
@@ -40,6 +40,9 @@ async def approve(
 
     REV is a full commit id, or any name for one in the clone that you are in. Push it first. The approval is
     of that one commit: whatever is pushed to its branch later is not approved.
+
+    With --wait, a failure that is not yet confirmed is printed at once. The command then waits for its proof,
+    and if that overturns it, for the change that the gate queues in its place.
     """
     commit, ref = resolve(rev)
     key = uuid.uuid4().hex if key is None else key
@@ -59,6 +62,8 @@ async def approve(
         change = await _verdict(gate, change, deadline)
         if change["state"] == "queued":
             say(f"No verdict after {timeout:g} s. The change stays queued.", err=True)
+        elif _may_be_undone(change):
+            say(f"No confirmation after {timeout:g} s. The change may yet return by itself.", err=True)
     _print_change(gate, change)
     if wait and change["state"] != "merged":
         raise SystemExit(1)
@@ -183,17 +188,28 @@ async def _send(client: Client, approval: dict[str, Any]) -> Any:
 
 
 async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[str, Any]:
-    """The change once it has ended, or as it is at the deadline. An outage of the gate is waited out."""
-    started = time.monotonic()
+    """The change once its ending is final, or the one in its place, or either as it is at the deadline.
+
+    An outage of the gate is waited out.
+    """
+    started, told = time.monotonic(), set[str]()
     async with gate.client(patience=0) as client:
         with progress() as report, contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None if deadline == math.inf else deadline - started):
-                while change["state"] == "queued":
+                while change["state"] == "queued" or _may_be_undone(change) or change.get("retried_as"):
+                    if (
+                        change["state"] == "failed"
+                        and (news := f"{change['id']} {change['retried_as']}") not in told
+                    ):
+                        told.add(news)
+                        _print_interim(gate, change)
                     # Quick at first, for short jobs, and gentle on a gate that hundreds wait on.
                     now = time.monotonic()
                     await asyncio.sleep(POLL_SECONDS + min((now - started) / 50, 5, (deadline - now) / 2))
                     try:
-                        change = await _read(gate, client, f"/v1/changes/{change['id']}")
+                        change = await _read(
+                            gate, client, f"/v1/changes/{change.get('retried_as') or change['id']}"
+                        )
                     except TollgateError as error:
                         if isinstance(error, ApiError) and error.is_refusal:
                             raise
@@ -201,7 +217,24 @@ async def _verdict(gate: Gate, change: dict[str, Any], deadline: float) -> dict[
                     else:
                         if change["state"] == "queued":
                             report(_news(gate, change))
+                        elif _may_be_undone(change):
+                            report(f"Waiting for the proof of the failure of change {change['id']}")
     return change
+
+
+def _may_be_undone(change: dict[str, Any]) -> bool:
+    return bool(change.get("awaits_proof") and change["may_return"])
+
+
+def _print_interim(gate: Gate, failed: dict[str, Any]) -> None:
+    """With --json, standard output holds only the last word."""
+    say(standing(failed), err=gate.as_json)
+    if not failed["retried_as"]:
+        say(f"{_where_to_look(gate, failed)} Waiting for the full proof.", err=gate.as_json)
+
+
+def _where_to_look(gate: Gate, failed: dict[str, Any]) -> str:
+    return "See {} and {}.".format(*(gate.command(f"{verb} {failed['id']}") for verb in ("show", "logs")))
 
 
 async def _read(gate: Gate, client: Client, path: str) -> Any:
@@ -230,4 +263,4 @@ def _print_change(gate: Gate, change: dict[str, Any]) -> None:
         return
     say(standing(change))
     if change["state"] == "failed":
-        say("See {} and {}.".format(*(gate.command(f"{verb} {change['id']}") for verb in ("show", "logs"))))
+        say(_where_to_look(gate, change))

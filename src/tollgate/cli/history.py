@@ -114,6 +114,8 @@ async def report(gate: Gate, days: int, limit: int) -> None:
     if more := found["more_projects"]:
         say(f"... and {more:,} more: see --limit.")
     click.echo()
+    if pending := found["total"].get("pending"):
+        say(f"Not yet confirmed: {pending:,} of the failures.")
     if overturned := found["total"].get("overturned"):
         share = overturned / (found["total"]["merged"] + found["total"]["failed"])
         say(f"Overturned as wrong: {overturned:,} of the failures, or {share:.2%} of all verdicts.")

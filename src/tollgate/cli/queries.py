@@ -11,9 +11,11 @@ import click
 from tollgate.api.client import NoAnswer
 from tollgate.base.errors import TollgateError, Unavailable
 from tollgate.base.gates import gate_flag
+from tollgate.base.wording import NOT_CONFIRMED
 from tollgate.cli.connection import Gate, change_argument, gate_command
 from tollgate.cli.output import duration, harmless, print_json, print_table, say
 from tollgate.cli.wording import (
+    OF_AN_APPEAL,
     expected,
     failed_tests,
     few,
@@ -99,6 +101,8 @@ async def show(gate: Gate, change: int) -> None:
         print_table([], [("-", sentence) for sentence in story["evidence"]])
     if view.get("searching"):
         say("The gate is still checking whether another change is involved, as workers become spare.")
+    if view.get("confirmation") == "pending":
+        say("The verdict came before the full proof, so that others need not wait. That proof is running.")
     if view.get("may_return"):
         say(
             "If its failure turns out not to be its own, the gate queues it again by itself."
@@ -151,6 +155,8 @@ def _print_summary(summary: Mapping[str, Any]) -> None:
             ("builds", f"{builds:,} running, {summary['builds_waiting']:,} waiting"),
             ("workers", f"{workers['busy']:,} busy of {workers['live']:,} live"),
         ]
+    if pending := summary.get("pending_verdicts"):
+        rows.append(("failures", f"{pending:,} {NOT_CONFIRMED}"))
     flag = gate_flag(summary.get("gate"))
     if failure := summary["main_failure"]:
         rows.append(("red since", f"{failure['summary']}: tollgate logs --build {failure['build']}{flag}"))
@@ -180,6 +186,7 @@ def _queued_row(change: Mapping[str, Any]) -> list[object]:
 
 def ended_row(change: Mapping[str, Any]) -> list[object]:
     verdict = ": ".join(filter(None, [change["state"], change["reason"]]))
+    verdict += f", {NOT_CONFIRMED}" * change.get("awaits_proof", False)
     verdict += ", overturned" * (change.get("confirmation") == "overturned")
     return [change["id"], verdict, _waited(change), *_names(change)]
 
@@ -204,6 +211,7 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
         "covers": len(covers) > 1 and " ".join(commit[:8] for commit in covers[:8]) + more,
         "after": change["after"] and f"change {change['after']}",
         "in place of": change.get("retry_of") and f"change {change['retry_of']}",
+        "confirmed by": change.get("upheld_by") and f"builds {few(change['upheld_by'])}",
         "overturned by": change.get("overturned_by") and f"builds {few(change['overturned_by'])}",
         "urgent": change["urgent"] and "yes",
         "approved": local_time(change["approved_at"]),
@@ -216,7 +224,7 @@ def _facts(change: Mapping[str, Any]) -> dict[str, object]:
 
 def _build_row(build: Mapping[str, Any], change: Mapping[str, Any]) -> list[object]:
     took = build["started_at"] and duration((build["ended_at"] or time.time()) - build["started_at"])
-    kind = "rebuild" if build.get("purpose") == "rebuild" else build["kind"]
+    kind = OF_AN_APPEAL.get(build.get("purpose", ""), build["kind"])
     kind += f" of {build['change']}" if build["change"] not in (change["id"], None) else ""
     result = outcome(build)
     if build["state"] == "failed" and not change["suspect"] and change["state"] in ("queued", "merged"):

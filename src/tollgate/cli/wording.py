@@ -7,6 +7,9 @@ from typing import Any
 from tollgate.base.wording import FAILURES
 from tollgate.cli.output import duration
 
+# By the purpose of each build that tests a verdict again: what to call it.
+OF_AN_APPEAL = {"rebuild": "rebuild", "proof": "proof", "proof_control": "control"}
+
 
 def standing(change: Mapping[str, Any]) -> str:
     if change["state"] != "queued":
@@ -28,7 +31,7 @@ def expected(change: Mapping[str, Any]) -> str | None:
 
 def prefix(build: Mapping[str, Any]) -> str:
     """What a build's change was put on."""
-    if build.get("purpose") in ("partner", "rebuild"):
+    if build.get("purpose") in ("partner", *OF_AN_APPEAL):
         return "an earlier main"
     return f"{build['base'][:8]} + {few(build['ahead'])}" if build["ahead"] else str(build["base"][:8])
 

@@ -9,7 +9,7 @@ from urllib.parse import quote
 from tollgate.api.schemas import ChangeView, Story
 from tollgate.base.config import ForgeSettings
 from tollgate.base.gates import gate_flag
-from tollgate.base.wording import failure_cause, named_changes
+from tollgate.base.wording import NOT_CONFIRMED, failure_cause, named_changes
 from tollgate.forge.blind_spells import ASK_AGAIN
 from tollgate.forge.interface import CommitStatus, Event, Pull
 from tollgate.forge.terms import MAY_RETURN, left_for_a_check
@@ -24,6 +24,11 @@ RETURNS_IF_CLEARED = (
     "If the failure turns out within a day not to be its own, the gate queues it again by itself."
     " To prevent that, comment `/cancel`."
 )
+PROOF_IS_RUNNING = (
+    f"**This verdict is {NOT_CONFIRMED}.** It came before the full proof, so that others need not wait."
+    " This comment will say when that proof has confirmed it."
+)
+PROOF_IS_COMPLETE = "The full proof has confirmed this verdict."
 RETURNS_WITH_ITS_BOTTOM = (
     "What it is built on has left the queue only for a pending check. Once that returns, so may this pull"
     " request, by itself. `/cancel` prevents that."
@@ -36,6 +41,7 @@ PHASES = {
     "failing": "Likely to fail",
     "landing": "Landing",
 }
+_HAS_PASSED = "the same tree has since passed again and again"
 _VOIDING = re.compile(
     r"<!-- tollgate: (answer (?P<refused>\S+) -->\s+\*\*(Not queued|This command does not count)"
     r"|cancelled (?P<cancelled>[^>]+) -->)"
@@ -72,6 +78,13 @@ def voided_by(account: str, pull: Pull) -> set[str]:
 
 def stage(change: ChangeView) -> str:
     return "Likely to fail" if change.suspect else PHASES[change.phase or "waiting"]
+
+
+def proof_of(change: ChangeView) -> str:
+    """What the comment on a failure says of a proof that follows the verdict."""
+    if change.confirmation == "pending":
+        return PROOF_IS_RUNNING
+    return PROOF_IS_COMPLETE if change.upheld_by else ""
 
 
 class Messages:
@@ -116,12 +129,14 @@ class Messages:
         if change.state == "withdrawn":
             return CommitStatus("pending", _line(f"Withdrawn: {_withdrawal(change)}"), link, detail)
         if change.confirmation == "overturned":
-            text = "Overturned: it failed, and the same tree has since passed again and again"
+            since = "its proof could not be completed" if change.lapsed else _HAS_PASSED
+            text = f"Overturned: it failed, and {since}"
             return CommitStatus("pending", text, link, self.cleared(change))
         test = _in_brief(_failed_tests(story))
         cause = failure_cause(change.reason or "tests", change.because_of, change.passes_alone)
         cause = change.note if change.note and change.reason == "conflict" else cause
-        why = _line(f"Failed: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
+        failed = f"Failed, {NOT_CONFIRMED}" if change.awaits_proof and change.confirmation else "Failed"
+        why = _line(f"{failed}: {f'{test}, as {cause}' if test and change.because_of else test or cause}")
         return CommitStatus("failure", why, link, detail)
 
     def landed_inside(self, carrier: ChangeView) -> CommitStatus:
@@ -151,10 +166,11 @@ class Messages:
         queued = f"It is queued again as {again}, and `/cancel` withdraws it."
         if change.confirmation != "overturned":
             return f"**Queued again.** What {self.name(change)} failed for is back in the queue. {queued}"
-        wrong = (
-            f"**Overturned.** The failure of {self.name(change)}, commit {change.commit}, was not its own:"
-            " the same tree has since passed again and again."
-        )
+        wrong = f"**Overturned.** The failure of {self.name(change)}, commit {change.commit}, "
+        if change.lapsed:
+            wrong += f"does not stand, since its proof could not be completed: {change.lapsed}."
+        else:
+            wrong += f"was not its own: {_HAS_PASSED}."
         if change.retried_as:
             return f"{wrong} {queued}"
         if is_superseded:
@@ -218,7 +234,7 @@ class Messages:
         elif change.state == "withdrawn":
             parts = [f"**Withdrawn.** {subject} will not land.", _block(_withdrawal(change)), again]
         elif change.state == "failed":
-            parts = [f"**Failed.** {subject} {self.cause(story)}", *self._failure(story)]
+            parts = [f"**Failed.** {subject} {self.cause(story)}", proof_of(change), *self._failure(story)]
             parts += [evidence, again, RETURNS_IF_CLEARED if change.may_return else ""]
             if change.reason == "parent" and any(map(left_for_a_check, story.causes)):
                 parts.append(RETURNS_WITH_ITS_BOTTOM)

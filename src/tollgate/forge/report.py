@@ -15,6 +15,7 @@ from tollgate.forge.look import Look
 from tollgate.forge.messages import (
     NOT_LANDED,
     NOT_QUEUED,
+    PROOF_IS_RUNNING,
     Messages,
     answer_marker,
     appeal_marker,
@@ -130,14 +131,16 @@ class Report:
         is_untold = not (said or queued) and (due or change.id in look.watched)
         # A status belongs to the commit, which may have been queued again for another pull request.
         is_newest = self._newest.get(change.commit, change.id) == change.id
-        if is_untold and change.commit != pull.head and is_newest:
+        has_had_its_proof = said and PROOF_IS_RUNNING in said.text and change.confirmation != "pending"
+        if (is_untold or has_had_its_proof) and change.commit != pull.head and is_newest:
             yield SetStatus(change.commit, self._messages.ending(self._stories[change.id]))
         if not said and (overtaken := self._overtaken(change)):
             yield Comment(f"{marker(change)}\n\n{overtaken.detail}")
         elif due:
             story = self._stories[change.id]
             # The partner that it fails with may be found, or ruled out, after the verdict.
-            if not said or (change.reason == "tests" and self._messages.cause(story) not in said.text):
+            has_new_cause = said and change.reason == "tests" and self._messages.cause(story) not in said.text
+            if not said or has_new_cause or has_had_its_proof:
                 yield Comment(self._messages.comment(story, leaves_out=leaves_out), replaces=said)
 
     def _tell_of_appeal(self, change: ChangeView) -> Iterator[Write]:

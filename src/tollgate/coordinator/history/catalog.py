@@ -20,6 +20,7 @@ from tollgate.base.errors import Unavailable
 from tollgate.base.projects import projects_of
 from tollgate.coordinator.status.describe import because_of
 from tollgate.coordinator.storage.archive import BuildRow, kept_paths
+from tollgate.core.appeals.model import RUN_REASONS
 from tollgate.core.model import Change, fell_with_parent
 from tollgate.core.trend import has_hung, worker_seconds
 from tollgate.runtime.folders import make_folder
@@ -38,10 +39,10 @@ INSERT INTO progress VALUES ('endings', 0, NULL), ('builds', 0, NULL);
 
 CREATE TABLE endings (
     id INTEGER PRIMARY KEY, final INTEGER, state TEXT, ended_at REAL, day INTEGER, waited_ms INTEGER,
-    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT, address TEXT, overturned INTEGER
+    tip TEXT, build INTEGER, project TEXT, title TEXT, author TEXT, address TEXT, standing TEXT
 );
 CREATE INDEX endings_by_time ON endings (ended_at);
-CREATE INDEX endings_by_day ON endings (day, project, state, waited_ms, overturned);
+CREATE INDEX endings_by_day ON endings (day, project, state, waited_ms, standing);
 CREATE INDEX endings_unmerged ON endings (id) WHERE state != 'merged';
 CREATE INDEX endings_provisional ON endings (id) WHERE NOT final;
 CREATE VIRTUAL TABLE words USING fts5(
@@ -184,7 +185,7 @@ class Catalog:
             *(change.id, final, change.state, ended_at, int(ended_at // DAY_SECONDS), waited_ms),
             *(change.commit[:DIGITS], change.build),
             *(max(projects, key=projects.__getitem__, default=None), *searched_text(change)),
-            *(searched_address(change), change.confirmation == "overturned"),
+            *(searched_address(change), standing_of(change)),
         )
 
 
@@ -193,6 +194,13 @@ class CatalogError(Unavailable):
         super().__init__(f"this coordinator can't use its index of the history: {error}")
         # A full or read-only disk gives a subclass. Building the file again would not help there.
         self.damaged = type(error) is sqlite3.DatabaseError or "no such table" in str(error)
+
+
+def standing_of(change: Change) -> Literal["", "pending", "overturned"]:
+    """Of a verdict, as a report counts it. One that has lapsed was never shown to be wrong."""
+    if change.confirmation == "pending" and change.reason in RUN_REASONS:
+        return "pending"
+    return "overturned" if change.confirmation == "overturned" and not change.lapsed else ""
 
 
 def searched_text(change: Change) -> tuple[str, str]:

@@ -11,7 +11,7 @@ import structlog
 
 from tollgate.base.config import Config
 from tollgate.base.errors import TollgateError
-from tollgate.coordinator.history.catalog import Catalog, CatalogError, Table
+from tollgate.coordinator.history.catalog import Catalog, CatalogError, Table, standing_of
 from tollgate.coordinator.storage.archive import Archive, BuildRow, ChangeRow, unpack
 from tollgate.coordinator.storage.snapshots import load_snapshot
 from tollgate.core.state import State
@@ -36,8 +36,8 @@ class Indexer:
         # For each id, 1 if the catalog has its final row or there is none. Empty until the catalog is open.
         self._done: dict[Table, bytearray] = {}
         self._provisional: dict[Table, set[int]] = {}
-        # The changes whose provisional rows say that their verdicts were overturned.
-        self._overturned: set[int] = set()
+        # By change whose provisional row says so: that its verdict is pending, or was overturned.
+        self._standings: dict[int, str] = {}
         # How many ids had left the state when nothing was found to be missing.
         self._level_at: dict[Table, int] = {}
         self._damaged = False
@@ -118,12 +118,15 @@ class Indexer:
                 copy.copy(c)
                 for c in state.changes.values()
                 if c.state != "queued"
-                if c.id not in known or (c.confirmation == "overturned" and c.id not in self._overturned)
+                if c.id not in known or standing_of(c) != self._standings.get(c.id, "")
             ]
             if changes:
                 await self.catalog.add_changes(lambda: changes, None)
             known.update(change.id for change in changes)
-            self._overturned.update(change.id for change in changes if change.confirmation == "overturned")
+            for change in changes:
+                self._standings.pop(change.id, None)
+                if standing := standing_of(change):
+                    self._standings[change.id] = standing
             return
         rows = [
             BuildRow.of(state, build)

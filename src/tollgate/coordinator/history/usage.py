@@ -16,7 +16,8 @@ NO_PROJECT, TOP_LEVEL, MAIN_ALONE = "(not known)", "(top level)", "(main alone)"
 PROJECT = f"coalesce(iif(project = '', '{TOP_LEVEL}', project), '{NO_PROJECT}')"
 NOT_SHOWN = "(SELECT value FROM json_each(:not_shown))"
 WAITS = f"""
-SELECT day, {PROJECT}, sum(state = 'merged'), sum(overturned), json_group_array(waited_ms)
+SELECT day, {PROJECT}, sum(state = 'merged'), sum(standing = 'pending'), sum(standing = 'overturned'),
+    json_group_array(waited_ms)
 FROM endings WHERE day >= :day AND state != 'withdrawn' AND id NOT IN {NOT_SHOWN} GROUP BY day, project
 """
 # The third column names a field of `WorkerTime`.
@@ -31,7 +32,7 @@ WHERE b.ended_at >= :since AND coalesce(e.id, 0) NOT IN {NOT_SHOWN} GROUP BY 1, 
 
 class _Tally:
     def __init__(self) -> None:
-        self.merged = self.overturned = 0
+        self.merged = self.pending = self.overturned = 0
         self.waits: list[int] = []
         self.work: defaultdict[str, float] = defaultdict(float)
 
@@ -44,6 +45,7 @@ class _Tally:
             name=name,
             merged=self.merged,
             failed=len(waits) - self.merged,
+            pending=self.pending,
             overturned=self.overturned,
             wait_p50_seconds=p50,
             wait_p99_seconds=p99,
@@ -58,10 +60,11 @@ def usage(
     """In all, by UTC day with the latest first, and by project with the costliest first."""
     values = {"since": since, "day": since // DAY_SECONDS, "not_shown": json.dumps(not_shown)}
     whole, days, projects = _Tally(), defaultdict[int, _Tally](_Tally), defaultdict[str, _Tally](_Tally)
-    for day, project, merged, overturned, text in db.execute(WAITS, values):
+    for day, project, merged, pending, overturned, text in db.execute(WAITS, values):
         waits = msgspec.json.decode(text)
         for tally in (whole, days[day], projects[project]):
             tally.merged += merged
+            tally.pending += pending
             tally.overturned += overturned
             tally.waits += waits
     for day, project, use, seconds in db.execute(WORK, values):

@@ -11,6 +11,7 @@ import structlog
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.endings import ending_of, endings_of_push
 from tollgate.coordinator.restore.orders import lack_something, orders_of
+from tollgate.coordinator.status.pending import with_dependents
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Ending, Landing
@@ -24,6 +25,7 @@ from tollgate.core.records import (
     Overturned,
     Record,
     Searched,
+    Upheld,
 )
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.endings import ended_ids
@@ -40,7 +42,7 @@ PACED_TURNS = 3
 ENDINGS_A_PUSH, FEW_ENDINGS = 500, 20
 RETRY_SECONDS = 5.0
 
-_Revision = Explained | Searched | KeyAdded | Overturned | CalledOff | AppealDropped
+_Revision = Explained | Searched | KeyAdded | Upheld | Overturned | CalledOff | AppealDropped
 
 
 class Parcel(NamedTuple):
@@ -114,11 +116,13 @@ class Outbox:
         self._again.update(id for id in ids if id not in changes or changes[id].state != "queued")
 
     def observe(self, records: Iterable[Record]) -> None:
-        """A change may be explained, cleared or called off, or get a key, after the push of its ending."""
+        """A change may be explained, confirmed, cleared or called off, or get a key, after its ending."""
         revised = set[int]()
         for record in records:
             if isinstance(record, _Revision) and not self._was_foreseen(record):
                 revised.add(record.change)
+                if isinstance(record, Upheld):
+                    revised.update(with_dependents(self._state, record.change))
             elif isinstance(record, Approved) and record.approval.retry_of:
                 revised.add(record.approval.retry_of)
         self._revised |= revised

@@ -10,6 +10,7 @@ import structlog
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing.failed_trees import FailedTrees
 from tollgate.coordinator.landing.outbox import Outbox, Parcel
+from tollgate.coordinator.status.pending import lately_upheld
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import KeptCommits
 from tollgate.core.model import Approval, Landing
@@ -73,8 +74,9 @@ class QueuePins:
     async def adopt(self, pins: Iterable[Pin]) -> None:
         """At a takeover, with the origin's pins."""
         self.outbox.write_again(pin.approval.id for pin in pins)
-        # The last leader may have gone before the origin took these withdrawals.
+        # The last leader may have gone before the origin took these withdrawals and confirmations.
         self.outbox.write_again(id for id in self._state.appeals if self._state.changes[id].is_called_off)
+        self.outbox.write_again(change.id for change in lately_upheld(self._state))
         await self._replace_missing()
 
     def sweep_soon(self) -> None:

@@ -14,6 +14,7 @@ from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.leadership.overload import LoopLoad
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
+from tollgate.coordinator.status.pending import count_pending
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck
@@ -98,6 +99,7 @@ class Condition:
             "store_up": not store_trouble,
             "main_red": state.health == "red",
             "queued": len(state.queue) + len(state.unsaved),
+            "pending_verdicts": count_pending(state),
             "oldest_wait_seconds": engine.now() - state.head.approved_at if state.head else 0,
             "stalled": bool(self.stall()),
             "window": engine.view.policy.window,

@@ -18,6 +18,7 @@ GAUGES = {
     "store_up": "1 while the leader can write to the store.",
     "main_red": "1 while main itself fails its tests.",
     "queued": "Changes in the queue.",
+    "pending_verdicts": "Failing verdicts that are not yet confirmed.",
     "oldest_wait_seconds": "How long the change at the front has waited.",
     "stalled": "1 once the first change has neither ended nor had a result of its proof for three run times.",
     "window": "The adaptive window.",
@@ -45,6 +46,12 @@ class Metrics(Collector):
         self._overturned = Counter(
             "tollgate_overturned", "Failing verdicts that turned out wrong.", registry=registry
         )
+        self._confirmed = Counter(
+            "tollgate_confirmed", "Pending verdicts that their proof confirmed.", registry=registry
+        )
+        self._lapsed = Counter(
+            "tollgate_lapsed", "Pending verdicts whose proof could not be completed.", registry=registry
+        )
         self._pushes = Counter("tollgate_outside_pushes", "Moves of main from outside.", registry=registry)
         self._waits = Histogram(
             "tollgate_wait_seconds", "From approval to verdict.", buckets=WAIT_BUCKETS, registry=registry
@@ -67,7 +74,11 @@ class Metrics(Collector):
                     self._approvals.inc()
                     self._overturned.inc(bool(record.overturns) and not self._is_catching_up)
                 case r.Overturned() if not self._is_catching_up:
-                    self._overturned.inc()
+                    self._overturned.inc(bool(record.passes))
+                case r.Upheld() if not self._is_catching_up:
+                    self._confirmed.inc()
+                case r.Lapsed() if not self._is_catching_up:
+                    self._lapsed.inc()
                 case r.MainMoved() if state.outside_push:
                     self._pushes.inc()
                 case r.Rejected() | r.Withdrawn() | r.Arrived():

@@ -12,12 +12,16 @@ MAY_BE_UNWANTED = "the gate was restored, and can't tell whether it is still wan
 
 
 def revisions(state: State, endings: Sequence[Ending], now: float) -> Iterator[r.Record]:
-    """An ending is written again when its change is withdrawn or cleared. Write each before the next."""
+    """An ending is written again when its change is withdrawn, confirmed or cleared. Write each in turn."""
     for told in (ending.change for ending in endings):
         if told.id not in state.appeals or told.commit != state.changes[told.id].commit:
             continue
         if told.is_called_off and not state.changes[told.id].is_called_off:
             yield r.CalledOff(now, told.id, told.no_return, told.withdrawn_by)
+        if told.upheld_by and state.changes[told.id].confirmation == "pending":
+            yield r.Upheld(now, told.id, *told.upheld_by)
+        if told.lapsed and not state.changes[told.id].lapsed:
+            yield r.Lapsed(now, told.id, told.lapsed)
         if told.confirmation == "overturned":
             yield r.Overturned(now, told.id, told.overturned_by, told.no_return, told.retried_as)
         elif (told.reason == "parent" and told.no_return) or told.no_return == JOBS_EDITED:

@@ -72,6 +72,13 @@ class Commands:
             # If it has not returned by now, nothing is awaited before it is called off.
             meant = await self._guard.settled_change(change.retried_as) if change.retried_as else change
             may_return = self._engine.state.may_return(meant)
+            if (
+                meant.upheld_by
+                and not (may_return or meant.is_taken_back)
+                and meant.id in self._pins.outbox.due
+            ):
+                # A restore would find it pending, and it could return after its author was told otherwise.
+                raise Unavailable(f"the origin has yet to take the confirmation of change {id}: try again")
             if meant.reason == "parent" and not may_return and await self._stop_return(meant, note, by):
                 return self._called_off(change)
             await self._between_landings(

@@ -1,4 +1,4 @@
-"""Queues a failed change again once it has won its appeal, if the forge shows that it is still wanted."""
+"""Queues a failed change again once it has won its appeal, unless it may no longer be wanted."""
 
 import asyncio
 import time
@@ -16,6 +16,7 @@ from tollgate.coordinator.approvals.retry import still_approved
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
+from tollgate.coordinator.status.pending import lately_upheld
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
@@ -47,16 +48,19 @@ class Returns:
     _put_off: dict[int, tuple[float, float]] = field(default_factory=dict)
 
     def observe(self, records: Sequence[r.Record]) -> None:
-        kinds = (r.Overturned, r.CalledOff, r.AppealDropped)
+        kinds = (r.Upheld, r.Overturned, r.CalledOff, r.AppealDropped)
         ids = [each.change for each in records if isinstance(each, kinds)]
         ids += filter(None, (each.approval.retry_of for each in records if isinstance(each, r.Approved)))
         self._tell_authors(filter(None, map(self._engine.state.changes.get, ids)))
 
     def tell_inherited(self) -> None:
-        """The last leader may have gone between an overturn and the telling of it."""
-        changes = self._engine.state.changes.values()
+        """The last leader may have gone between a confirmation or an overturn and the telling of it."""
+        state = self._engine.state
+        self._tell_authors(lately_upheld(state))
         self._tell_authors(
-            each for each in changes if each.overturned_by or each.retried_as or each.no_return == JOBS_EDITED
+            each
+            for each in state.changes.values()
+            if each.confirmation == "overturned" or each.retried_as or each.no_return == JOBS_EDITED
         )
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:
@@ -101,7 +105,7 @@ class Returns:
     async def _queue(self, failed: Change) -> None:
         require_returnable(state := self._engine.state, failed)
         parents = dict(state.appeals[failed.id].parents)
-        if not self.bridge:
+        if failed.pull and not self.bridge:
             raise Conflict(NO_PULL_REQUEST)
         if await self._archive.by_keys([key := return_key(failed)]):
             raise Conflict(ONLY_ONCE)
@@ -109,7 +113,9 @@ class Returns:
         for parent in await self._archive.changes(needs):
             if parent.state in ("failed", "withdrawn"):
                 raise Conflict(f"it depends on change {parent.id}, which has ended as {parent.state}")
-        beneath = await self.bridge.returns.vet(self._views.change(failed))
+        # Without a pull request, it returns only from a verdict that was still pending.
+        bridge = self.bridge if failed.pull else None
+        beneath = await bridge.returns.vet(self._views.change(failed)) if bridge else ()
         await self._history.require_changes_from(failed.id)
         landed = await self._history.merged_in(set(failed.covers))
         request = ApprovalRequest(
@@ -129,4 +135,5 @@ class Returns:
             within=still_approved(failed, landed, await self._forced_off(failed.id)),
             replaces=failed,
         )
-        self.bridge.adopt(self._views.change(change))
+        if bridge:
+            bridge.adopt(self._views.change(change))

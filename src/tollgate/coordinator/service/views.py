@@ -32,6 +32,7 @@ from tollgate.coordinator.status.describe import (
     pause_reason,
 )
 from tollgate.coordinator.status.forecast import Forecast
+from tollgate.coordinator.status.pending import count_pending
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core.model import Change
@@ -133,6 +134,7 @@ class Views:
             pauses=self._pauses(),
             window=self._engine.view.policy.window,
             queued=len(state.queue) + len(state.unsaved),
+            pending_verdicts=count_pending(state),
             backlog=backlog(self._engine.view, self._forecast, self._engine.now(), bool(stalled)),
             workers=Workers(live=self._pool.live, busy=self._pool.busy),
             epoch=self._term.epoch,

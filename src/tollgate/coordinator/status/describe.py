@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
 from tollgate.base.config import Config
-from tollgate.base.wording import JOBS_EDITED, failure_cause, naming
+from tollgate.base.wording import JOBS_EDITED, NOT_CONFIRMED, failure_cause, naming, why_overturned
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.hold_ups import suspicion
@@ -65,7 +65,10 @@ def describe_change(
         view.withdrawn_by = change.withdrawn_by
         view.because_of, view.passes_alone = because_of(change), bool(change.passed_alone)
         view.evidence = _evidence(change)
-        view.verdict, view.searching = _verdict(change), gate.seeks_partner(change.id)
+        view.awaits_proof = change.confirmation == "pending" and change.id in gate.state.appeals
+        view.verdict = _verdict(change, awaits_proof=view.awaits_proof)
+        view.searching = gate.seeks_partner(change.id)
+        view.upheld_by, view.lapsed = change.upheld_by, change.lapsed
         view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
         view.overturned_by, view.retried_as = change.overturned_by, change.retried_as
         view.may_return, view.called_off = gate.state.may_return(change), change.is_called_off
@@ -113,12 +116,14 @@ def because_of(change: Change) -> tuple[int, ...]:
     return change.because_of or (change.needs if change.reason == "parent" else ())
 
 
-def _verdict(change: Change) -> str:
+def _verdict(change: Change, *, awaits_proof: bool) -> str:
     name, note = f"Change {change.id}", change.note
     if change.merged_as:
         return f"{name} merged as {change.merged_as[:12]}" + (f": {note}" if note else "")
     if change.reason:
         cause = note or failure_cause(change.reason, because_of(change), bool(change.passed_alone))
+        if awaits_proof:
+            cause += f". That {'failure' if change.reason == 'parent' else 'verdict'} is {NOT_CONFIRMED}"
         return f"{name} failed in build {change.build}: {cause}{_since_its_failure(change)}"
     if note == REPLACED_BY_RETRY:
         return f"{name} was withdrawn: {note}"
@@ -135,7 +140,7 @@ def _evidence(change: Change) -> tuple[str, ...]:
 def _since_its_failure(change: Change) -> str:
     sequel, is_overturned = "", change.confirmation == "overturned"
     if is_overturned:
-        sequel = ". That verdict was overturned, since the same tree then passed again and again"
+        sequel = f". That verdict was overturned, since {why_overturned(change.lapsed)}"
     if change.retried_as:
         return f"{sequel}. The gate has queued it again as change {change.retried_as}"
     if is_overturned or change.is_called_off or change.no_return == JOBS_EDITED:

@@ -13,7 +13,7 @@ from tollgate.core.state import State
 
 _NEWSWORTHY = (
     *(r.LandingIntended, r.Landed, r.Arrived, r.Rejected, r.Withdrawn, r.Recovered),
-    *(r.Overturned, r.Paused, r.Resumed, r.PauseChanged),
+    *(r.Upheld, r.Lapsed, r.Overturned, r.Paused, r.Resumed, r.PauseChanged),
 )
 # A pause of the gate's own is news once it has lasted this long.
 LASTING_SECONDS = 10.0
@@ -22,7 +22,9 @@ _UNTOLD = ("admin", "pull_request", "dry_run", "backup")
 
 
 def is_newsworthy(record: r.Record) -> bool:
-    return isinstance(record, _NEWSWORTHY) or (isinstance(record, r.Approved) and bool(record.overturns))
+    return isinstance(record, _NEWSWORTHY) or (
+        isinstance(record, r.Approved) and bool(record.approval.retry_of)
+    )
 
 
 class Item(Struct, frozen=True, omit_defaults=True):
@@ -48,11 +50,14 @@ class News(Struct):
     young: list[Pause] = []
     # The ids of the pauses that a take-over brought.
     inherited: list[int] = []
+    # The changes whose proof has lapsed, until their overturn.
+    lapsed: list[int] = []
 
     @classmethod
     def after(cls, state: State) -> Self:
         landing = _own_changes(state.landing) if state.landing else []
-        return cls(landing, [each for each in state.pauses if each.kind == "admin"])
+        lapsed = [id for id in state.appeals if state.changes[id].lapsed]
+        return cls(landing, [each for each in state.pauses if each.kind == "admin"], lapsed=lapsed)
 
     def read(self, index: int, record: r.Record, *, took_over: bool = False) -> Iterator[Item]:
         """`index` is that of its event."""
@@ -70,12 +75,18 @@ class News(Struct):
                 yield Item("withdrawn", record.at, record.change)
             case r.Recovered() if (ending := record.ending.change.state) != "queued":
                 yield Item(ending, record.ending.change.ended_at or record.at, record.change)
+                if record.ending.change.upheld_by:
+                    yield Item("confirmed", record.at, record.change)
                 if record.ending.change.confirmation == "overturned":
                     yield Item("overturned", record.at, record.change)
+            case r.Upheld():
+                yield Item("confirmed", record.at, record.change)
+            case r.Lapsed():
+                self.lapsed.append(record.change)
             case r.Overturned():
-                yield Item("overturned", record.at, record.change)
-            case r.Approved() if record.overturns and record.approval.retry_of:
-                yield Item("overturned", record.at, record.approval.retry_of)
+                yield self._overturn(record.at, record.change)
+            case r.Approved() if record.overturns or record.approval.retry_of in self.lapsed:
+                yield self._overturn(record.at, record.approval.retry_of or 0)
             case r.Paused() if record.kind == "admin":
                 id, since = record.first_id or index, record.first_at or record.at
                 self.pauses.append(
@@ -89,6 +100,10 @@ class News(Struct):
                 yield from self._end(ended, record.at)
             case r.PauseChanged():
                 yield from self._follow(index, record)
+
+    def _overturn(self, at: float, change: int) -> Item:
+        self.lapsed = [id for id in self.lapsed if id != change]
+        return Item("overturned", at, change)
 
     def lasting(self, now: float) -> Iterator[Item]:
         # A new leader's clock may be behind.

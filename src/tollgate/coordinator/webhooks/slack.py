@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from tollgate.api.schemas import Notice
 from tollgate.base.gates import DEFAULT_GATE
-from tollgate.base.wording import moment
+from tollgate.base.wording import NOT_CONFIRMED, moment
 
 # Slack takes about one message a second, of up to 50 blocks.
 MOST_NOTICES, GAP_SECONDS = 20, 1.0
@@ -35,8 +35,10 @@ def message(notices: Sequence[Notice]) -> dict[str, object]:
 
 def _headline(notice: Notice) -> str:
     """Only the gate's own words."""
-    if notice.change and notice.event == "overturned":
-        return f"The failure of change {notice.change.id} was overturned"
+    if notice.change and notice.event in ("confirmed", "overturned"):
+        return f"The failure of change {notice.change.id} was {notice.event}"
+    if notice.change and notice.change.confirmation == "pending":
+        return f"Change {notice.change.id} failed, which is {NOT_CONFIRMED}"
     if notice.change:
         return f"Change {notice.change.id} {'was ' * (notice.event == 'withdrawn')}{notice.event}"
     if notice.event == "paused":

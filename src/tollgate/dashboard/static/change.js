@@ -6,12 +6,13 @@ import { buildPanel, failedTests, isProbe, isRebuild, isRung, kindOf, runTime } 
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, percent, plural } from "./format.js";
 import { GATE_FLAG } from "./gates.js";
-import { adminsWords, authorLink, card, changeLink, changeUrl, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
+import { adminsWords, authorLink, card, changeLink, changeUrl, doubtPill, empty, facts, hash, linked, pill, row, several, standing, table, titleLink, titleOf, tone, verdictOf } from "./parts.js";
 
 const MOST_COMMITS = 5;
 // The page waits no longer for its buttons.
 const ACTIONS_MS = 300;
 const SEARCHING = "The gate is still checking whether another change is involved, as workers become spare.";
+const PENDING = "The verdict came before the full proof, so that others need not wait. That proof is running.";
 const MAY_RETURN = "If its failure turns out not to be its own, the gate queues it again by itself. Withdraw it to prevent that.";
 
 export function changePage(id) {
@@ -83,11 +84,12 @@ function summary(change, causes, holdUp, status, actions, later) {
     "section.card.summary",
     {},
     h("p.dim", {}, h("a", { href: "#/" }, "Queue"), ` / Change ${change.id}`),
-    h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), change.confirmation === "overturned" && h("span.pill.amber", {}, "overturned"), change.urgent && h("span.pill.red", {}, "urgent")),
+    h("h1", {}, h("bdi", {}, titleOf(change)), pill(standing(change)), doubtPill(change), change.urgent && h("span.pill.red", {}, "urgent")),
     h("p.where", {}, linked(where, adminsWords(status)), "."),
     holdUp && h("p.banner.amber.hold-up", {}, linked(holdUp.summary)),
     reasons(change, causes),
     advice && h("p.dim", {}, advice),
+    change.confirmation === "pending" && h("p.banner.amber.pending", {}, PENDING),
     change.may_return && h("p.dim", {}, MAY_RETURN),
     facts({
       Author: change.author && authorLink(change.author),
@@ -102,6 +104,7 @@ function summary(change, causes, holdUp, status, actions, later) {
       From: change.ref,
       After: change.after && changeLink(change.after),
       "In place of": change.retry_of && changeLink(change.retry_of),
+      "Confirmed by": several(change.upheld_by, 4, (id) => h("a", { href: changeUrl(change.id, { build: id }) }, `build ${id}`)),
       Commit: hash(change.commit),
       "Merged as": hash(change.merged_as),
       Covers: change.covers.length > 1 && several(change.covers, MOST_COMMITS, hash),
@@ -124,8 +127,8 @@ const probeRow = (change, build, shown, words) =>
   row([h("a", { href: changeUrl(change.id, { build: build.id }) }, build.id), pill(build.state), runTime(build), words], { "aria-current": build === shown && "true" });
 
 function appeal(change, rebuilds, shown) {
-  const rows = rebuilds.map((build) => probeRow(change, build, shown, failedTests(build).join(", ") || build.note));
-  const about = h("p.dim.about", {}, "For a day after the verdict, spare workers build the same tree again. If it keeps passing, the verdict is overturned.");
+  const rows = rebuilds.map((build) => probeRow(change, build, shown, [build.purpose === "proof_control" && "Without the change", failedTests(build).join(", ") || build.note].filter(Boolean).join(": ")));
+  const about = h("p.dim.about", {}, "Any proof that the verdict still lacks comes first. Then, for a day, spare workers build the same tree again. If it keeps passing, the verdict is overturned.");
   return rebuilds.length > 0 && card("rebuilds", "Rebuilds", plural(rebuilds.length, "build"), about, table(["Build", "State", "Ran", "Note"], rows));
 }
 

@@ -3,7 +3,7 @@
 import { get, now, query } from "./api.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, expected, moment, plural } from "./format.js";
-import { authorLink, card, empty, indexing, linked, pill, row, standing, table, titleLink, verdictOf } from "./parts.js";
+import { authorLink, card, doubtPill, empty, indexing, linked, pill, row, standing, table, titleLink, verdictOf } from "./parts.js";
 
 const PAGE_ROWS = 20;
 const LAST_PAGE = 10 ** 9;
@@ -50,7 +50,7 @@ export async function endedList(path, parameters) {
     row([
       titleLink(change),
       authorLink(change.author),
-      pill(change.state),
+      [pill(change.state), doubtPill(change)],
       h("span", { title: moment(change.ended_at) }, ago(change.ended_at)),
       linked(verdictOf(change)),
     ]),

@@ -5,7 +5,7 @@ import { chain } from "./chain.js";
 import { h, patch } from "./dom.js";
 import { ago, count, duration, percent, sentence, sum } from "./format.js";
 import { endedList, filterOf, narrows, queueList } from "./lists.js";
-import { card, empty, pill, titleLink } from "./parts.js";
+import { card, doubtPill, empty, pill, titleLink } from "./parts.js";
 import { plots } from "./plots.js";
 import { pool } from "./pool.js";
 
@@ -95,7 +95,7 @@ function suspects(changes) {
 
 function endings({ changes = [], message }) {
   const items = changes.map((change) =>
-    h("li", {}, titleLink(change), h("span.dim", {}, ago(change.ended_at)), pill(change.state)),
+    h("li", {}, titleLink(change), h("span.dim", {}, ago(change.ended_at)), pill(change.state), doubtPill(change)),
   );
   const body = items.length ? h("ul.list", {}, items) : empty(message ? `${sentence(message)}.` : "None yet.");
   return card("endings", "Latest endings", h("a", { href: "#/history" }, "All history"), body);

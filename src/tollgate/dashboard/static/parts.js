@@ -27,6 +27,12 @@ export function standing(change) {
   return change.suspect ? "suspect" : change.phase;
 }
 
+// For a failure that may not stand, or that has not.
+export function doubtPill(change) {
+  if (change.confirmation === "overturned") return pill("overturned", "amber");
+  return change.awaits_proof && pill("not yet confirmed", "amber");
+}
+
 export function titleLink(change) {
   return h("a.title", { href: changeUrl(change.id), title: change.title }, h("span.id", {}, change.id), h("bdi", {}, titleOf(change)));
 }

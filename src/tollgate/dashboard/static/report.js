@@ -55,6 +55,11 @@ function causes(delays, status) {
   return card("causes", "Why the queue is slow now", items.length > 0 && "as shares of the time that the queued changes have waited so far", items.length ? h("ol", {}, items) : empty("Nothing is waiting now."));
 }
 
+function failures({ failed, pending, overturned }) {
+  const notes = [pending && `${count(pending)} not yet confirmed`, overturned && `${count(overturned)} overturned`].filter(Boolean);
+  return notes.length ? `${count(failed)} (${notes.join(", ")})` : count(failed);
+}
+
 function usage(kind, entries) {
   if (!entries.length) return empty("Nothing has ended in this time.");
   const wait = (seconds) => (seconds === null ? "–" : duration(seconds));
@@ -65,7 +70,7 @@ function usage(kind, entries) {
     return row([
       h("span.name", {}, name === "all" && kind === "Day" ? "In all" : name),
       count(entry.merged),
-      entry.overturned ? `${count(entry.failed)} (${count(entry.overturned)} overturned)` : count(entry.failed),
+      failures(entry),
       wait(entry.wait_p50_seconds),
       wait(entry.wait_p99_seconds),
       workTime(work.total),

@@ -26,6 +26,7 @@ STATUS_SECONDS = 2.0
 RELEASE_SECONDS = 30.0
 # The run is given up once its script is over and nothing has ended for this many seconds plus runs.
 STALL_SECONDS, STALL_RUNS = 120.0, 12
+AFTER_A_VERDICT = ("partner", "rebuild", "proof", "proof_control")
 
 Action = Literal["approve", "withdraw", "promote", "read"]
 Connect = Callable[[Sequence[str], float], Client]
@@ -77,6 +78,7 @@ class Driver:
             await clock.until(max((event.at for event in self._workload.events), default=0))
             if not await self._drained(people, clock):
                 self._note(f"gave up with {self.status.get('queued')} queued: {self.status.get('paused')}")
+            await self._until(lambda: not self.status.get("pending_verdicts"), self._stall_seconds(clock))
             if self.waits_for_probes:
                 await self._released(clock)
             for task in (people, *tasks):
@@ -232,7 +234,7 @@ class Driver:
             self.events += page
             self.seen_at += [clock.now()] * len(page)
             for event in page:
-                if event["type"] == "planned" and event.get("purpose") in ("partner", "rebuild"):
+                if event["type"] == "planned" and event.get("purpose") in AFTER_A_VERDICT:
                     self._probes.add(event["build"])
                 elif event["type"] == "build_ended":
                     self._probes.discard(event["build"])

@@ -1,0 +1,30 @@
+"""Which verdicts await their proof, and which have just had it."""
+
+import heapq
+from collections.abc import Iterator
+
+from tollgate.core.appeals.model import RUN_REASONS
+from tollgate.core.model import Change
+from tollgate.core.state import State
+
+# A new leader tells the origin and the forge again of so many confirmations.
+RETOLD = 100
+
+
+def count_pending(state: State) -> int:
+    changes = map(state.changes.__getitem__, state.appeals)
+    return sum(each.confirmation == "pending" and each.reason in RUN_REASONS for each in changes)
+
+
+def lately_upheld(state: State) -> list[Change]:
+    """The last leader may have gone before it told of these."""
+    upheld = (change for id in state.appeals if (change := state.changes[id]).upheld_by)
+    return heapq.nlargest(RETOLD, upheld, key=lambda change: max(change.upheld_by))
+
+
+def with_dependents(state: State, id: int) -> Iterator[int]:
+    """It, and the changes that failed for it and waited for its appeal."""
+    waiting = [id]
+    while waiting:
+        yield (id := waiting.pop())
+        waiting += appeal.children if (appeal := state.appeals.get(id)) else ()
