@@ -192,6 +192,16 @@ class Run:
         """A failure's proof is due before anyone sees the verdict, and before any landing behind it."""
         return min(self.ending(change["id"])[1], self.passed_over_at(change))
 
+    def failed_early(self, change: Entry) -> bool:
+        """Whether its verdict was pending at first."""
+        shown = (call["reply"].get("confirmation") for call in self.views[change["id"]])
+        return bool(change.get("failed_early")) or "pending" in shown
+
+    def confirmed_by(self, change: Entry) -> float:
+        """When a verdict that was pending was first seen with its full proof."""
+        calls = self.views[change["id"]]
+        return min((call["at"] for call in calls if call["reply"].get("upheld_by")), default=inf)
+
     def is_failed_by_a_push(self, change: Entry) -> bool:
         """Such a failure reads as queued until the push is confirmed, but no longer than its landings do."""
         if self.passed_over_at(change) == inf:

@@ -209,11 +209,8 @@ class Origin:
             (self.repo / "read-only").unlink()
 
     def held(self, *, by_fence: bool = True) -> set[str]:
-        """The clients' commits that the gate's refs reach, however those are laid out.
-
-        Without `by_fence`, it leaves out the refs that outlast the queue: the fence, and `@failed/`.
-        """
-        lasting = () if by_fence else ("@fence", "@failed/*")
+        """The clients' commits that the gate's refs reach, however those are laid out, but for `@failed/`."""
+        lasting = ("@failed/*",) if by_fence else ("@fence", "@failed/*")
         return self._reached(*(f"--exclude=refs/tollgate/branches/*/{name}" for name in lasting))
 
     def _reached(self, *exclude: str) -> set[str]:
@@ -260,8 +257,8 @@ class Origin:
     def save(self, folder: Path) -> None:
         moves = git(self.repo, "reflog", "show", "--format=%H", self.ref).split()[::-1]
         lost = [path.stat().st_ctime for path in (self.repo / "lost").iterdir()]
-        pins, held = sorted(self.held(by_fence=False)), sorted(self.held())
-        self._tape.write("end", moves=moves, pins=pins, held=held, lost_replies=lost)
+        pins, held, kept = sorted(self.held(by_fence=False)), sorted(self.held()), sorted(self._reached())
+        self._tape.write("end", moves=moves, pins=pins, held=held, kept=kept, lost_replies=lost)
         # The checker merges the commits that did not land, too.
         made = f"refs/heads/made/{self.branch}"
         write_commit(self.repo, made, "recorder", {}, sorted({*self._made, *self._below_secret}))

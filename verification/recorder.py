@@ -170,7 +170,7 @@ class Recorder:
     def drain(self) -> None:
         while now() < self.deadline:
             status, reply = self.gate.once("GET", "/v1/status")
-            if status == 200 and reply["leader"] and not reply["queued"]:
+            if status == 200 and reply["leader"] and not (reply["queued"] or reply.get("pending_verdicts")):
                 break
             # A frozen coordinator can deliver a copy of the pause long after the resume.
             if status == 200 and stories.PAUSE_REASON in (reply["paused"] or ""):

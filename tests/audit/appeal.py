@@ -60,15 +60,15 @@ class Appeal:
         if self.has_opening:
             story.build(change, **how)
         how |= {"is_uncached": self.is_uncached}
+        at = story.record("started", build=(stopped := story.plan(change, **how)), seats=[])["at"]
+        story.record("build_ended", build=stopped, state="cancelled")["at"] = at + self.stops_one_after
+        if self.fails_among_them:
+            story.build(change, outcome="failed", **how)
         passes = [story.build(change, **how) for _ in range(self.passes)]
         # The last pass was quiet for a while.
         ending = story.events.pop()
         story.record("symptom_seen", build=passes[-1], symptom={"test": None})
         story.record("build_ended", build=ending["build"], state="passed")
-        at = story.record("started", build=(stopped := story.plan(change, **how)), seats=[])["at"]
-        story.record("build_ended", build=stopped, state="cancelled")["at"] = at + self.stops_one_after
-        if self.fails_among_them:
-            story.build(change, outcome="failed", **how)
         return passes
 
     def _return(self, change: int, **fields: list[int]) -> None:

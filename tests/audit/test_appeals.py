@@ -13,6 +13,7 @@ DOCTORED = [
     ({"is_the_same_tree": False}, TOO_FEW),
     ({"is_on_the_same_base": False}, TOO_FEW),
     ({"fails_among_them": True}, "failed among those passes"),
+    ({"fails_among_them": True, "passes": 12}, "failed among those passes"),
     ({"stops_one_after": 4}, "may have hung"),
     ({"has_pull": False}, "as other work or unasked"),
     ({"returns_other_work": True}, "as other work or unasked"),
@@ -33,6 +34,11 @@ def test_an_honest_appeal_passes_wherever_its_record_is_trimmed(tmp_path):
         del story.events[:7]
         story.clients = story.clients if story.events else []
         assert story.audit().breaches == [], f"with {len(story.events)} records left"
+
+
+def test_two_more_passes_make_up_for_a_failure(tmp_path):
+    Appeal(story := Story(tmp_path), fails_among_them=True, passes=13).tell()
+    assert story.audit().breaches == []
 
 
 @pytest.mark.parametrize(("how", "breach"), DOCTORED, ids=[str(how) for how, _ in DOCTORED])

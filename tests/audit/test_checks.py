@@ -7,6 +7,7 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tests.audit.appeal import Appeal
+from tests.audit.early import EarlyVerdict
 from tests.audit.ladder import Ladder
 from tests.audit.story import Story
 from tollgate.audit import evidence
@@ -62,6 +63,7 @@ def test_an_honest_day_passes_every_check(tmp_path, method):
     story = Story(tmp_path, method)
     busy_day(story)
     Ladder(story).tell()
+    EarlyVerdict(story).tell()
     Appeal(story).tell()
     passed = story.build(unwanted := story.approve())
     story.record("refused", candidate=story.builds[passed][0], note="no keys on main")
@@ -788,6 +790,16 @@ def gives_another_ending_than_the_origin_has(story):
 def recovers_an_ending_without_a_restore(story):
     told = {"id": (a := story.approve()), "commit": story.commits[a], "state": "failed"}
     story.record("recovered", change=a, ending={"change": told})
+
+
+@caught_by("short-rule")
+def fails_a_change_early_on_two_failures(story):
+    EarlyVerdict(story, failures=2).tell()
+
+
+@caught_by("pending")
+def leaves_a_verdict_pending(story):
+    EarlyVerdict(story, ending=("a day passes",)).tell()
 
 
 @pytest.mark.parametrize(("check", "doctor"), DOCTORED, ids=[doctor.__name__ for _, doctor in DOCTORED])

@@ -125,6 +125,69 @@ def overturn(s: Sample, *, is_good: bool = True, passes: int = 11, kind: str = "
         s.find("commit", commit="work-2")[0].update(files={"p/2": "good"})
 
 
+PENDING = {
+    "state": "failed",
+    "confirmation": "pending",
+    "upheld_by": [],
+    "verdict": "It is not yet confirmed",
+}
+
+
+def early(s: Sample, failures: int = 8, builds: int = 40, *, is_awaited: bool = True) -> None:
+    """Change 2 fails before its full proof, which builds 80 and 81 then complete."""
+    s.ladder(failures, builds)
+    s.edit("job", {"build": 102}, machine="another")
+    s.rerun(50, 14, 18)
+    s.verdicts[2].update(PENDING, failed_early=True, overturned_by=[], retried_as=None, no_return="")
+    s.record.append(s.first_failure | {"build": 80, "run": 80, "place": 80, "at": 80})
+    for job in s.find("job", build=51):
+        s.record.append(job | {"build": 81, "run": f"81/{job['shard']}", "place": 81, "at": 85})
+        behind = {
+            "build": 82,
+            "run": f"82/{job['shard']}",
+            "place": 82,
+            "build_kind": "chain",
+            "tree": "behind",
+        }
+        s.record += [job | behind] * is_awaited
+    s.call(
+        86, "GET", "/v1/builds/82", s.builds[2] | {"id": 82, "change": 7, "state": "passed", "tree": "behind"}
+    )
+    s.confirmed = s.verdicts[2] | {"confirmation": "confirmed", "upheld_by": [2, 50, 80, 81]}
+    s.call(90, "GET", "/v1/changes/2", s.confirmed)
+
+
+def passes_first(s: Sample) -> None:
+    own = {"build": 83, "build_kind": "chain", "tree": s.builds[2]["tree"], "at": 9}
+    s.record += [job | own for job in s.find("job", build=51)]
+
+
+def comes_back(s: Sample) -> None:
+    s.confirmed.update(retried_as=9)
+    s.later(9, "work-2", "overturned-work-2", state="withdrawn", retry_of=2)
+
+
+EARLY_CHECKS = (
+    "short_rule",
+    "pending_ends",
+    "returns",
+    "confirmations",
+    "in_turn",
+    "control_after",
+    "beyond_chance",
+)
+
+
+@pytest.mark.parametrize("is_overturned", [False, True])
+def test_an_early_verdict_that_is_confirmed_or_returns_is_no_breach(is_overturned):
+    early(sample := Sample())
+    if is_overturned:
+        sample.confirmed.update(confirmation="overturned", upheld_by=[])
+        comes_back(sample)
+    breaches = checks.breaches(sample.run())
+    assert not any(breaches[name] for name in EARLY_CHECKS), breaches
+
+
 def test_an_overturn_by_enough_passes_is_no_breach():
     overturn(sample := Sample())
     assert not checks.breaches(sample.run())["overturns"]
@@ -237,7 +300,29 @@ LIES = {
     "confirmations: a conflict": lambda s: s.verdicts[3].update(confirmation="confirmed"),
     "confirmations: none": lambda s: s.verdicts[2].update(confirmation=None),
     "confirmations: a return": lambda s: s.verdicts[2].update(confirmation="confirmed", retried_as=9),
+    "short_rule: seven failures": lambda s: early(s, failures=7),
+    "short_rule: a small pool": lambda s: early(s, builds=39),
+    "short_rule: one machine": lambda s: (early(s), s.edit("job", {"outcome": "fail"}, machine="one")),
+    "short_rule: one control": lambda s: (early(s), s.edit("job", {"build": 51}, at=30)),
+    "short_rule: its tree had passed": lambda s: (early(s), passes_first(s)),
+    "short_rule: nobody was waiting": lambda s: early(s, is_awaited=False),
+    "pending_ends: never": lambda s: (early(s), s.read(95, 2, **PENDING)),
+    "pending_ends: by no proof": lambda s: (early(s), s.confirmed.update(upheld_by=[])),
+    "pending_ends: in silence": lambda s: (early(s), s.verdicts[2].update(verdict="It failed")),
+    "in_turn: confirmed with no later failure": lambda s: (early(s), s.confirmed.update(upheld_by=[2] * 4)),
+    "in_turn: confirmed by a pass": lambda s: (early(s), s.confirmed.update(upheld_by=[50] * 4)),
+    "control_after: confirmed too soon": lambda s: (early(s), s.edit("job", {"build": 81}, at=92)),
+    "returns: its verdict was confirmed": lambda s: (early(s), comes_back(s)),
+    "overturns: a proof is given up for nothing": lambda s: (
+        early(s),
+        s.confirmed.update(confirmation="overturned", upheld_by=[], lapsed="no reason"),
+    ),
     "overturns: a broken change": lambda s: overturn(s, is_good=False),
+    "overturns: a failure that no more passes made up for": lambda s: (
+        overturn(s, passes=12),
+        s.record.append(s.first_failure | {"build": 69, "build_kind": "main", "at": 100}),
+    ),
+    "pins: a conflict is kept for rebuilds": lambda s: s.edit("end", {}, kept=["work-3"]),
     "overturns: ten passes": lambda s: overturn(s, passes=10),
     "overturns: replays": lambda s: overturn(s, kind="chain"),
     "void_stays_void: revived": lambda s: s.call(8, "GET", "/v1/builds/1", s.builds[1] | {"state": "lost"}),
@@ -369,10 +454,7 @@ LIES = {
     "controls: they were of another tree": lambda s: s.edit("job", {"build_kind": "main"}, tree="other"),
     "control_after: witnesses stand in": lambda s: s.witnesses(),
     "control_after: it was of another tree": lambda s: s.edit("job", {"build": 51}, tree="x"),
-    "ladders: none in a middling pool, for a job that names its tests": lambda s: (
-        s.edit("start", {}, named_tests=True),
-        s.ladder(11, builds=40),
-    ),
+    "beyond_chance: too few in a middling pool": lambda s: s.ladder(7, builds=40),
     "exact_prefix: still queued after the next push": lambda s: (
         s.builds[2].update(base="pushed"),
         s.edit("call", {"reply": s.verdicts[2]}, sent=55, at=55.1),
@@ -386,10 +468,10 @@ LIES = {
     "control_after: it ended too soon": lambda s: s.edit("job", {"build": 51}, at=18),
     "control_after: 74 ms too soon, though it reached the gate later": early_control,
     "control_after: it ended after the verdict": lambda s: s.edit("job", {"build": 51}, at=22),
-    "ladders: eleven failures": lambda s: s.ladder(11),
-    "ladders: most came after the verdict": lambda s: s.ladder(12, at=22),
-    "ladders: a pass among them": lambda s: (
-        s.ladder(12),
+    "beyond_chance: seven failures": lambda s: s.ladder(7),
+    "beyond_chance: most came after the verdict": lambda s: s.ladder(12, at=22),
+    "beyond_chance: a pass among them": lambda s: (
+        s.ladder(8),
         s.edit("job", {"build": 50}, tree=s.builds[2]["tree"]),
     ),
     "exact_prefix: still queued once its push is confirmed": lambda s: s.fail_in_a_push(52),

@@ -10,13 +10,14 @@ from verification.checks import (
     order,
     overturns,
     pauses,
+    pending,
     progress,
     requests,
     trees,
 )
 from verification.evidence import Run, reverted
 
-MODULES = (trees, approvals, requests, order, failures, overturns, builds, pauses, progress)
+MODULES = (trees, approvals, requests, order, failures, pending, overturns, builds, pauses, progress)
 CHECKS = [check for module in MODULES for check in module.CHECKS]
 
 
@@ -48,6 +49,7 @@ def coverage(run: Run) -> dict[str, object]:
         ),
         "outside pushes": len(run.outside),
         "retried changes": dict(Counter(c["state"] for c in run.changes.values() if run.retried_by(c))),
+        "verdicts that came before their proof": sum(map(run.failed_early, run.changes.values())),
         "verdicts overturned": sum(c.get("confirmation") == "overturned" for c in run.changes.values()),
         "reverts made": dict(Counter(c["state"] for c in run.changes.values() if reverted(c))),
         "leaders' terms": len({status["epoch"] for status in statuses if status["leader"]}),

@@ -68,7 +68,7 @@ def asked_for(run: Run):
     bodies = [call["body"] for call in run.approvals if call["status"] in (201, *UNSETTLED)]
     asked = {(body["commit"], body["key"], body.get("after")) for body in bodies}
     for change in run.changes.values():
-        is_made_for_one = run.retried_by(change) or run.reverts[reverted(change)]
+        is_made_for_one = run.retried_by(change) or run.reverts[reverted(change)] or change.get("retry_of")
         if (change["commit"], change["key"], change["after"]) not in asked and not is_made_for_one:
             yield f"no request could have made change {change['id']}"
 
@@ -116,10 +116,12 @@ def keys(run: Run):
 
 def withdrawals(run: Run):
     for call in run.calls("DELETE", "/v1/changes/ID", 200):
-        if run.changes[target(call)]["state"] != "withdrawn" or target(call) in run.landed:
+        # That of a failed change calls its return off, or passes on to the change in its place.
+        meant = run.changes[run.changes[target(call)].get("retried_as") or target(call)]
+        if not (meant["state"] == "withdrawn" or meant.get("called_off")) or meant["id"] in run.landed:
             yield f"change {target(call)} went on after its withdrawal was acknowledged"
     for change in run.ended("withdrawn"):
-        if not run.withdrawals[change["id"]]:
+        if not (run.withdrawals[change["id"]] or run.withdrawals[change.get("retry_of")]):
             yield f"nobody withdrew change {change['id']}"
 
 
@@ -132,8 +134,10 @@ def pins(run: Run):
             yield f"change {change['id']} was acknowledged and queued without a pin at {seen['at']}"
     # The fence stays for good, and may hold what has landed. A failed commit is kept while it may be rebuilt.
     rebuilt = [change for change in run.ended("failed") if change["reason"] not in ("conflict", "refused")]
-    kept = {commit for change in (*run.ended("merged"), *rebuilt) for commit in run.lineage(change["commit"])}
-    for commit in sorted({*run.end["pins"], *(set(run.end["held"]) - kept)}):
+    merged = {commit for change in run.ended("merged") for commit in run.lineage(change["commit"])}
+    failed = {commit for change in rebuilt for commit in run.lineage(change["commit"])}
+    lasting = {*run.end["held"], *(set(run.end.get("kept", ())) - failed)}
+    for commit in sorted({*run.end["pins"], *(lasting - merged)}):
         yield f"{commit} was still pinned at the end"
 
 

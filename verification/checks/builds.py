@@ -117,7 +117,8 @@ def job_base(run: Run):
 
 def _kinds_told(build: dict) -> tuple[str, ...]:
     """The rebuild of a failed tree runs as its verdict's build did, or with caches off."""
-    return ("chain", "main") if build.get("purpose") == "rebuild" else (build["kind"],)
+    told = {"rebuild": ("chain", "main"), "proof": ("chain",), "proof_control": ("main",)}
+    return told.get(build.get("purpose"), (build["kind"],))
 
 
 def _is_on_the_way(run: Run, build: dict, index: int) -> bool:

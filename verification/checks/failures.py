@@ -13,9 +13,14 @@ SHORTEST_HANG_SECONDS = 30
 SILENCES = ("hang", "stuck")
 # Before a change is failed by tests that fail without it too.
 RUNS_ON_A_FAILING_MAIN = 3
-# A pool of so many builds proves a failure by a ladder. The second holds if the job names no failed tests.
-LADDERS_FROM, NAMELESS_LADDERS_FROM = 40, 100
-LADDER_FAILURES = 12
+PROOF_FAILURES, LARGE_POOL_BUILDS = 8, 40
+
+
+class Proof(NamedTuple):
+    change: dict
+    deciding: int
+    # It had to be complete by then.
+    due: float
 
 
 class Pass(NamedTuple):
@@ -97,7 +102,10 @@ def _has_defect(run: Run, change: dict) -> bool:
 
 
 def outages_blame_nobody(run: Run):
+    """One may meet the short rule. That verdict must then be overturned without ever being confirmed."""
     for change in run.ended("failed", "tests", "timeout"):
+        if run.failed_early(change) and change["confirmation"] == "overturned" and not change["upheld_by"]:
+            continue
         if run.results(change["build"], "outage", "stuck") and not _has_defect(run, change):
             yield f"the good change {change['id']} was failed by an outage, in build {change['build']}"
 
@@ -117,38 +125,44 @@ def own_fault(run: Run):
                 yield f"the good change {change['id']} failed after {len(runs)} runs: {change['verdict']}"
 
 
-def _pool(run: Run, change: dict) -> list[int]:
+def pool(run: Run, change: dict) -> list[int]:
     """How many builds the live workers could run, at each reading while the change was queued."""
     start, end = run.asked_at(change), run.ending(change["id"])[1]
     statuses = [call["reply"] for call in run.calls("GET", "/v1/status", 200) if start < call["at"] < end]
     return [each["workers"]["live"] // run.start["shards"] for each in statuses if each["leader"]] or [0]
 
 
-def _rungs(run: Run, change: dict) -> set[int]:
-    """The builds of its deciding tree that had failed in time."""
-    tree, due = run.builds[change["build"]]["tree"], run.proven_by(change)
-    failures = (report for report in run.jobs if report["outcome"] in FAILURES)
-    return {report["build"] for report in failures if report["tree"] == tree and report["at"] < due}
+def full_proofs(run: Run, *reasons: str) -> list[Proof]:
+    """That of a pending verdict is due when the verdict reads as confirmed."""
+    proofs = []
+    for change in run.ended("failed", *reasons):
+        if not run.failed_early(change):
+            proofs.append(Proof(change, change["build"], run.proven_by(change)))
+        elif change["upheld_by"]:
+            proofs.append(Proof(change, change["upheld_by"][2], run.confirmed_by(change)))
+    return [each for each in proofs if run.ending(each.change["id"])[0] >= run.upgraded_at]
 
 
-def _ladders_from(run: Run, change: dict) -> int:
-    is_named = run.start.get("named_tests") or change["reason"] == "timeout"
-    return LADDERS_FROM if is_named else NAMELESS_LADDERS_FROM
+def failures_of(run: Run, proof: Proof) -> list[dict]:
+    """The reports of the jobs of its tree that had failed in time."""
+    tree = run.builds[proof.change["build"]]["tree"]
+    own = (each for each in run.jobs if each["tree"] == tree and each["outcome"] in (*FAILURES, *SILENCES))
+    return [each for each in own if _failed_at(run, each) < proof.due]
 
 
-def _passes(run: Run, *kinds: str) -> list[Pass]:
+def passes(run: Run, *kinds: str) -> list[Pass]:
     """Each build that passed, of these kinds or of any."""
     trees = {each["build"]: each["tree"] for each in run.jobs if not kinds or each["build_kind"] in kinds}
     spans = [Pass(tree, _began(run, build), run.passed_at(build, tree)) for build, tree in trees.items()]
     return [span for span in spans if span.end < inf]
 
 
-def _controls(run: Run, change: dict) -> list[Pass]:
+def controls_of(run: Run, proof: Proof) -> list[Pass]:
     """The builds of main alone that had passed in time, on the tree ahead of it."""
-    if (index := run.prefix(change)) is None:
+    if (index := run.prefix(proof.change)) is None:
         return []
-    tree, due = run.line[index].tree, run.proven_by(change)
-    return [each for each in _passes(run, "main") if each.tree == tree and each.end < due]
+    tree, due = run.line[index].tree, proof.due
+    return [each for each in passes(run, "main") if each.tree == tree and each.end < due]
 
 
 def controls(run: Run):
@@ -156,7 +170,7 @@ def controls(run: Run):
     for change in run.ended("failed", "tests", "timeout"):
         if run.prefix(change) is None or run.ending(change["id"])[0] < run.upgraded_at:
             continue
-        if not _controls(run, change):
+        if not controls_of(run, Proof(change, change["build"], run.proven_by(change))):
             yield f"change {change['id']} was failed before a control had passed on the tree ahead of it"
 
 
@@ -175,42 +189,56 @@ def _failed_at(run: Run, report: dict) -> float:
     return max(report["at"], min(each["at"] for each in job) + _shortest_timeout(run))
 
 
+def is_in_turn(run: Run, proof: Proof) -> bool:
+    deciding = run.results(proof.deciding, *FAILURES, *SILENCES)
+    if not deciding:
+        return False
+    tree, last = deciding[0]["tree"], _began(run, proof.deciding)
+    failures = (each for each in run.jobs if each["outcome"] in (*FAILURES, *SILENCES))
+    own = (each for each in failures if (each["build_kind"], each["tree"]) == ("chain", tree))
+    first = min((_failed_at(run, each) for each in own), default=inf)
+    return any(first < each.start and each.end < last for each in controls_of(run, proof))
+
+
 def in_turn(run: Run):
-    """No one outage explains a verdict: its exact tree fails, a control passes, the deciding build begins."""
-    for change in run.ended("failed", "tests", "timeout"):
-        deciding = run.results(change["build"], *FAILURES, *SILENCES)
-        if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
-            continue
-        tree, last = deciding[0]["tree"], _began(run, change["build"])
-        failures = (each for each in run.jobs if each["outcome"] in (*FAILURES, *SILENCES))
-        own = (each for each in failures if (each["build_kind"], each["tree"]) == ("chain", tree))
-        first = min((_failed_at(run, each) for each in own), default=inf)
-        if not any(first < each.start and each.end < last for each in _controls(run, change)):
-            yield f"no control passed between two failures of change {change['id']}"
+    """No one outage explains a proof: its exact tree fails, a control passes, the deciding build begins."""
+    for proof in full_proofs(run, "tests", "timeout"):
+        number, deciding = proof.change["id"], run.results(proof.deciding, *FAILURES, *SILENCES)
+        if proof.deciding != proof.change["build"] and not any(
+            each in deciding for each in failures_of(run, proof)
+        ):
+            yield f"the verdict on change {number} was confirmed by a build in which its tree did not fail"
+        elif deciding and not is_in_turn(run, proof):
+            yield f"no control passed between two failures of change {number}"
+
+
+def has_last_control(run: Run, proof: Proof) -> bool:
+    deciding = run.results(proof.deciding, *FAILURES)
+    return not deciding or any(deciding[0]["at"] < each.end for each in controls_of(run, proof))
 
 
 def control_after(run: Run):
     """By the jobs' own reports, a control passes after the deciding failure."""
-    for change in run.ended("failed", "tests"):
-        deciding = run.results(change["build"], *FAILURES)
-        if not deciding or run.ending(change["id"])[0] < run.upgraded_at:
-            continue
-        if not any(deciding[0]["at"] < each.end for each in _controls(run, change)):
-            yield f"no control passed between the deciding failure of change {change['id']} and its end"
+    for proof in full_proofs(run, "tests"):
+        if not has_last_control(run, proof):
+            yield f"no control passed between the deciding failure of change {proof.change['id']} and its end"
 
 
-def ladders(run: Run):
-    """A large pool fails a change only after twelve failures of its tree, with no pass among them.
+def beyond_chance(run: Run):
+    """A proof in a large pool has eight failures of its tree, with no pass among them.
 
     The gate may overrule a pass, but this job's defects fail every time.
     """
-    for change in run.ended("failed", "tests"):
-        if min(_pool(run, change)) < _ladders_from(run, change) or run.asked_at(change) < run.upgraded_at:
+    for proof in full_proofs(run, "tests"):
+        change = proof.change
+        if min(pool(run, change)) < LARGE_POOL_BUILDS or run.asked_at(change) < run.upgraded_at:
             continue
-        own, due = run.builds[change["build"]]["tree"], run.proven_by(change)
-        passes = [each.end for each in _passes(run) if each.tree == own and each.end < due]
-        times = [run.results(build, *FAILURES)[0]["at"] for build in _rungs(run, change)]
-        if (count := sum(at > max(passes, default=0) for at in times)) < LADDER_FAILURES:
+        own = run.builds[change["build"]]["tree"]
+        last_pass = max(
+            (each.end for each in passes(run) if each.tree == own and each.end < proof.due), default=0
+        )
+        count = len({each["build"] for each in failures_of(run, proof) if each["at"] > last_pass})
+        if count < PROOF_FAILURES:
             yield f"change {change['id']} was failed after only {count} failures in a row of its tree"
 
 
@@ -292,7 +320,7 @@ CHECKS = [
     controls,
     in_turn,
     control_after,
-    ladders,
+    beyond_chance,
     one_flake,
     timeouts,
     because_of,

@@ -204,7 +204,8 @@ class ChangeView(Struct, kw_only=True):
     confirmation: Confirmation | None = None
     # Its verdict is pending, or that of a change for which it failed. A script should go on waiting.
     awaits_proof: bool = False
-    # If it was pending at first: the failure, control, failure and control that then confirmed it.
+    # Its verdict was pending at first. Then the failure, control, failure and control that confirmed it.
+    failed_early: bool = False
     upheld_by: tuple[int, ...] = ()
     # The builds whose passes overturned its verdict. Or else why its proof could not be completed.
     overturned_by: tuple[int, ...] = ()

@@ -2,9 +2,9 @@
 
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
-from tollgate.audit.history import Build, History
+from tollgate.audit.history import Build, Change, History
 
-PASSES = 11
+PASSES, PASSES_PER_FAILURE = 11, 2
 ROUNDING_SECONDS = 0.002
 
 
@@ -20,7 +20,9 @@ class AppealChecks:
 
     def __init__(self, history: History, findings: Findings) -> None:
         self._history, self._require, self._skip = history, findings.require, findings.skip
-        self._rebuilds: dict[int | None, list[int]] = {}
+        # The failed changes whose verdicts have had no full proof, and those whose proofs were given up.
+        self._unproven: set[int] = set()
+        self._lapsed: set[int] = set()
         self._called_off: set[int] = set()
         self._returned_changes: set[int] = set()
         self._returned_commits: set[str] = set()
@@ -30,18 +32,33 @@ class AppealChecks:
     def check(self, event: Event) -> None:
         history = self._history
         # A restore repeats what the lost records decided, without their builds and in another order.
-        if (id := overturned_by(event)) and not history.catching_up:
+        if (id := overturned_by(event)) and not (history.catching_up or self._has_lapsed(id, event)):
             self._overturn(id, event.get("overturns") or event["passes"])
         match event["type"]:
-            case "planned" if event.get("purpose") == "rebuild":
-                candidate = history.candidates.get(event["candidate"])
-                self._rebuilds.setdefault(candidate.change if candidate else None, []).append(event["build"])
+            case "rejected" if event.get("is_pending"):
+                self._unproven.add(event["change"])
+            case "upheld":
+                self._unproven.discard(event["change"])
+            case "lapsed":
+                self._lapsed.add(event["change"])
             case "called_off":
                 self._called_off.add(event["change"])
-            case "recovered" if event["ending"]["change"].get("is_called_off"):
-                self._called_off.add(event["change"])
+            case "recovered":
+                told = event["ending"]["change"]
+                facts = (
+                    told.get("is_called_off"),
+                    told.get("lapsed"),
+                    told.get("failed_early") and not told.get("upheld_by"),
+                )
+                for ids, holds in zip((self._called_off, self._lapsed, self._unproven), facts, strict=True):
+                    ids.update([event["change"]] if holds else ())
             case "approved":
                 self._approval(event["approval"], event)
+
+    def _has_lapsed(self, id: int, overturn: Event) -> bool:
+        """Such a verdict is overturned by no passes, and the change then owes all that it did."""
+        has_passes = overturn.get("overturns") or overturn["passes"]
+        return not has_passes and (id in self._lapsed or self._history.trimmed)
 
     def _overturn(self, id: int, ids: list[int]) -> None:
         history, what = self._history, f"the verdict on change {id} was overturned"
@@ -54,16 +71,25 @@ class AppealChecks:
                 self._require("overturned", False, f"{what} by builds that are not on record")
             return
         self._require("overturned", change.state == "failed", f"{what}, though it is {change.state}")
-        rebuilds = [history.builds[each] for each in self._rebuilds.get(id, ())]
-        alike = [each for each in rebuilds if each.state == "passed" and _repeats(each, verdict)]
+        rebuilds = [
+            each for each in history.after_verdict.get(id, ()) if each.planned["purpose"] != "proof_control"
+        ]
+        # A build from before a pending verdict may pass after it.
+        own = [*rebuilds, *(verdict.candidate.passes if verdict.candidate else ())]
+        alike = [each for each in own if each.state == "passed" and _repeats(each, verdict)]
         uncached = {each.planned["build"] for each in alike if each.planned.get("is_uncached")}
-        is_enough = len(uncached.intersection(ids)) >= PASSES and len(alike) > len(uncached)
+        spare = len(uncached.intersection(ids)) - PASSES
+        is_enough = spare >= 0 and len(alike) > len(uncached)
         self._require("overturned", is_enough, f"{what} by too few passes of its tree, or by replayed ones")
-        later = [each for each in rebuilds if each.planned["build"] >= min(ids, default=0)]
-        has_failed = any(each.state == "failed" or (each.told and each.state != "passed") for each in later)
-        self._require("overturned", not has_failed, f"{what}, though its tree failed among those passes")
-        stopped = (_seconds(each) for each in later if each.state in ("cancelled", "lost"))
-        may_have_hung = max(stopped, default=0) > min(map(_seconds, passes), default=0) + ROUNDING_SECONDS
+        won_at = max((each.endings[0]["index"] for each in passes if each.endings), default=0)
+        counted = [each for each in rebuilds if each.planned.get("is_uncached") and each.state != "passed"]
+        counted = [each for each in counted if each.endings and each.endings[0]["index"] < won_at]
+        failed = {each for each in counted if each.state == "failed" or each.told}
+        is_steady = PASSES_PER_FAILURE * len(failed) <= max(spare, 0)
+        self._require("overturned", is_steady, f"{what}, though its tree failed among those passes")
+        quickest = min(map(_seconds, passes), default=0) + ROUNDING_SECONDS
+        failed.update(each for each in counted if _seconds(each) > quickest)
+        may_have_hung = is_steady and PASSES_PER_FAILURE * len(failed) > max(spare, 0)
         self._require("overturned", not may_have_hung, f"{what}, though a stopped build may have hung")
 
     def _approval(self, approval: Event, event: Event) -> None:
@@ -86,15 +112,23 @@ class AppealChecks:
             else:
                 self._require("returned", False, f"{what}, and had not ended")
             return
-        is_same = _work_of(approval) == _work_of(failed.approval) and approval.get("pull")
+        is_wanted = approval.get("pull") or self._has_had_no_proof(failed)
+        is_same = _work_of(approval) == _work_of(failed.approval) and is_wanted
         self._require("returned", is_same and failed.state == "failed", f"{what}, as other work or unasked")
         if failed.ending["type"] == "rejected":
             latest = max(self._approved_at.get(each, 0) for each in _work_of(approval))
             self._require("returned", latest < failed.ending["index"], f"{what} after a newer approval")
-        if not event.get("overturns"):
+        if not (event.get("overturns") or id in self._lapsed):
             parents = {*failed.approval.get("needs", ())} & self._returned_changes
             if parents or not (self._history.trimmed or self._history.restores):
                 self._require("returned", parents, f"{what}, though nothing had cleared it or its parents")
+
+    def _has_had_no_proof(self, failed: Change) -> bool:
+        """Nor has one that failed for such a change. The verdict on a parent may have been trimmed."""
+        needs = failed.approval.get("needs", ()) if failed.approval else ()
+        if not self._unproven.isdisjoint(needs) or (needs and self._history.trimmed):
+            self._unproven.add(failed.id)
+        return failed.id in self._unproven
 
 
 def _seconds(build: Build) -> float:
@@ -102,7 +136,8 @@ def _seconds(build: Build) -> float:
 
 
 def _repeats(rebuild: Build, verdict: Build) -> bool:
-    is_alike = all(rebuild.planned[name] == verdict.planned[name] for name in ("job", "base", "shards"))
+    names = ("job", "shards") if rebuild.candidate is verdict.candidate else ("job", "base", "shards")
+    is_alike = all(rebuild.planned[name] == verdict.planned[name] for name in names)
     return is_alike and rebuild.tree == verdict.tree and not rebuild.planned.get("only")
 
 

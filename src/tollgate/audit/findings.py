@@ -36,6 +36,8 @@ CHECKS = {
     "refused": 3,
     "control": 3,
     "ladder": 3,
+    "short-rule": 3,
+    "pending": 3,
     "void": 4,
     "overturned": 4,
     "selection": 4,

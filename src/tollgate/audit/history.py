@@ -11,6 +11,8 @@ from tollgate.audit.evidence import Event
 State = Literal["queued", "merged", "failed", "withdrawn"]
 # In place of a failed test's name: an unusual silence, or a timeout.
 HUNG = "(a timeout)"
+# The purposes of the builds that test a verdict again.
+OF_AN_APPEAL = ("rebuild", "proof", "proof_control")
 
 
 @dataclass(slots=True)
@@ -40,6 +42,12 @@ class Candidate:
     # Its chain builds in which a shard failed.
     failures: list["Build"] = field(default_factory=list)
     ladder: "Ladder | None" = None
+    # Its chain builds that passed.
+    passes: list["Build"] = field(default_factory=list)
+    # The change of each child that has such a pass, on itself or further up.
+    passed_above: set[int | None] = field(default_factory=set)
+    # Set if it is on an earlier main.
+    probe: Event = field(default_factory=dict)
 
 
 @dataclass(slots=True)
@@ -140,6 +148,8 @@ class History:
         self.shared_sentries: list[Build] = []
         # By the candidate ahead of each suspect, and its change.
         self.controls: dict[tuple[int | None, int | None], list[Build]] = {}
+        # By failed change: the builds that tested its verdict again.
+        self.after_verdict: dict[int | None, list[Build]] = {}
         # Each has its index and its epoch. Only since format 7 does a verdict go by them.
         self.elections: list[tuple[int, int]] = []
         self.knows_terms = False
@@ -283,7 +293,9 @@ class History:
 
     def _on_extended(self, event: Event) -> None:
         broken = "parent" if event.get("lacks_parent") else None
-        self.candidates[event["candidate"]] = Candidate(event["parent"], event["change"], broken=broken)
+        self.candidates[event["candidate"]] = Candidate(
+            event["parent"], event["change"], broken=broken, probe=event.get("probe") or {}
+        )
 
     def _on_assembled(self, event: Event) -> None:
         if candidate := self.candidates.get(event["candidate"]):
@@ -309,6 +321,8 @@ class History:
         build = Build(event, candidate, self.root, self.era, len(self.era.landed))
         self.builds[event["build"]] = build
         purpose = event.get("purpose")
+        if purpose in OF_AN_APPEAL:
+            self.after_verdict.setdefault(build.change, []).append(build)
         if purpose == "control" and event.get("subject"):
             self.controls.setdefault((event["candidate"], event["subject"]), []).append(build)
         if purpose == "ladder" and candidate and candidate.ladder:
@@ -371,8 +385,16 @@ class History:
                 for seat in (*build.started["seats"], *(move["seat"] for move in build.moves)):
                     self._note_pass(seat["machine"], build.started)
             build.endings.append(event)
+            if (build.state, build.planned["kind"]) == ("passed", "chain") and build.candidate:
+                build.candidate.passes.append(build)
+                self._note_passed_above(build.candidate)
             if event.get("aborted_on") and build.candidate and build.planned["kind"] == "chain":
                 build.candidate.aborts.append(event)
+
+    def _note_passed_above(self, child: Candidate) -> None:
+        while (parent := self.candidates.get(child.parent or 0)) and child.change not in parent.passed_above:
+            parent.passed_above.add(child.change)
+            child = parent
 
     def _on_landing_intended(self, event: Event) -> None:
         self.intents[event["landing"]["id"]] = event["landing"]

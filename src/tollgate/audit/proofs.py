@@ -1,6 +1,7 @@
 """Checks a verdict on tests. It states each of the gate's numbers again."""
 
 from itertools import pairwise
+from typing import NamedTuple
 
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
@@ -8,6 +9,13 @@ from tollgate.audit.history import HUNG, Build, Candidate, History, Ladder
 
 FAILURES, TIMEOUTS, TIMEOUTS_IN_TURN, PASSES = 8, 6, 3, 6
 RUNGS, MORE_PER_FAILED_SENTRY = 12, 4
+
+
+class Steps(NamedTuple):
+    first: Build
+    control: Build
+    deciding: Build
+    last: Build
 
 
 def check_proof(history: History, findings: Findings, verdict: Event, deciding: Build) -> None:
@@ -24,65 +32,69 @@ def check_proof(history: History, findings: Findings, verdict: Event, deciding: 
     def require(holds: object, otherwise: str) -> None:
         findings.require("control", holds, f"{what}, but {otherwise}")
 
-    require(first in suspect.failures and _has_failed(first), "no whole build of that tree had failed before")
+    require(first in suspect.failures and has_failed(first), "no whole build of that tree had failed before")
     for passed, failed in (control, first), (last, deciding):
-        same_tests = _is_passed_control(passed, suspect) and passed.landed_by_base <= failed.landed_by_base
+        same_tests = is_passed_control(passed, suspect) and passed.landed_by_base <= failed.landed_by_base
         require(
             same_tests, f"build {passed.planned['build']} is no whole control that passed on its exact prefix"
         )
-    in_turn = 0 < _ended(first) < _started(control) < _ended(control) < _started(deciding)
-    require(
-        in_turn and _ended(deciding) < _ended(last), "not after a failure and a pass, and before another pass"
-    )
-    require(
-        _has_outlasted(history, last, deciding), "its last control's job may have ended before that failure"
-    )
+    check_steps(history, findings, Steps(first, control, deciding, last), what)
     if verdict["second_failure"]:
         ladder = suspect.ladder
         stands = ladder and ladder.proved_index and ladder.opened["index"] < _started(control)
         if findings.require("ladder", stands, f"{what}, but its tree had no complete ladder") and ladder:
             _check_ladder(findings, ladder, what)
-    else:
-        require(_is_beyond_chance(history, suspect), "with too few failures, or too few passes without it")
+    # A pending verdict makes up its counts afterwards.
+    elif not verdict.get("is_pending"):
+        controls = history.controls.get((suspect.parent, suspect.change), ())
+        passes = [each for each in controls if is_passed_control(each, suspect)]
+        is_enough = is_beyond_chance({*filter(has_failed, suspect.failures)}, passes)
+        require(is_enough, "with too few failures, or too few passes without it")
+
+
+def check_steps(history: History, findings: Findings, steps: Steps, what: str) -> None:
+    first, control, deciding, last = steps
+    in_turn = 0 < ended(first) < _started(control) < ended(control) < _started(deciding)
+    out_of_turn = f"{what}, but not after a failure and a pass, and before another pass"
+    findings.require("control", in_turn and ended(deciding) < ended(last), out_of_turn)
+    too_soon = f"{what}, but its last control's job may have ended before that failure"
+    findings.require("control", _has_outlasted(history, last, deciding), too_soon)
 
 
 def _started(build: Build) -> int:
     return int(build.started["index"]) if build.started else 0
 
 
-def _ended(build: Build) -> int:
+def ended(build: Build) -> int:
     return int(build.endings[0]["index"]) if build.endings else 0
 
 
-def _has_failed(build: Build) -> bool:
+def has_failed(build: Build) -> bool:
     return build.state == "failed" and build.endings[0]["reason"] in ("tests", "timeout")
 
 
-def _is_whole_pass(build: Build) -> bool:
+def is_whole_pass(build: Build) -> bool:
     return build.state == "passed" and not (build.planned.get("only") or "focus" in build.planned)
 
 
-def _is_passed_control(build: Build, suspect: Candidate) -> bool:
+def is_passed_control(build: Build, suspect: Candidate) -> bool:
     whose = [build.planned.get(name) for name in ("kind", "candidate", "subject")]
-    return whose == ["main", suspect.parent, suspect.change] and _is_whole_pass(build)
+    return whose == ["main", suspect.parent, suspect.change] and is_whole_pass(build)
 
 
 def _has_outlasted(history: History, control: Build, failed: Build) -> bool:
     results = [each["result"] for each in control.results]
     seconds = max((each["seconds"] for each in results), default=0)
     ran_past = all(control.planned["at"] + seconds >= each["at"] for each in failed.endings[:1])
-    has_two_clocks = any(control.planned["index"] < index < _ended(failed) for index, _ in history.elections)
-    later_epochs = {epoch for index, epoch in history.elections if index > _ended(failed)}
-    if _started(control) > _ended(failed) or any(each.get("greeted_by") in later_epochs for each in results):
+    has_two_clocks = any(control.planned["index"] < index < ended(failed) for index, _ in history.elections)
+    later_epochs = {epoch for index, epoch in history.elections if index > ended(failed)}
+    if _started(control) > ended(failed) or any(each.get("greeted_by") in later_epochs for each in results):
         return True
     return ran_past and not (has_two_clocks and history.knows_terms)
 
 
-def _is_beyond_chance(history: History, suspect: Candidate) -> bool:
-    failures = {each for each in suspect.failures if _has_failed(each)}
+def is_beyond_chance(failures: set[Build], passes: list[Build]) -> bool:
     hangs = 2 * sum(each.endings[0]["reason"] == "timeout" for each in failures) > TIMEOUTS
-    controls = history.controls.get((suspect.parent, suspect.change), ())
-    passes = [each for each in controls if _is_passed_control(each, suspect)]
     is_often = len(failures) >= (TIMEOUTS if hangs else FAILURES) or _has_hung_in_turn(failures, passes)
     return is_often and len(passes) >= PASSES
 
@@ -90,7 +102,7 @@ def _is_beyond_chance(history: History, suspect: Candidate) -> bool:
 def _has_hung_in_turn(failures: set[Build], passes: list[Build]) -> bool:
     timeouts, after = [each for each in failures if each.endings[0]["reason"] == "timeout"], 0
     for builds in ([timeouts, passes] * TIMEOUTS_IN_TURN)[:-1]:
-        if not (ends := [_ended(each) for each in builds if _started(each) > after]):
+        if not (ends := [ended(each) for each in builds if _started(each) > after]):
             return False
         after = min(ends)
     return True
@@ -101,20 +113,20 @@ def _check_ladder(findings: Findings, ladder: Ladder, what: str) -> None:
         findings.require("ladder", holds, f"{what}, but {otherwise}")
 
     def is_in_time(build: Build) -> bool:
-        return 0 < _ended(build) < ladder.proved_index
+        return 0 < ended(build) < ladder.proved_index
 
     def is_struck(sentry: Build) -> bool:
         named = sentry.told.keys() - {"", HUNG}
         is_alike = not named or any(all(test in each.told for each in failures) for test in named)
-        return is_in_time(sentry) and _has_failed(sentry) and is_alike
+        return is_in_time(sentry) and has_failed(sentry) and is_alike
 
     rungs = list(filter(is_in_time, ladder.with_it))
-    failures = [each for each in rungs if _has_failed(each) and "focus" not in each.planned]
+    failures = [each for each in rungs if has_failed(each) and "focus" not in each.planned]
     sentries = (each for each in ladder.without if each.planned["purpose"] == "sentry")
     struck = [is_struck(each) for each in sentries if not (each.state == "lost" and is_in_time(each))]
     needed = RUNGS + MORE_PER_FAILED_SENTRY * sum(struck)
     require(not any(map(all, pairwise(struck))), "two sentries in a row failed without it")
     require(len(failures) >= needed, f"it did not fail {needed} times in its ladder")
     if passes := sum(each.state == "passed" for each in rungs):
-        steady = sum(is_in_time(each) and _is_whole_pass(each) for each in ladder.without)
+        steady = sum(is_in_time(each) and is_whole_pass(each) for each in ladder.without)
         require(needed + passes <= min(steady, 2 * RUNGS - 1), "it passed in its ladder")

@@ -7,12 +7,14 @@ from tollgate.audit.appeals import AppealChecks
 from tollgate.audit.ci_checks import is_of_ci, lost_between_passes
 from tollgate.audit.evidence import Event
 from tollgate.audit.findings import TRIMMED, Findings
-from tollgate.audit.history import HUNG, Build, History, ended_by, later_parts
+from tollgate.audit.history import HUNG, OF_AN_APPEAL, Build, History, ended_by, later_parts
 from tollgate.audit.ladders import check_ladder
+from tollgate.audit.pending import PendingChecks, check_short_rule
 from tollgate.audit.proofs import check_proof
 from tollgate.base.errors import TollgateError
 
-PROBES, SENTRY = (("scout", "partner"), ("scout", "rebuild")), ("main", "sentry")
+PROBES = [("scout", purpose) for purpose in ("partner", *OF_AN_APPEAL)]
+SENTRY = ("main", "sentry")
 LEAST_ABORTS = 3
 LEAST_RUNS_WITHOUT_CONTROL = 3
 # Only these may come between the endings of one push.
@@ -28,11 +30,12 @@ def replay(
     history.era.runs_all_tests = history.trimmed and (runs_all_tests or is_edited)
     history.era.ignores_bases = history.trimmed and not selects_tests
     checker = _Checker(history, findings, [each for each in events if each.get("type") == "restored"])
-    appeals = AppealChecks(history, findings)
+    appeals, pending = AppealChecks(history, findings), PendingChecks(history, findings)
     for event in events:
         try:
             checker.check(event)
             appeals.check(event)
+            pending.check(event)
             history.apply(event)
         except (KeyError, TypeError, IndexError) as error:
             raise TollgateError(
@@ -342,7 +345,11 @@ class _Checker:
             self._require(
                 "refused", before_a_step, f"{what} as refused, by no push that moves main without it"
             )
-        if event.get("whole_results") or (history.whole_results and not (aborted or build.candidate.broken)):
+        if event.get("is_pending") and event.get("failures"):
+            check_short_rule(history, self._findings, event, build)
+        elif event.get("whole_results") or (
+            history.whole_results and not (aborted or build.candidate.broken)
+        ):
             check_proof(history, self._findings, event, build)
         # The rest are the proofs of earlier releases.
         elif event.get("second_failure"):

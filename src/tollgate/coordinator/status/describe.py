@@ -68,6 +68,7 @@ def describe_change(
         view.awaits_proof = change.confirmation == "pending" and change.id in gate.state.appeals
         view.verdict = _verdict(change, awaits_proof=view.awaits_proof)
         view.searching = gate.seeks_partner(change.id)
+        view.failed_early = change.failed_early and change.reason in RUN_REASONS
         view.upheld_by, view.lapsed = change.upheld_by, change.lapsed
         view.confirmation = change.confirmation if change.reason in RUN_REASONS else None
         view.overturned_by, view.retried_as = change.overturned_by, change.retried_as

@@ -1,0 +1,175 @@
+"""Checks each verdict that came before its full proof: its grounds, and that the proof then ended."""
+
+from dataclasses import dataclass
+
+from tollgate.audit.appeals import PASSES, overturned_by
+from tollgate.audit.ci_checks import is_of_ci
+from tollgate.audit.evidence import Event
+from tollgate.audit.findings import TRIMMED, Findings
+from tollgate.audit.history import HUNG, Build, History
+from tollgate.audit.proofs import (
+    Steps,
+    check_steps,
+    ended,
+    has_failed,
+    is_beyond_chance,
+    is_passed_control,
+    is_whole_pass,
+)
+
+FAILURES, CONTROLS, MACHINES = 8, 2, 2
+# A verdict lapses after the first. A leader that is running sees to that well within the second.
+PENDING_SECONDS, GRACE_SECONDS = 86_400, 3600
+
+
+def check_short_rule(history: History, findings: Findings, verdict: Event, deciding: Build) -> None:
+    what = f"change {verdict['change']} was failed early by build {verdict['build']}"
+    cited = {*verdict["failures"], *verdict["controls"]}
+    if not (suspect := deciding.candidate) or (history.trimmed and not cited <= history.builds.keys()):
+        findings.skip(TRIMMED)
+        return
+
+    def require(holds: object, otherwise: str) -> None:
+        findings.require("short-rule", holds, f"{what}, but {otherwise}")
+
+    builds = [history.builds[id] for id in cited if id in history.builds]
+    failures = [each for each in builds if each in suspect.failures and has_failed(each)]
+    controls = [each for each in builds if is_passed_control(each, suspect)]
+    controls = [c for c in controls if all(c.landed_by_base <= each.landed_by_base for each in failures)]
+    require(len(failures) >= FAILURES and deciding in failures, f"its tree had not failed {FAILURES} times")
+    require(len(set().union(*map(_machines, failures))) >= MACHINES, "only on one machine")
+    require(len(controls) >= CONTROLS, f"{CONTROLS} whole controls had not passed on its exact prefix")
+    is_late = any(ended(control) < ended(failure) for control in controls for failure in failures)
+    require(is_late, "none of its failures ended after a control's pass")
+    require(not suspect.passes, "its tree had passed")
+    common = {test for test in deciding.told if all(test in each.told for each in failures)} - {"", HUNG}
+    # An outage that ended before these failures began is no sign of trouble.
+    since = min((each.planned["index"] for each in failures), default=0)
+    without = history.controls.get((suspect.parent, suspect.change), ())
+    struck = [c for c in without if has_failed(c) and c.planned["index"] > since and common & c.told.keys()]
+    require(not struck, "a control had failed the same test without it")
+    change = history.changes[verdict["change"]]
+    has_returned = change.approval and change.approval.get("retry_of")
+    require(not (has_returned or is_of_ci(deciding)), "it had to have the full proof first")
+    ahead = history.candidates.get(suspect.parent or 0)
+    is_awaited = ahead and ahead.passed_above - {suspect.change}
+    require(is_awaited or history.trimmed, "no change behind it had passed without it")
+
+
+def _machines(failed: Build) -> set[str]:
+    seats = [*(failed.started["seats"] if failed.started else ()), *(move["seat"] for move in failed.moves)]
+    workers = {each["result"]["worker"] for each in failed.results if each["result"]["outcome"] != "passed"}
+    return {seat["machine"] for seat in seats if seat["worker"] in workers}
+
+
+@dataclass
+class _Verdict:
+    at: float
+    # Its main, and its deciding build's tree and jobs.
+    main: str
+    tree: str | None
+    job: str | None
+    # None if a restore has lost the builds from before it.
+    deciding: Build | None
+    # The time of the first record that this leader wrote after its day was up.
+    overdue_at: float | None = None
+
+
+class PendingChecks:
+    """Give it each record before the history gets it."""
+
+    def __init__(self, history: History, findings: Findings) -> None:
+        self._history, self._findings = history, findings
+        # By change, oldest first.
+        self._open: dict[int, _Verdict] = {}
+
+    def check(self, event: Event) -> None:
+        history = self._history
+        match event["type"]:
+            case "rejected" if event.get("is_pending"):
+                build = history.builds.get(event["build"])
+                tree, job = (build.tree, build.planned["job"]) if build else (None, None)
+                self._open[event["change"]] = _Verdict(event["at"], event["main"], tree, job, build)
+            case "recovered" if (told := event["ending"]["change"]).get("confirmation") == "pending":
+                if told["reason"] != "parent":
+                    tree, job = event["ending"].get("tree"), event["ending"].get("build", {}).get("job")
+                    self._open[told["id"]] = _Verdict(told["ended_at"], told["failed_on"], tree, job, None)
+            case "upheld":
+                if (verdict := self._close(event, "confirmed")) and not history.catching_up:
+                    self._upheld(event, verdict)
+            case "lapsed":
+                self._close(event, "given up")
+            case "appeal_dropped":
+                what = f"the pending verdict on change {event['change']} was left to stand, with no proof"
+                self._findings.require("pending", not self._open.pop(event["change"], None), what)
+            case "elected":
+                for verdict in self._open.values():
+                    verdict.overdue_at = None
+        self._open.pop(overturned_by(event) or 0, None)
+        if not history.catching_up:
+            self._in_time(event["at"])
+
+    def _close(self, event: Event, how: str) -> _Verdict | None:
+        verdict = self._open.pop(event["change"], None)
+        if not verdict and self._history.trimmed:
+            self._findings.skip(TRIMMED)
+        else:
+            what = f"the verdict on change {event['change']} was {how}, though it was not pending"
+            self._findings.require("pending", verdict, what)
+        return verdict
+
+    def _in_time(self, now: float) -> None:
+        id, verdict = next(iter(self._open.items()), (0, None))
+        if not verdict or now < verdict.at + PENDING_SECONDS:
+            return
+        verdict.overdue_at = verdict.overdue_at or now
+        if now > verdict.overdue_at + GRACE_SECONDS:
+            del self._open[id]
+            # The return of a cleared pull request waits for its forge.
+            passes = sum(
+                is_whole_pass(each)
+                for each in self._history.after_verdict.get(id, ())
+                if each.tree == verdict.tree
+            )
+            what = f"the verdict on change {id} was still pending after more than a day"
+            self._findings.require("pending", passes >= PASSES, what)
+
+    def _upheld(self, event: Event, verdict: _Verdict) -> None:
+        history, findings = self._history, self._findings
+        what = f"the verdict on change {event['change']} was confirmed"
+        cited = [
+            history.builds.get(event[name]) for name in ("first_failure", "control", "build", "last_control")
+        ]
+        if history.trimmed and not (all(cited) and verdict.tree):
+            findings.skip(TRIMMED)
+            return
+        failures, controls = self._results(event["change"], verdict)
+        first, control, deciding, last = cited
+        is_own = {first, deciding} <= failures and {control, last} <= controls
+        otherwise = f"{what} by builds that are no failures of its tree and passes of its exact prefix"
+        if findings.require("pending", is_own, otherwise) and first and control and deciding and last:
+            check_steps(history, findings, Steps(first, control, deciding, last), what)
+            is_enough = is_beyond_chance(failures, [*controls]) or history.trimmed
+            findings.require(
+                "pending", is_enough, f"{what} with too few failures, or too few passes without it"
+            )
+
+    def _results(self, id: int, verdict: _Verdict) -> tuple[set[Build], set[Build]]:
+        """The failures of its tree and its passed controls, from before the verdict and after."""
+        history, deciding = self._history, verdict.deciding
+        later = [each for each in history.after_verdict.get(id, ()) if each.planned["job"] == verdict.job]
+        failures = {each for each in later if each.tree == verdict.tree and has_failed(each)}
+        controls = {each for each in later if _is_bare_on(each, verdict.main) and is_whole_pass(each)}
+        if deciding and (suspect := deciding.candidate):
+            earlier = history.controls.get((suspect.parent, suspect.change), ())
+            failures.update(filter(has_failed, suspect.failures))
+            alike = (each for each in earlier if each.landed_by_base <= deciding.landed_by_base)
+            controls.update(each for each in alike if is_passed_control(each, suspect))
+        return failures, controls
+
+
+def _is_bare_on(build: Build, main: str) -> bool:
+    """With caches of results off, and the failed commit's tests."""
+    probe = build.candidate.probe if build.candidate else {}
+    is_control = probe.get("is_bare") and probe.get("also_selects") and build.planned.get("is_uncached")
+    return bool(is_control) and probe["onto"] == main and not probe.get("carried")
