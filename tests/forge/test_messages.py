@@ -36,7 +36,7 @@ def test_a_status_never_shows_part_of_a_command():
         assert why in status.text + status.detail
 
 
-def failure_of(*shards):
+def failure_of(*shards, confirmation="confirmed"):
     """Each shard is the tests that it named, with the last one first."""
     views = [SimpleNamespace(shard=0, outcome="failed", tests=tests, excerpt="printed") for tests in shards]
     build = SimpleNamespace(id=7, test=shards[0][0], shards=views)
@@ -50,7 +50,9 @@ def failure_of(*shards):
         passes_alone=True,
         note="",
         may_return=False,
-        confirmation=None,
+        confirmation=confirmation,
+        awaits_proof=confirmation == "pending",
+        upheld_by=(),
     )
     messages = Messages("http://127.0.0.1", ForgeSettings(url="http://127.0.0.1", repo="a/b"))
     return messages.ending(SimpleNamespace(change=change, builds=[build], evidence=[], causes=[]))
@@ -60,6 +62,12 @@ def test_a_verdict_names_every_test_that_failed():
     status = failure_of(["tolerated", "broken"], ["elsewhere", "broken"])
     assert status.text.startswith("Failed: tolerated, broken, elsewhere, as ")
     assert "The failing tests:\n\n```text\ntolerated\nbroken\nelsewhere\n```" in status.detail
+
+
+def test_a_pending_verdict_says_so_and_keeps_the_merge_button_shut():
+    status = failure_of(["broken"], confirmation="pending")
+    assert (status.state, status.text[:33]) == ("failure", "Failed, not yet confirmed: broken")
+    assert "not yet confirmed" in status.detail and "confirmed" not in failure_of(["broken"]).detail
 
 
 def test_a_verdict_links_to_the_log_and_quotes_none_of_it():
