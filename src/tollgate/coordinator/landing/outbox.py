@@ -11,9 +11,9 @@ import structlog
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.restore.endings import ending_of, endings_of_push
 from tollgate.coordinator.restore.orders import lack_something, orders_of
-from tollgate.coordinator.status.pending import with_dependents
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.pending import with_dependents
 from tollgate.core.model import Ending, Landing
 from tollgate.core.records import (
     AppealDropped,

@@ -10,9 +10,9 @@ import structlog
 from tollgate.base.errors import Unavailable
 from tollgate.coordinator.landing.failed_trees import FailedTrees
 from tollgate.coordinator.landing.outbox import Outbox, Parcel
-from tollgate.coordinator.status.pending import lately_upheld
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.coordinator.storage.kept_commits import KeptCommits
+from tollgate.core.appeals.pending import lately_upheld
 from tollgate.core.model import Approval, Landing
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.failed_commits import Keeping

@@ -14,8 +14,8 @@ from tollgate.coordinator.landing.outbox import Outbox
 from tollgate.coordinator.leadership.overload import LoopLoad
 from tollgate.coordinator.leadership.standbys import Standbys
 from tollgate.coordinator.merging.assembler import Assembler
-from tollgate.coordinator.status.pending import count_pending
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.pending import count_pending
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.origin.host_check import HostCheck
 from tollgate.git.origin.origin import Origin, PushRefused

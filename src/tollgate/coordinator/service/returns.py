@@ -16,10 +16,10 @@ from tollgate.coordinator.approvals.retry import still_approved
 from tollgate.coordinator.history.service import HistoryQueries
 from tollgate.coordinator.service.guard import AnswerGuard
 from tollgate.coordinator.service.views import Views
-from tollgate.coordinator.status.pending import lately_upheld
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Engine
 from tollgate.core import records as r
+from tollgate.core.appeals.pending import lately_upheld
 from tollgate.core.appeals.returns import NO_PULL_REQUEST, ONLY_ONCE, require_returnable, return_key
 from tollgate.core.model import Change
 from tollgate.core.requests import Requests

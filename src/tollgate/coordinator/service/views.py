@@ -32,9 +32,9 @@ from tollgate.coordinator.status.describe import (
     pause_reason,
 )
 from tollgate.coordinator.status.forecast import Forecast
-from tollgate.coordinator.status.pending import count_pending
 from tollgate.coordinator.storage.archive import BuildRow
 from tollgate.coordinator.storage.engine import Engine
+from tollgate.core.appeals.pending import count_pending
 from tollgate.core.model import Change
 from tollgate.core.verdicts.main_health import likely_fix
 from tollgate.pool.executor import Executor
