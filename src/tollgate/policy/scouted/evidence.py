@@ -34,6 +34,7 @@ COLUMNS_PER_SHIFT = 256
 # The changes of a tree are remembered at every so-manieth depth, for so many trees.
 MILESTONE, MOST_TREES = 16, 20_000
 FREE = -1
+SHORT_SUM = 8
 # In bytes.
 WORD, COPIED_AT_ONCE, COPIED_PER_WORK = 8, 2**20, 2**11
 _BITS = (1 << np.arange(8, dtype=np.uint8))[:, None]
@@ -161,9 +162,16 @@ class Evidence:
             deque(self.make_room(0), maxlen=0)
         is_new = np.ones(len(places), np.bool_)
         is_new[1:] = bytes_[1:] != bytes_[:-1]
-        packed = self._held_by[bytes_[is_new]].take(rows, axis=1)[is_new.cumsum() - 1]
+        packed = self._gather(bytes_[is_new], rows)[is_new.cumsum() - 1]
         packed &= _BITS[places & 7]
         return np.asarray(packed != 0)
+
+    def _gather(self, bytes_: Indexes, rows: Indexes) -> NDArray[np.uint8]:
+        """By byte and row. Indexing by both at once would copy the other rows too, or take far longer."""
+        packed = np.empty((len(bytes_), len(rows)), np.uint8)
+        for byte, part in zip(bytes_.tolist(), packed, strict=True):
+            self._held_by[byte].take(rows, out=part, mode="clip")
+        return packed
 
     def weight_with(self, columns: range, rows: Indexes, weights: Floats) -> Floats:
         """By column: the sum over the rows that hold it. Most rows are alike there, and are read once."""
@@ -174,11 +182,11 @@ class Evidence:
         sums = np.bincount([kinds.setdefault(each, len(kinds)) for each in parts], weights)
         packed = np.frombuffer(b"".join(kinds), np.uint8).reshape(len(kinds), -1)
         held = np.unpackbits(packed, axis=1, count=skipped + len(columns), bitorder="little")
-        return np.asarray(sums.astype(np.float32) @ held.astype(np.float32))[skipped:]
+        return product(sums.astype(np.float32), held.astype(np.float32))[skipped:]
 
     def holds_any(self, rows: Indexes, columns: Indexes) -> Flags:
         (bytes_,) = (wanted := self._packed(columns)).nonzero()
-        packed = self._held_by[bytes_].take(rows, axis=1) & wanted[bytes_, None]
+        packed = self._gather(bytes_, rows) & wanted[bytes_, None]
         return np.asarray(np.bitwise_or.reduce(packed) != 0)
 
     def covers(self, rows: Indexes, columns: Indexes) -> Flags:
@@ -302,6 +310,15 @@ class Evidence:
             self.first, self._landed = self.first + count, self._landed >> count
             deque(self.make_room(0), maxlen=0)
         return range(self.first - count, self.first)
+
+
+def product(left: Floats, right: Floats) -> Floats:
+    """`left @ right`, in double precision if the sums are short.
+
+    OpenBLAS's single-precision kernel for short sums on AVX-512 also computes with leftovers on its stack.
+    It discards that part, but numpy then warns of an invalid value.
+    """
+    return np.asarray((left.astype(float) if left.shape[-1] <= SHORT_SUM else left) @ right)
 
 
 def _bytes(bits: int) -> NDArray[np.uint8]:

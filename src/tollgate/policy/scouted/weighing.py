@@ -8,12 +8,13 @@ Bayes' rule it gains from those that did, and loses from those that ran long eno
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from itertools import chain
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tollgate.core.model import HUNG
-from tollgate.policy.scouted.evidence import Evidence, Failure, Flags, Floats, Indexes
+from tollgate.policy.scouted.evidence import Evidence, Failure, Flags, Floats, Indexes, product
 from tollgate.policy.scouted.job import UNNAMED
 from tollgate.policy.scouted.likelihood import LATE, Likelihood, Pattern
 
@@ -166,11 +167,11 @@ class Weighing:
         rows, weights = rows[told], weights[told]
         held = evidence.held_by(columns, rows).view(np.uint8).astype(np.float32)
         alone, placed, brought = (
-            held @ each for each in (weights, weights * evidence.placed[rows], now_and_then[told])
+            product(held, each) for each in (weights, weights * evidence.placed[rows], now_and_then[told])
         )
         if not self._is_placed:
             # A relative from far ahead is in every build in place, so other defects would all speak for it.
-            brought -= np.maximum(held[:, behind:] @ now_and_then[told[behind:]], 0)
+            brought -= np.maximum(product(held[:, behind:], now_and_then[told[behind:]]), 0)
         unsteady, shaken = self._unsteady(float(now_and_then.sum()), columns, brought)
         if len(columns) > SHORTLIST:
             kept = np.sort(np.argsort(np.maximum(alone, placed + math.log(PAIR)), kind="stable")[-SHORTLIST:])
@@ -263,9 +264,9 @@ class Weighing:
         One more defect, behind the anchor, would explain all the failures there. That bounds their say.
         """
         evidence, top = self._evidence, int(self._evidence.tops[self._anchor.row])
-        logs = scores[:, :behind] @ met[:, :behind].T + np.float32(math.log(self._prior))
+        logs = product(scores[:, :behind], met[:, :behind].T) + np.float32(math.log(self._prior))
         scores, met, weights = scores[:, behind:], met[:, behind:], weights[behind:]
-        alone = scores @ met.T
+        alone = product(scores, met.T)
         ahead = top - int(evidence.heads[self._anchor.row])
         others = NEIGHBOURS if self._is_placed else min(NEAR, max(NEIGHBOURS, ahead))
         if (excess := float(alone.max()) + math.log(min(others * self._prior, 1))) <= 0:
@@ -273,7 +274,7 @@ class Weighing:
         culprit, condition = np.unravel_index(alone.argmax(), alone.shape)
         # Beside that defect, a guess still has to answer for the silent builds that lack it.
         alibis = (weights < 0) & (scores[culprit] * met[condition] == 0)
-        return logs + np.maximum(alone - excess, (scores * alibis) @ met.T), excess
+        return logs + np.maximum(alone - excess, product(scores * alibis, met.T)), excess
 
     @property
     def _outage_gains(self) -> bool:
@@ -365,11 +366,12 @@ def _best_partners(evidence: Evidence, rows: Indexes, weights: Floats, first: in
 
 def _related(relatives: list[dict[int, float]], others: Indexes) -> Floats:
     """By culprit and other change: the chance that it is the partner for being a relative."""
-    places = {column: place for place, column in enumerate(others.tolist())}
-    related = np.zeros((len(relatives), len(others)))
-    for culprit, chances in enumerate(relatives):
-        for column in chances.keys() & places.keys():
-            related[culprit, places[column]] = chances[column]
+    columns = np.fromiter(chain.from_iterable(relatives), np.intp)
+    chances = np.fromiter(chain.from_iterable(map(dict.values, relatives)), float)
+    culprits = np.repeat(np.arange(len(relatives)), [*map(len, relatives)])
+    places = np.minimum(others.searchsorted(columns), len(others) - 1)
+    related, found = np.zeros((len(relatives), len(others))), others[places] == columns
+    related[culprits[found], places[found]] = chances[found]
     return related
 
 
