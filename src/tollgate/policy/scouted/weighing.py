@@ -7,8 +7,8 @@ Bayes' rule it gains from those that did, and loses from those that ran long eno
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass, field
-from itertools import chain
+from dataclasses import dataclass, field, replace
+from itertools import chain, compress
 
 import numpy as np
 from numpy.typing import NDArray
@@ -40,6 +40,10 @@ NEIGHBOURS = 4
 # Builds that begin within this share of a run meet the same outage. It may last so many such steps.
 TOGETHER, FURTHEST = 0.01, 200
 NEGLIGIBLE = 0.001
+# Two weighings that are this sure of one culprit settle a hunt. If it reads so many builds, it then rests.
+SETTLED, MANY_ROWS = 0.99, 500
+# In runs: the rest of a change that is broken alone, and of one whose partner may yet leave the line.
+REST = (0.44, 0.14)
 
 
 @dataclass(slots=True)
@@ -63,6 +67,12 @@ class Finding:
     explains: dict[Failure, float] = field(default_factory=dict)
     # The last of those, had that failure not been seen. Other hunts go by this, or it would count twice.
     foresees: dict[Failure, float] = field(default_factory=dict)
+    # While it rests: from when, and until when.
+    rest: tuple[float, float] = (0.0, 0.0)
+
+    @property
+    def settled_on(self) -> int | None:
+        return next((column for column, chance in self.chances.items() if chance > SETTLED), None)
 
 
 class Conditions:
@@ -151,6 +161,9 @@ class Weighing:
     def finding(self, lands: Flags, boost: Callable[[int], float]) -> Finding:
         """`lands` is by column, from the evidence's first. `boost` gives each one's factor on the prior."""
         evidence, anchor, finding = self._evidence, self._anchor, Finding(self._pattern)
+        (since, until), now = self._before.rest, self._likelihood.heard_until
+        if since <= now < until and (rested := self._rested()):
+            return rested
         if not len(columns := evidence.members(anchor.row)[-WINDOW:]):
             return finding
         rows = self._near(columns)
@@ -208,7 +221,24 @@ class Weighing:
                 axis=0
             )
         self._claim(finding, fires, general[2] * shaken, gained)
+        if len(rows) > MANY_ROWS and None is not finding.settled_on == self._before.settled_on:
+            finding.rest = now, now + REST[finding.paired > PAIR] * self._likelihood.job.run
         return finding
+
+    def _rested(self) -> Finding | None:
+        """More failures can't shake a settled culprit, so it just takes those of the builds that hold it."""
+        before, column = self._before, self._before.settled_on
+        if column is None or column < self._evidence.first:
+            return None
+        holds, chance = self._evidence.held_by(np.array([column]), self._failed)[0], before.chances[column]
+        fits = compress(zip(self._alike, self._fits.tolist(), strict=True), holds.tolist())
+        new = {failure: fit * chance for failure, fit in fits if failure not in before.fires}
+        return replace(
+            before,
+            fires=before.fires | dict.fromkeys(new, chance),
+            explains=before.explains | new,
+            foresees=before.foresees | {failure: (1 - NEGLIGIBLE) * share for failure, share in new.items()},
+        )
 
     def _favourites(self, columns: Indexes, scores: Floats) -> list[int]:
         """The places among `columns` of the last weighing's likely culprits, or else of the best alone."""
