@@ -127,6 +127,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [verified-checkouts](verified-checkouts.md): Verifying the files that git wrote
 - [shared-checkouts](shared-checkouts.md): One checkout for a machine, and why it was removed
 - [file-times](file-times.md): Giving a reused checkout a clone's times
+- [checkout-cpu](checkout-cpu.md): A shard's processor time before its job, and the floor under it
 - [like-a-clone](like-a-clone.md): Comparing a checkout with a real clone
 - [lfs-and-submodules](lfs-and-submodules.md): Fetching LFS content and submodules
 - [whose-fault](whose-fault.md): Whose fault a lost shard or a failing server is

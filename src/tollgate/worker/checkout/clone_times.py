@@ -36,7 +36,7 @@ class Dated(NamedTuple):
     folders: dict[str, int]
     # How long git would take to compare all the files' contents.
     hashing_ns: int
-    # How long `touched` would take to look at them all.
+    # The processor time of `touched`. In a storm every worker checks out at once, so no core is spare.
     looking_ns: int
 
 
@@ -67,7 +67,7 @@ class IndexedFiles:
             os.pwrite(index, hashlib.sha1(os.pread(index, end, 0)).digest(), end)
         folders = _folder_times([run for runs, _ in done for run in runs], start_ns)
         hashing_ns = count * _NS_PER_FILE + sum(size for _, size in done) * _NS_PER_BYTE
-        return Dated(folders, hashing_ns, count * _NS_PER_LOOK // max(len(done), 1))
+        return Dated(folders, hashing_ns, count * _NS_PER_LOOK)
 
     @contextlib.contextmanager
     def _opened(self) -> Iterator[tuple[int, int]]:
