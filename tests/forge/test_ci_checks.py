@@ -43,7 +43,7 @@ async def follow():
         text += f'[ci]\nchecks = {json.dumps(names)}\nmax_builds = 9\naccount = "{account}"\n{more}\n'
         text += f"[{team.forge}]\nsync_seconds = {poll_seconds}\n{team._prepare(tokens)[1]}"
         forge = open_forge(config := parse_config(text, "test"), Tokens(tokens), session)
-        checks, app, url = checks_on(forge, config), web.Application(), reserve_url()
+        checks, app, url = checks_on(forge, config, Tokens(tokens), session), web.Application(), reserve_url()
 
         async def hear(request):
             checks.notified(await request.read())

@@ -1,22 +1,28 @@
 """A check on the forge passes only by runs that have begun and ended, and with no need of a webhook."""
 
+import base64
 import json
+from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import pytest
+from aiohttp import web
 
 from tests.coordinator.rig import until
 from tests.forge import test_ci_checks
 from tests.forge.gitea_actions import LABEL, Runner
 from tests.forge.github import model
 from tests.forge.test_ci_checks import BRANCH, push_workflow, read, watch
-from tollgate.base.config import Ci
+from tollgate.base.config import Ci, Security
 from tollgate.ci.one_run import AFTER_A_PASS
 from tollgate.ci.trial_reports import TrialReports
 from tollgate.forge.ci_reports import NO_START
 from tollgate.forge.gitea import ci_source, run_ids
 from tollgate.forge.gitea.action_runs import UNTOLD
 from tollgate.forge.github.ci_source import GitHubSource
+from tollgate.forge.interface import ForgeError
+from tollgate.local.ports import reserve_url
+from tollgate.runtime.net import serve
 
 gitea, follow, actions = test_ci_checks.gitea, test_ci_checks.follow, test_ci_checks.actions
 JOB = {"runs-on": LABEL, "steps": [{"run": "true"}]}
@@ -220,6 +226,61 @@ async def test_jenkins_passes_by_its_ending_and_not_by_its_checkout(
     monkeypatch.setattr(ci_source, "SETTLING_SECONDS", settling_seconds)
     statuses = ", ".join(["pending job/a/", *(f"{state} job/a/1/" for state in states.split())])
     assert await result_of(gitea_team, follow, statuses, PIPELINE) == expected
+
+
+@pytest.fixture
+async def jenkins(gitea_team, follow):
+    """A stand-in that has one run, of which the forge has an early pass. It says what `run` holds."""
+    page, url = "ci/job/a/job/tollgate-ci%252Fchain/1/", reserve_url()
+    rig = SimpleNamespace(run={}, asked=[], url=f"{url}/ci")
+
+    async def answer(request):
+        rig.asked.append(request.raw_path)
+        if request.headers.get("Authorization") != f"Basic {base64.b64encode(b'gate:made-up').decode()}":
+            return web.Response(status=403)
+        return web.json_response({"_class": "org.jenkinsci.plugins.workflow.job.WorkflowRun", **rig.run})
+
+    async def state(configured=rig.url, login="gate:made-up"):
+        checks = await follow(gitea_team, PIPELINE, more=f'jenkins_url = "{configured}"')
+        (gitea_team.gate.folder / "tokens/jenkins").write_text(login)
+        return (await checks.read(gitea_team.project.root))[0].state
+
+    for said in ("pending", "pending", "success"):
+        status = {"context": PIPELINE, "state": said, "target_url": f"{url}/{page}display/redirect"}
+        gitea_team.call(gitea_team.owner, "POST", f"/statuses/{gitea_team.project.root}", status)
+    (app := web.Application()).router.add_get("/{tail:.*}", answer)
+    rig.state, rig.api = state, f"/{page}api/json?tree=building,result"
+    async with serve(app, url, Security()):
+        yield rig
+
+
+async def test_with_its_address_a_pass_is_what_jenkins_says_of_the_run(jenkins):
+    for building, result, expected in [
+        (True, "SUCCESS", "running"),
+        (True, None, "running"),
+        (False, "UNSTABLE", "failed"),
+        (False, "FAILURE", "failed"),
+        (False, "ABORTED", "error"),
+        (False, "SUCCESS", "passed"),
+    ]:
+        jenkins.run = {"building": building, "result": result}
+        assert await jenkins.state() == expected
+    assert set(jenkins.asked) == {jenkins.api}
+
+
+async def test_and_none_if_jenkins_does_not_say(jenkins):
+    with pytest.raises(ForgeError, match="can't read a run of Jenkins"):
+        await jenkins.state()
+    jenkins.run = {"building": False, "result": "SUCCESS"}
+    with pytest.raises(ForgeError, match="answers 403"):
+        await jenkins.state(login="gate:wrong")
+    with pytest.raises(ForgeError, match="USER:API_TOKEN"):
+        await jenkins.state(login="")
+
+
+async def test_a_link_to_another_address_is_not_followed(jenkins):
+    jenkins.run = {"building": False, "result": "SUCCESS"}
+    assert (await jenkins.state(configured=f"{jenkins.url}-other"), jenkins.asked) == ("error", [])
 
 
 @pytest.mark.parametrize(

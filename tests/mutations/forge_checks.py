@@ -19,6 +19,10 @@ LISTED = {
         ("a webhook passes nothing", 'if result.doubt or result.state == "passed":', "if result.doubt:"),
         ("an overwritten failure lasts", " | lasting", ""),
     ],
+    "forge/jenkins.py": [
+        ("a run that still builds has not passed", "if run.building or run.result", "if run.result"),
+        ("its login goes nowhere else", "if not page.startswith(self._url) or", "if"),
+    ],
     "forge/gitea/ci_source.py": [
         ("the whole history is read", "if status.id == 1 and len", "if len"),
         ("a cancelled job has not failed", '"cancel": "cancelled", ', ""),

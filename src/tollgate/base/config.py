@@ -204,6 +204,10 @@ class Ci(Section, frozen=True, kw_only=True):
     # For Jenkins, whose failed builds have the status `error`. Without it, each is retried six times. It is
     # off since other systems use that status for their own troubles. See journal/existing-ci.md.
     error_is_failure: bool = False
+    # A pass that links to a run there counts only once Jenkins itself says that the run has ended well. It is
+    # off since it needs a login, in the token file `jenkins`. Set it for any Jenkins that reports to Gitea.
+    # See journal/bugs/185-jenkins-passes-at-checkout.md.
+    jenkins_url: Link | None = None
     # Lets the check runs of a GitHub App other than Actions pass. It is off since an App can overwrite a
     # failure without trace. Turn it on if each attempt gets a new check run. See the same entry.
     check_runs_are_final: bool = False
@@ -222,6 +226,8 @@ class Ci(Section, frozen=True, kw_only=True):
             raise ValueError("checks names one check twice")
         if own := [name for name in self.checks if name.partition("/")[0] == "tollgate"]:
             raise ValueError(f"{own[0]} is the gate's own check: name those of your CI")
+        if self.jenkins_url and not self.account:
+            raise ValueError("jenkins_url checks what Jenkins posts on the forge, so it needs account too")
         if self.start_seconds and self.start_seconds > self.timeout_seconds:
             raise ValueError("start_seconds is above timeout_seconds, and both count from the push")
 

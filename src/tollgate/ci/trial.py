@@ -33,7 +33,7 @@ _TEST_SOURCE = re.compile(
 _GARBLED = b")}] Tollgate's check garbled this file, to see that the CI notices.\n"
 _REPORT_LAST = (
     "A pass must be the last word of the only job of its name, or a broken change can land."
-    " In Jenkins, don't set currentBuild.result before the last checkout"
+    " For Jenkins, set ci.jenkins_url, or don't set currentBuild.result before the last checkout"
 )
 
 # By name. Each says what held, or raises with what did not.

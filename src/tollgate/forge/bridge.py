@@ -69,7 +69,7 @@ class Bridge:
     ) -> None:
         self._forge = forge = open_forge(config, tokens, session, commits)
         settings, branch, memory = settings_of(config), config.repo.branch, Memory(rows, forge.name)
-        self.checks = checks_on(forge, config)
+        self.checks = checks_on(forge, config, tokens, session)
         self._service, self._settings = service, settings
         self._retry_seconds = min(settings.sync_seconds, LONGEST_RETRY_SECONDS)
         terms = Terms(forge.name, settings, branch, forge.clock)

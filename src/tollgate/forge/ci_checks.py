@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from tollgate.base.config import Ci
 from tollgate.forge.ci_reports import CheckResult, CheckSource, is_by, of_one_job, outcome
+from tollgate.forge.jenkins import Jenkins
 from tollgate.forge.troubles import Troubles
 from tollgate.runtime.tasks import race
 
@@ -38,8 +39,11 @@ class _Watch:
 
 
 class ForgeChecks:
-    def __init__(self, source: CheckSource, ci: Ci, poll_seconds: float) -> None:
+    def __init__(
+        self, source: CheckSource, ci: Ci, poll_seconds: float, jenkins: Jenkins | None = None
+    ) -> None:
         assert ci.account
+        self._jenkins = jenkins
         self._source, self._names, self._account = source, ci.checks, ci.account
         self.poll_seconds = poll_seconds
         self._watched: dict[str, _Watch] = {}
@@ -156,7 +160,8 @@ class ForgeChecks:
         self._note(commit, results)
 
     async def _ask(self, commit: str, *, is_last: bool = False) -> list[CheckResult]:
-        return [outcome(of_one_job(each)) for each in await self._histories(commit, is_last=is_last)]
+        results = [outcome(of_one_job(each)) for each in await self._histories(commit, is_last=is_last)]
+        return [await self._jenkins.confirmed(each) for each in results] if self._jenkins else results
 
     async def _histories(self, commit: str, *, is_last: bool = False) -> list[list[CheckResult]]:
         history = await self._source.history(commit, is_last=is_last)

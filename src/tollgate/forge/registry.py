@@ -10,6 +10,7 @@ from tollgate.forge.github.api import GitHubApi
 from tollgate.forge.github.app import App
 from tollgate.forge.github.forge import GitHubForge
 from tollgate.forge.interface import Commits, Forge
+from tollgate.forge.jenkins import Jenkins
 from tollgate.git.mirror.remote import Credentials
 from tollgate.runtime.tokens import Tokens
 
@@ -30,15 +31,18 @@ def open_forge(
     return GiteaForge(config, config.gitea, tokens, session, commits)
 
 
-def checks_on(forge: Forge, config: Config) -> ForgeChecks | None:
+def checks_on(
+    forge: Forge, config: Config, tokens: Tokens, session: aiohttp.ClientSession
+) -> ForgeChecks | None:
     """None unless a team's CI reports its builds to the forge."""
     if not (config.ci and forge.ci_source):
         return None
-    return ForgeChecks(forge.ci_source, config.ci, settings_of(config).sync_seconds)
+    jenkins = Jenkins(url, config.security, tokens, session) if (url := config.ci.jenkins_url) else None
+    return ForgeChecks(forge.ci_source, config.ci, settings_of(config).sync_seconds, jenkins)
 
 
 def open_checks(config: Config, tokens: Tokens, session: aiohttp.ClientSession) -> ForgeChecks | None:
-    return checks_on(open_forge(config, tokens, session), config) if config.forge else None
+    return checks_on(open_forge(config, tokens, session), config, tokens, session) if config.forge else None
 
 
 def git_credentials(config: Config) -> Credentials | None:

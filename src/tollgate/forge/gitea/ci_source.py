@@ -16,7 +16,7 @@ from tollgate.forge.gitea.action_runs import ActionRuns, Job
 from tollgate.forge.gitea.api import GiteaApi
 
 ACTIONS = "gitea-actions"
-# How long a `success` of Jenkins must stand, if it may be that of a checkout.
+# How long a `success` of Jenkins must stand, if it may be that of a checkout and Jenkins can't be asked.
 SETTLING_SECONDS = 60.0
 # Actions link to a job by a path with no host.
 _RUN = re.compile(r"(/.+/actions/runs/\d+)/jobs/\d+")
@@ -63,6 +63,8 @@ class GiteaSource:
                 break
         written = [each for _, each in sorted(statuses.items())]
         history = _without_reruns([self._result(each, each.creator) for each in written])
+        if self._ci.jenkins_url and not self._is_actions:
+            return history
         if not self._is_actions:
             now = self._api.clock.earliest(time.time())
             return _without_checkouts(history, [now - each.created_at.timestamp() for each in written])
