@@ -140,6 +140,10 @@ LISTED = {
         ("and lent to one job", "fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)\n", "pass\n"),
         ("a cache behind a job's link is not the machine's", "for link in links_to(path)", "for link in ()"),
     ),
+    "worker/sandbox/own_servers.py": (
+        (CACHES,),
+        ("what a job served to itself goes", "number not in self._ports_of_services", "False"),
+    ),
     "worker/sandbox/weeding.py": (
         (CACHES,),
         ("what Maven installed goes", '{b"", *_repo', "{*_repo"),

@@ -10,7 +10,7 @@ from tests.worker.jobs import run_to_the_end, shell_runner
 from tests.worker.test_named_tests import ask
 from tests.worker.test_result_caches import assert_only_main_sees_an_outage
 from tests.worker.test_sandbox import home, output_of, write  # noqa: F401
-from tests.worker.test_tool_caches import pack, registry  # noqa: F401
+from tests.worker.test_tool_caches import check_that_each_job_gets_what_it_has_published, pack, registry  # noqa: F401
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox.isolation import Isolation
 
@@ -135,6 +135,62 @@ async def test_and_one_of_cargo(tmp_path, registry, monkeypatch):  # noqa: F811
     }
     await output_of(project(tmp_path / "a", files), "cargo build")
     await output_of(project(tmp_path / "b", files), "cargo build --offline")
+
+
+def crate_for_cargo(folder, url, value):
+    manifest = '[package]\nname = "{}"\nversion = "1.0.0"\n'
+    library = {
+        "own-1.0.0/Cargo.toml": manifest.format("own"),
+        "own-1.0.0/src/lib.rs": f'pub const V: &str = "{value}";',
+    }
+    pack(crate := write(folder / "own/1.0.0/download"), library)
+    entry = {"name": "own", "vers": "1.0.0", "deps": [], "features": {}}
+    write(folder / "3/o/own", json.dumps(entry | {"cksum": hashlib.sha256(crate.read_bytes()).hexdigest()}))
+    write(folder / "config.json", json.dumps({"dl": url}))
+    needs = '[dependencies]\nown = { version = "1", registry = "own" }'
+    write(folder.parent / "Cargo.toml", manifest.format("user") + needs)
+    write(folder.parent / "src/main.rs", 'fn main() { print!("{}", own::V) }')
+    return f"CARGO_REGISTRIES_OWN_INDEX=sparse+{url}/ cargo run -q"
+
+
+def parent_for_maven(folder, url, value):
+    write(
+        folder / "warm/example/parent/1/parent-1.pom",
+        pom("parent", f"<properties><v>{value}</v></properties>"),
+    )
+    needs = f"""<name>${{v}}</name><parent><groupId>warm.example</groupId><artifactId>parent</artifactId>
+        <version>1</version></parent>
+        <repositories><repository><id>own</id><url>{url}</url></repository></repositories>"""
+    write(folder.parent / "pom.xml", pom("child", needs))
+    return "mvn -B validate"
+
+
+def library_for_gradle(folder, url, value):
+    write(folder / "warm/example/lib/1/lib-1.pom", pom("lib").replace(">pom<", ">jar<"))
+    write(folder / "warm/example/lib/1/lib-1.jar", value)
+    script = f"""repositories {{ maven {{ url = '{url}'; allowInsecureProtocol = true }} }}
+        configurations {{ all_ }}
+        dependencies {{ all_ 'warm.example:lib:1' }}
+        println configurations.all_.singleFile.text"""
+    write(folder.parent / "build.gradle", script)
+    return "gradle --no-daemon -q help"
+
+
+@pytest.mark.parametrize("publish", [crate_for_cargo, parent_for_maven, library_for_gradle])
+async def test_what_a_job_has_served_to_itself_reaches_no_later_job(tmp_path, monkeypatch, publish):
+    monkeypatch.delenv("CARGO_HOME", raising=False)
+    await check_that_each_job_gets_what_it_has_published(tmp_path, publish)
+
+
+async def test_gradle_runs_an_init_script_without_its_logins(tmp_path, home):  # noqa: F811
+    login = "credentials { username = 'me'; password = 'made-up' }"
+    write(
+        home / ".gradle/init.d/a.gradle",
+        f"allprojects {{ repositories {{ maven {{ url = 'https://a'; {login} }} }} }}",
+    )
+    script = 'def login = repositories[0].credentials; println "<$login.username:$login.password>"'
+    command = "GRADLE_USER_HOME=~/.gradle gradle --no-daemon -q help"
+    assert "<me:>" in await output_of(project(tmp_path, {"build.gradle": script}), command)
 
 
 async def test_a_second_build_of_bazel_runs_no_action_again(tmp_path):

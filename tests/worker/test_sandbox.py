@@ -157,8 +157,8 @@ async def test_a_job_cannot_point_a_shared_folder_at_the_rest_of_the_home(tmp_pa
     assert (home / "settings/file").read_text() == ""
 
 
-async def test_jobs_that_share_cargos_registry_share_its_locks(tmp_path, home):
-    (home / ".cargo/registry").mkdir(parents=True)
+async def test_jobs_that_share_cargos_clones_share_its_locks(tmp_path, home):
+    (home / ".cargo/git").mkdir(parents=True)
     await output_of(tmp_path, "echo shared | tee ~/.cargo/.package-cache ~/.cargo/.package-cache-mutate")
     assert [path.read_text() for path in home.glob(".cargo/.package*")] == ["shared\n"] * 2
 

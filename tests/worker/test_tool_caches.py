@@ -9,6 +9,7 @@ import http.server
 import io
 import json
 import shutil
+import socket
 import sys
 import tarfile
 import threading
@@ -19,9 +20,11 @@ import pytest
 from tests.pool.rig import until
 from tests.worker.jobs import start
 from tests.worker.test_sandbox import SECRET, home, output_of, write  # noqa: F401
+from tollgate.local.ports import reserve_ports
 from tollgate.worker.runner import Verdict
 from tollgate.worker.sandbox import weeding
 from tollgate.worker.sandbox.caches import CACHES
+from tollgate.worker.sandbox.own_servers import OwnServers
 
 pytestmark = pytest.mark.usefixtures("home")
 
@@ -206,9 +209,110 @@ async def test_and_installs_its_own_tree_and_not_the_wheel_of_the_last(tmp_path,
         assert value in await output_of(tmp_path, f"{command} --target /tmp/out && cat /tmp/out/value.py")
 
 
+# It serves the checkout's folder `registry` from inside the job, until that ends.
+_SERVER = """
+import functools, http.server, os, sys
+class Handler(http.server.SimpleHTTPRequestHandler):
+    def end_headers(self):
+        self.send_header("Cache-Control", "max-age=9999")
+        super().end_headers()
+    def log_message(self, *_):
+        pass
+handler = functools.partial(Handler, directory=os.path.abspath("registry"))
+server = http.server.ThreadingHTTPServer(("127.0.0.1", int(sys.argv[1])), handler)
+if not os.fork():
+    server.serve_forever()
+"""
+
+
+async def check_that_each_job_gets_what_it_has_published(tmp_path, publish):
+    """`publish` takes the registry's folder, its address and a value. Its command must print that."""
+    port = reserve_ports(1)
+    for value in ("first", "second"):
+        server = write(tmp_path / value / "worker/checkout/server.py", _SERVER)
+        (folder := server.with_name("registry")).mkdir()
+        command = publish(folder, f"http://localhost:{port}", value)
+        assert value in await output_of(tmp_path / value, f"{sys.executable} server.py {port} && {command}")
+
+
+def wheel_for(installer, option):
+    def publish(folder, url, value):
+        (folder / "own").mkdir()
+        with zipfile.ZipFile(folder / (path := "own/own-1-py3-none-any.whl"), "w") as wheel:
+            wheel.writestr("own.py", f"# {value}")
+            wheel.writestr("own-1.dist-info/METADATA", "Metadata-Version: 2.1\nName: own\nVersion: 1\n")
+            wheel.writestr("own-1.dist-info/WHEEL", "Wheel-Version: 1.0\nRoot-Is-Purelib: true\n")
+            wheel.writestr("own-1.dist-info/RECORD", "")
+        return f"{installer} --target out {option.format(url=url, path=path)} && cat out/own.py"
+
+    return publish
+
+
+def package_for_npm(folder, url, value):
+    own = {"name": "own", "version": "1.0.0"}
+    pack(folder / "own.tgz", {"package/package.json": json.dumps(own), "package/value": value})
+    versions = {"1.0.0": own | {"dist": {"tarball": f"{url}/own.tgz"}}}
+    write(folder / "own", json.dumps({"name": "own", "dist-tags": {"latest": "1.0.0"}, "versions": versions}))
+    install = f"npm install --no-audit --no-fund --no-update-notifier --registry {url} own"
+    return f"echo {{}} > package.json; {install} && cat node_modules/own/value"
+
+
+UV = f"uv pip install -q --python {sys.executable}"
+NO_RECORD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cache does not say whence")
+
+
+@pytest.mark.parametrize(
+    "publish",
+    [
+        pytest.param(wheel_for(UV, "--index-url {url} own"), id="uv", marks=needs("uv")),
+        pytest.param(wheel_for(UV, "{url}/{path}"), id="uv, by address", marks=needs("uv")),
+        pytest.param(wheel_for(UV, "--no-index -f {url}/own/ own"), id="uv, by links", marks=needs("uv")),
+        pytest.param(package_for_npm, id="npm", marks=needs("npm")),
+        pytest.param(
+            wheel_for(f"{sys.executable} -m pip install -q --trusted-host localhost", "{url}/{path}"),
+            id="pip",
+            marks=NO_RECORD,
+        ),
+    ],
+)
+async def test_a_version_that_a_job_has_served_to_itself_reaches_no_later_job(tmp_path, publish):
+    await check_that_each_job_gets_what_it_has_published(tmp_path, publish)
+
+
+@pytest.mark.parametrize(
+    ("weed", "record", "download"),
+    [
+        (weeding.cargo, "index/localhost-1/config.json", "src/localhost-1/own-1/lib.rs"),
+        (weeding.gradle, "modules-2/metadata-2/resource-at-url.bin", "modules-2/metadata-2/descriptors/own"),
+        (weeding.maven, "../checkout/.mvn/settings.xml", "own/1/own.jar"),
+    ],
+    ids=["cargo", "gradle", "maven"],
+)
+@pytest.mark.parametrize("server", ["the machine's", "a job's"])
+def test_nor_from_the_caches_of_larger_tools(tmp_path, registry, weed, record, download, server):
+    url = registry.url if server == "the machine's" else f"http://localhost:{reserve_ports(1)}"
+    file = write((cache := tmp_path / "cache") / download)
+    write(file.with_name("_remote.repositories"), "own.jar>mine=")
+    write(cache / record, f"<mirror><id>mine</id><url>{url}/a</url></mirror>")
+    weed(cache, tmp_path / "checkout")
+    assert file.exists() == (server == "the machine's")
+
+
+@pytest.mark.parametrize(
+    ("url", "is_own"),
+    [
+        *((each, True) for each in ("http://me:a@127.0.0.2:1/", "https://[::1]:1", "http://a.localhost:1/")),
+        *((each, True) for each in ("http://0.0.0.0:1", f"http://{socket.gethostname()}:1/")),
+        *((each, False) for each in ("http://localhost.example:1/", "https://a.example/localhost:1")),
+    ],
+)
+def test_a_jobs_server_is_known_by_any_of_the_machines_names(url, is_own):
+    assert OwnServers().are_named_in(b"\0\xff" + url.encode() + b"\0") == is_own
+
+
 @needs("go")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tool takes a version for a content's name")
-async def test_a_version_that_a_job_has_published_to_itself_reaches_no_later_job(tmp_path):
+@NO_RECORD
+async def test_nor_does_a_module_that_it_has_published_for_go(tmp_path):
     command = "GOFLAGS=-mod=mod GOSUMDB=off GOPROXY=file://$PWD/proxy go run example.test/own@v1.0.0"
     for value in ("first", "second"):
         versions = write(tmp_path / value / "worker/checkout/proxy/example.test/own/@v/list", "v1.0.0").parent

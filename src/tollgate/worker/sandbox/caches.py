@@ -37,7 +37,7 @@ def _usual(name: str, *moved_by: str, weed: Callable[[Path, Path], None] | None 
 CACHES = (
     _usual("go-build", "GOCACHE"),
     Cache("go-modules", "go/pkg", ("GOMODCACHE", "GOPATH/pkg")),
-    Cache("cargo-registry", ".cargo/registry", ("CARGO_HOME/registry",)),
+    Cache("cargo-registry", ".cargo/registry", ("CARGO_HOME/registry",), weeding.cargo),
     Cache("cargo-git", ".cargo/git", ("CARGO_HOME/git",)),
     _usual("ccache", "CCACHE_DIR"),
     _usual("sccache", "SCCACHE_DIR"),
@@ -51,7 +51,7 @@ CACHES = (
     _usual("pip", "PIP_CACHE_DIR", weed=weeding.pip),
     _usual("uv", "UV_CACHE_DIR", weed=weeding.uv),
     # Gradle asks for a lock through a port, which a neighbour's network does not reach.
-    Cache("gradle", ".gradle/caches", ("GRADLE_USER_HOME/caches",), weeding.nothing),
+    Cache("gradle", ".gradle/caches", ("GRADLE_USER_HOME/caches",), weeding.gradle),
 )
 # A tool chooses these if they exist, or few use them. So they are shared only if the machine has them.
 IF_PRESENT = (".ccache", ".yarn/berry/cache", ".bun/install/cache")
@@ -163,7 +163,7 @@ class JobCaches:
                 mounts.keep(path, Access.SWAPPED, files, always=self._own_store is not None)
 
     def _share_cargos_locks(self, mounts: Mounts, cargo_home: Path) -> None:
-        is_the_machines = any(self._may_write_machines(cargo_home / name) for name in ("registry", "git"))
+        is_the_machines = self._may_write_machines(cargo_home / "git")
         if is_the_machines:
             self._as_job("touch", [cargo_home / name for name in CARGO_LOCKS])
         for name in CARGO_LOCKS:

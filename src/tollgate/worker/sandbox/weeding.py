@@ -1,5 +1,7 @@
 """Deletes, from a cache that jobs have written, whatever goes by name and came from a checkout.
 
+That includes what a job has published to a registry of its own, wherever the tool records the address.
+
 Each function is given what jobs have added to the machine's own cache, and the checkout of the job that gets
 it next. No job is using either meanwhile.
 """
@@ -7,21 +9,40 @@ it next. No job is using either meanwhile.
 import contextlib
 import os
 import re
+import stat
 from collections.abc import Iterator
 from pathlib import Path
 
 from tollgate.worker.checkout.leftovers import remove
+from tollgate.worker.sandbox.own_servers import OwnServers
 
 # It says, as `FILE>REPOSITORY=`, where each file of its folder came from. An installed one names none.
 _MAVEN_ORIGINS = "_remote.repositories"
 _MAVEN_DOWNLOAD = re.compile(rb"(?m)^([^#>\n]+)>([^=\n]*)=")
-_MAVEN_REPOSITORY = re.compile(rb"(?s)<(repository|pluginRepository)>(.*?)</\1>")
+_MAVEN_REPOSITORY = re.compile(rb"(?s)<(repository|pluginRepository|mirror)>(.*?)</\1>")
 _MAVEN_LISTING = re.compile(r"maven-metadata-(.+)\.xml(?:\.\w+)?|resolver-status\.properties")
 _UV_LOCAL = ("*-v*/path", "*-v*/editable", "environments-v*", "builds-v*")
 
+# Each of these ends with the request that it answers.
+_UV_DOWNLOADS, _UV_REQUEST_BYTES = (".http", ".rkyv", ".msgpack"), 8192
+_NPM_REQUEST = re.compile(rb'"key":"[^"]*')
 
-def nothing(*_: Path) -> None:
-    pass
+
+def cargo(registries: Path, _: Path) -> None:
+    """A registry's folders are named after its host, which is empty if it is a folder."""
+    own_servers = OwnServers()
+    for folder in [each for each in registries.glob("*/*-*") if _is_inside(each, registries)]:
+        if not (host := folder.name.rpartition("-")[0]) or own_servers.is_this_machine(host):
+            settings = _read(registries / "index" / folder.name / "config.json")
+            if not settings or own_servers.are_named_in(settings):
+                remove(folder)
+
+
+def gradle(cache: Path, _: Path) -> None:
+    """Its files go by content. What leads to them by name is one database, which it then asks for anew."""
+    for index in list(cache.glob("modules-*/metadata-*/resource-at-url.bin")):
+        if _is_inside(index, cache) and OwnServers().are_named_in(_read(index)):
+            remove(index.parent)
 
 
 def npm(cache: Path, _: Path) -> None:
@@ -29,6 +50,10 @@ def npm(cache: Path, _: Path) -> None:
     for entry in list(cache.iterdir()):
         if entry.name not in ("_cacache", "_prebuilds", "_update-notifier-last-checked"):
             remove(entry)
+    own_servers = OwnServers()
+    for file in _files_below(cache / "_cacache", cache, "index-v*"):
+        if own_servers.are_named_in(b" ".join(_NPM_REQUEST.findall(_read(file)))):
+            remove(file)
 
 
 def pip(cache: Path, _checkout: Path) -> None:
@@ -41,13 +66,26 @@ def pip(cache: Path, _checkout: Path) -> None:
 
 def uv(cache: Path, _: Path) -> None:
     """A wheel that it has built of a local project goes by that project's path, and the time of one file."""
-    for folder in [each for pattern in _UV_LOCAL for each in cache.glob(pattern)]:
+    local = [each for pattern in _UV_LOCAL for each in cache.glob(pattern)]
+    for folder in [*local, *_uvs_folders_of_own_servers(cache)]:
         if _is_inside(folder, cache):
             for unpacked in list(_targets_of_links(folder)):
                 own = cache / unpacked.parent.name / unpacked.name
                 if own.parent.name.startswith("archive-") and _is_inside(own, cache):
                     remove(own)
             remove(folder)
+
+
+def _uvs_folders_of_own_servers(cache: Path) -> Iterator[Path]:
+    """It keeps a folder for each index and each direct address, with a record of each download in it."""
+    own_servers = OwnServers()
+    for folder in [*cache.glob("*-v*/index/*"), *cache.glob("*-v*/url/*"), *cache.glob("flat-index-v*/*")]:
+        if folder.parent.parent.name.startswith("archive-") or not _is_inside(folder, cache):
+            continue
+        files = (each for pattern in ("*", "*/*", "*/*/*") for each in folder.glob(pattern))
+        records = (_read(each, _UV_REQUEST_BYTES) for each in files if each.suffix in _UV_DOWNLOADS)
+        if any(map(own_servers.are_named_in, records)):
+            yield folder
 
 
 def maven(repository: Path, checkout: Path) -> None:
@@ -70,12 +108,15 @@ def maven(repository: Path, checkout: Path) -> None:
 
 
 def _repositories_without_server(checkout: Path) -> Iterator[bytes]:
-    """The ids of those that may be folders of the tree itself."""
+    """The ids of those that may be folders of the tree itself, or are served by its job."""
+    own_servers = OwnServers()
     for folder, folders, names in os.walk(checkout):
         folders[:] = set(folders) - {".git"}
-        pom = _read(Path(folder, "pom.xml")) if "pom.xml" in names else b""
-        for _, repository in _MAVEN_REPOSITORY.findall(pom):
-            if not re.search(rb"<url>\s*https?:", repository):
+        files = (
+            name for name in names if name.endswith(".xml") and (name == "pom.xml" or "settings" in name)
+        )
+        for _, repository in _MAVEN_REPOSITORY.findall(b"".join(_read(Path(folder, name)) for name in files)):
+            if not re.search(rb"<url>\s*https?:", repository) or own_servers.are_named_in(repository):
                 yield from re.findall(rb"<id>\s*([^<\s]+)", repository)
 
 
@@ -90,8 +131,15 @@ def _targets_of_links(folder: Path) -> Iterator[Path]:
         yield from (path.readlink() for path in paths if path.is_symlink())
 
 
-def _read(file: Path) -> bytes:
+def _files_below(folder: Path, cache: Path, pattern: str) -> list[Path]:
+    tops = (each for each in folder.glob(pattern) if _is_inside(each, cache))
+    return [Path(parent, name) for top in tops for parent, _, names in os.walk(top) for name in names]
+
+
+def _read(file: Path, last_bytes: int | None = None) -> bytes:
     with contextlib.suppress(OSError):
-        if file.is_file() and not file.is_symlink():
-            return file.read_bytes()
+        if stat.S_ISREG((facts := file.lstat()).st_mode):
+            with file.open("rb") as reader:
+                reader.seek(max(facts.st_size - last_bytes, 0) if last_bytes else 0)
+                return reader.read()
     return b""
