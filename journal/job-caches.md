@@ -31,4 +31,26 @@ An independent, model-run tester found these.
 - Maven also calls a copy from a `file:` repository in the tree a download. A second change then ran the first one's jar. The worker now reads the tree's `pom.xml` files for such repositories.
 - The first filter of logins deleted each line whose key held a word such as `token`. That lost npm's scope `@tokens`, and left Cargo invalid TOML. It now blanks only values, in each file's own syntax.
 - Go's build cache also holds the results of tests, under a key that leaves out what a test starts. A change that broke only such a script landed as `(cached)`. Those results now expire before each job that does not declare `selects_tests`. That costs such a job the tests of unchanged packages, and no compiling.
-- "By content" is true of Go's modules and uv's downloads only while a version never changes. A job that publishes to a registry of its own breaks that, and is a known issue. Nothing in the cache tells such a registry from the machine's proxy.
+- "By content" is true of Go's modules and uv's downloads only while a version never changes. A job that publishes to a registry of its own breaks that, as the next section shows.
+
+## A job's own registry
+
+Two jobs each served a package of one version on one port, and installed it. We had thought that four tools kept the first. All seven did, pip and npm only if the server allowed caching.
+
+A job can't bind a port that a service of the machine has. So an address on this machine with no service was a job's, and whatever a cache has from there is weeded. A proxy of the machine on a loopback port stays warm. That needs the address on record:
+
+| tool | where it has the address | outcome |
+| --- | --- | --- |
+| uv 0.14, npm | With each download | Fixed |
+| Gradle 9.3 | In one database | Fixed. That database goes, so such a job asks for all metadata again. |
+| Cargo | In each registry's `config.json` | Fixed. Its registries are now lent, and so stored once for each job that runs at a time. |
+| Maven 3.8 | Nowhere, but it records the repository's id | Fixed if the tree gives that id's address. Keeping only known ids would leave every machine cold whose mirror is in Maven's global settings. |
+| pip | Nowhere: the key is its hash | Left |
+| Go 1.26 | Nowhere | Left |
+
+For Go, we meant to keep only the modules that `go.sum` or the checksum database vouches for. But even with the module cache deleted, a second version with a new, broken file passed: the build cache remembers a module's files by its path.
+`GODEBUG=goindex=0` ends that. The whole fix would thus cost every Go job a module cache for each worker, cold tools where the checksum database is off, and 2.7 times as long to load packages (`go list -deps` of `net/http`: 0.24 s against 0.09). It would still fail for a job that sets `GODEBUG`. So Go's own assumption, that a version never changes, is the gate's too.
+
+## Logins in Gradle's init scripts
+
+Hiding those scripts would take the team's mirror from every job. So strings that are given to a secret's name are blanked, as in the other files of settings, and Gradle 9.3 ran the result. A script is a program, so one that builds its login from parts is not found.

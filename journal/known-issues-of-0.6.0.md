@@ -2,7 +2,7 @@
 
 That release listed 72 open bugs, which an outside review numbered K1 to K72. The review added nine, U1 to U9. It found that the list kept growing because each fix inferred something from outside, and each inference erred both ways. So this release replaces guesses by rules, even where one needs an upgrade step.
 
-Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 11 are assumptions, and 8 are open. "Overturned" means that the first verdict is still wrong, and undoes itself once the trouble ends. [Known issues](../docs/known-issues.md) also has the bugs that the new rules brought.
+Of the 81, 43 are fixed, 10 now end in an overturned verdict, 10 are narrowed, 10 are assumptions, and 8 are open. "Overturned" means that the first verdict is still wrong, and undoes itself once the trouble ends. [Known issues](../docs/known-issues.md) also has the bugs that the new rules brought.
 
 | | Issue | Outcome | Note |
 | --- | --- | --- | --- |
@@ -17,7 +17,7 @@ Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 11
 | K9 | A change that killed its machine does | Fixed | See [three-kinds-of-job](three-kinds-of-job.md). |
 | K10 | A lucky pass with borrowed files | Fixed | Nothing is borrowed. See [three-kinds-of-job](three-kinds-of-job.md). |
 | K11 | Two jobs of a CI share a name | Assumption | |
-| K12 | Jenkins reports a pass at its checkout | Assumption | `tollgate check` now finds it. See [trying-a-ci](trying-a-ci.md). |
+| K12 | Jenkins reports a pass at its checkout | Narrowed | It is fixed with [`ci.jenkins_url`](bugs/185-jenkins-passes-at-checkout.md), and otherwise an assumption, which [`tollgate check` tests](trying-a-ci.md). |
 | K13 | A late or erased `/cancel` | Assumption | |
 | K14 | A hidden head has a false date | Fixed | No author's date is trusted. A false date on main's own line is left. |
 | K15 | A cancelled bottom lands | Fixed | A person confirms. See [returns-after-a-check](returns-after-a-check.md). |
@@ -39,7 +39,7 @@ Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 11
 | K31 | `kill 0` in a namespace | Fixed | See [signals](signals.md). |
 | K32 | A job notices its tracer | Fixed | There is none. See [signals](signals.md). |
 | K33 | A flapping service or a bad flake | Overturned | If one build in five flakes, about half of such verdicts stand. See [overturned-verdicts](overturned-verdicts.md). |
-| K34 | Links between the home and the checkout | Open | It is wider than it was, since a listed folder is now a mount too. One mount would end it for private folders, which was not built. See [sealed-jobs](sealed-jobs.md). |
+| K34 | Links between the home and the checkout | Open | It is wider than it was, since a listed folder is now a mount too. One mount was tried and lost, and nothing is left to try. See [sealed-jobs](sealed-jobs.md#one-mount-for-the-home-and-the-checkout). |
 | K35 | A silent want of disk | Overturned | See [overturned-verdicts](overturned-verdicts.md). |
 | K36 | A new host of content is down | Overturned | The test is of a host that answers 404. See [overturned-verdicts](overturned-verdicts.md). |
 | K37 | A restore withdraws a later id | Fixed | See [confirmed-restores](confirmed-restores.md). |
@@ -78,10 +78,10 @@ Of the 81, 43 are fixed, 10 now end in an overturned verdict, 9 are narrowed, 11
 | K70 | `status` shows an old main | Fixed | See [confirmed-restores](confirmed-restores.md). |
 | K71 | `status` shows an old queue | Fixed | See [confirmed-restores](confirmed-restores.md). |
 | K72 | A late push breaks the pace | Assumption | |
-| U1 | Caches that go by name are shared | Fixed | A job's own package from its own registry is left. See [sealed-jobs](sealed-jobs.md). |
+| U1 | Caches that go by name are shared | Fixed | A job's own package from its own registry is left for Go and pip. See [job-caches](job-caches.md#a-jobs-own-registry). |
 | U2 | A pending check withdraws an approval | Fixed | It returns by itself. The gate's own question still needs a `/merge`. See [returns-after-a-check](returns-after-a-check.md). |
 | U3 | A break lands if its partner landed first | Fixed | Every file shows by default. See [three-kinds-of-job](three-kinds-of-job.md). |
-| U4 | Jobs read registry logins | Fixed | A login in a script is not found. See [sealed-jobs](sealed-jobs.md). |
+| U4 | Jobs read registry logins | Fixed | A login that a script builds from parts is not found. See [sealed-jobs](sealed-jobs.md). |
 | U5 | A retry forgets failures | Fixed | See [lucky-passes](lucky-passes.md). |
 | U6 | A CI reports a cancelled run as a failure | Overturned | See [overturned-verdicts](overturned-verdicts.md). |
 | U7 | A submodule names any repository | Fixed | See [what-a-gate-may-read](what-a-gate-may-read.md). |
@@ -109,8 +109,8 @@ Four arguments failed:
 | --- | --- | --- |
 | K14 | Asking in both cases need not mean asking for ever. A commit can't be older than a parent that the gate made. | Fixed |
 | K16 | Git serves no log of a ref, but a forge does. | Fixed with a forge |
-| K34 | Under sealing, nothing private must outlast the job, so the checkout and the home could share a mount. | Not built. The home could then be no overlay of its own, and shared caches would still be other mounts. |
-| K12 | Jenkins's own API says whether a run is still going. | Not built. It needs a token and a route for one CI, and there was no Jenkins to try it on. `check` finds the mistake on any CI. |
+| K34 | Under sealing, nothing private must outlast the job, so the checkout and the home could share a mount. | [Tried, and dropped](sealed-jobs.md#one-mount-for-the-home-and-the-checkout) |
+| K12 | Jenkins's own API says whether a run is still going. | Fixed with `ci.jenkins_url`, which was tried only on a stand-in |
 
 The others stood:
 

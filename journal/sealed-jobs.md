@@ -12,16 +12,43 @@ Each gap could have been closed, and the next could not be ruled out. So the rul
 | option | why not, or why |
 | --- | --- |
 | A read-only root, with an own `/tmp` and home | A root job that installs a package or starts a database in `/var` would fail. An ordinary account's job would get `EROFS` where a clone gives `EACCES`, and suites test for the latter. The first version did that to ordinary accounts. |
-| One overlay on `/`, with the checkout in its upper layer | Only root can, if anything is mounted anywhere. Every file of the build would also go through the overlay. Ruled out on paper. |
+| One overlay on `/`, with the checkout in its upper layer | Only root can, if anything is mounted anywhere. Every file of the build would also go through the overlay. [It was tried later](#one-mount-for-the-home-and-the-checkout). |
 | **A plain folder as the root, with an overlay for each top-level folder** | Chosen. The checkout, `/tmp` and `/var/tmp` are plain folders of one mount, so they are as fast as any, and files can be renamed between them. |
 
 That root lies in a folder that only the worker can enter, and is open inside. So a root job can switch accounts at no cost, which [had been ruled impossible](other-accounts.md) while `/tmp` was the machine's.
 
 A hidden file is now deleted from the job's overlay. It used to be covered with an empty one, which Testcontainers took for broken JSON.
 
-An overlay does not pass a socket on, so each listening socket that the kernel lists is mounted at its place. A socket that is made anew during a job is therefore lost to that job. An overlay also remembers that a file was missing. Both are in the manual's limits.
+An overlay does not pass a socket on, so each listening socket that the kernel lists is mounted at its place. An overlay also remembers that a file was missing, which is in the manual's limits.
 
 A job that asks for a seal gets these files even where it can't have a network. Otherwise the same job would find leftovers on some workers and not on others.
+
+### Sockets that come later
+
+A socket that was made, or made anew, during a job was lost to it, and a suite that skips its tests without a database passed.
+
+| option | why not, or why |
+| --- | --- |
+| A relay at each path, as for ports | On paper. The service would see the relay's account, which breaks PostgreSQL's peer logins, and descriptors would not pass. |
+| Mount each socket's folder | A socket in `/tmp` or the home would share all of that folder. |
+| **Mount the new socket into the running sandbox** | Chosen. `open_tree` and `move_mount` do that for an ordinary account too. |
+
+Each worker process reads the kernel's list of sockets four times a second while it has a job. That took 2 ms with 1,100 sockets, and the search for files, which follows only a change, 23 ms.
+A new socket is judged by working out the mounts that the job would get now. So an ssh agent that starts meanwhile stays hidden, by the same code as at the start. A socket that the job has bound at that path stays.
+
+### One mount for the home and the checkout
+
+Linux renames and links only within one mount. `experiments/one_overlay.sh` builds the only layout that gives the home and the checkout one: an overlay on `/`, with the checkout in its upper layer.
+
+| | result |
+| --- | --- |
+| A link from the home | It works. |
+| A link from a listed folder or a shared cache | It still fails. Those must be the machine's own, so a checkout on their mount would not be sealed. |
+| An ordinary account | It can't make that overlay. |
+| An overlay of the job's own in its checkout, as a container's builder makes | It no longer works. |
+| Making, reading the times of and deleting 20,000 files, median of five | 1.01 s of CPU, against 0.56 s. The aim for such a job is 1.25 times. |
+
+So it was dropped. A supervisor outside could make the calls for the job through seccomp, but that is the tracer which sealing removed. A root job that is not sealed [can't have all three](other-accounts.md) of its wants either. Nothing is left to try, and the job gets the error that two disks would give it.
 
 ## The machine's services
 

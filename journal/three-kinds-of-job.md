@@ -34,7 +34,7 @@ The change removed 3,097 lines of the product and added 757.
 **Only a policy's scouts select by default.** A ladder's rungs are scouts too, but their results count, so they see every file. A scout's pass no longer clears a tree that took machines down. One story caught that after the first draft had missed it.
 
 **Under `selects_tests` only the failed candidate keeps its base.** Release 0.6.0 also lent that base to carriers, to the changes ahead and to the next build in a long chain, which is how a slow change's tests spread. Now a carrier on a newer base can't land the failed tree, and that tree is built again at once.
-The kept base ends with the candidate: a promotion, a push from outside, a retry or a restore starts from main. With a selector that does what it declares, no kept base is needed at all. It only limits the harm of one that does not.
+A push from outside, a retry or a restore starts from main. [A promotion](#a-promotion-keeps-the-base) does not. With a selector that does what it declares, no kept base is needed at all. It only limits the harm of one that does not.
 
 **Controls have one diff.** The three widths went. Main used to be red once the widest control had failed, and is now red after two failed rounds, the second of three copies. That is the same four builds.
 The first draft also dropped the widest control's part in retesting a red main, where it ran beside every third retest. In the model of verdicts, 7 of 200 good changes then got nowhere in twelve hours of a flapping service, against 2 before. A plain copy in its place gives 4, and a copy of every retest gives 2 for twice the builds. Three other suspected differences changed nothing.
@@ -74,13 +74,42 @@ Those are the last `max_carry` changes, so the work does not grow with the queue
 
 **A near copy of an LFS pointer** had one more line break. Git then found the file modified in a job that checked its base out, so a broken change paused the gate. A pointer now differs only in its mode.
 
-## What is left
+## A rule about which files changed
 
-- **A tree that failed before a slow change landed runs the slow tests again.** The aim was to end that for `selects_tests`, but it is what keeping a base means. In the tester's case one flake failed seven such trees, and nothing ended for 67 s, with 30 s of slow tests. Other trees no longer run them.
-- **A broken change that adds or deletes a file pauses the gate if another package is red.** Its control shows every file, and a verdict needs a control that passes. Any narrower control must guess which tests a new file selects. Stand-ins were such a guess, and they failed good changes in outages.
-- **An edit of a file that main has moved shows every file,** in the builds that could land it, so it too waits for a red package. Its old path is in neither tree. Leaving such paths out would let an undoing through if both changes began before the move.
-- **A rule about which files changed can't use a base that shows them all.** "Add a news file" then always passes. No base serves both that rule and a script that picks tests by the same command, so such rules use the true base. `init`, `up`, `check`, each coordinator's log and the pause after an upgrade say so. A gate under `[ci]` has no such pause.
-- **A job that chooses by changed lines, or by added files,** sees only the true ones, so its controls run nothing and an outage fails a good change. The verdict is overturned once the outage ends, which was run for both. Giving those controls near copies of the suspect's files was tried on a real gate, and dropped, since it traded a fault that mends itself for a pause in plain use:
+"Add a news file" always passes against a base that shows every file. No base can serve it and a script that picks tests by names, since both may run the same `git diff --name-only`. So only a person can say which one a job is. What can be ended is that nobody was asked.
+
+| Option | Result |
+| --- | --- |
+| Refuse a job that states no kind | `tollgate up --job CMD` must work with no other key, and the interface says that the diff may be made to show more. |
+| Run the job again on the true base, if it read the made one | On paper. It is sound, but a job runs once a shard, and one that has both a suite and a rule would take twice as long. |
+| Try a change on both bases, in `tollgate check` | Built for `[ci]`, where it costs one more build, and only if the trial's new file has failed. Not built for jobs: `check` has no worker, and would take two runs where it takes seconds. |
+| **A gate that an earlier release has led waits until each job states its kind** | Chosen. It is the pause that asks for `sealed`, and it now holds under `[ci]` too. `sees_every_file = true` is the third answer, and changes nothing else. |
+
+So no rule that worked under 0.6.0 stops working unless someone has chosen that. The price is one more key in each upgrade, and a script that adds only `sealed` leaves the gate paused. A new gate is told by `init`, `up` and `check`, and the rest is [an assumption](../docs/promises.md#what-the-gate-cant-tell).
+
+A trial can't replace the question, since it finds only a rule that its change breaks. `experiments/finding_rules.sh` tried four rules:
+
+| The trial's change | `towncrier check` 26.9 | "Edit the changelog" | "News if `src/` changes" | "The client if the schema changes" |
+| --- | --- | --- | --- | --- |
+| A new file, or one page of the docs | Found | Found | Missed | Missed |
+| One source file | Found | Found | Found | Missed |
+| Every file | Missed | Missed | Missed | Missed |
+
+## A promotion keeps the base
+
+A promotion voids the failed candidate, and its base went with it. Now the change keeps the oldest such base while it is queued, and every build that holds the change gets it. So no carrier can be too narrow, and the rules of landing need no new case.
+Keeping it by tree was dropped, since a build is planned before its tree is known. Keeping it after every failure would bring back the spread of slow tests, since nearly every change is in some failed build.
+
+## A file that main has moved
+
+The edit's old path is in neither tree, so such a build showed every file, and a red package elsewhere paused the gate. Leaving the path out would let an undoing through if both changes began before the move.
+Now git is asked where the file has gone, from the change's fork to the base, and every file that it could be shows. That costs one `git diff-tree`, in that case alone. If git finds none, every file still shows.
+
+## What has no fix
+
+- **A tree that failed before a slow change landed runs the slow tests again.** The gate can't map a test to a file, so only the old base is sure to select the test that failed. Dropping it is the wrong pass that the promotion had. In the tester's case one flake failed seven such trees, and nothing ended for 67 s, with 30 s of slow tests. Other trees no longer run them.
+- **A broken change that adds or deletes a file pauses the gate if another package is red.** Its own build fails, a control with every file fails, and any narrower control passes, since a new package has no test without the change. A good change meets exactly that in an outage. Stand-ins chose the other answer, and failed good changes.
+- **A job that chooses by changed lines, or by added files,** sees only the true ones, so its controls run nothing and an outage fails a good change. The verdict is overturned once the outage ends, which was run for both. Giving those controls near copies of the suspect's files was tried on a real gate. The first and last rows below then give the same three results, so running both controls can't tell them apart either. The fault that mends itself was kept:
 
 | An undeclared job | Every file, by modes | Also near copies |
 | --- | --- | --- |

@@ -21,6 +21,8 @@ The three run side by side:
 | A control, whose diff is empty | Pass | The CI has a path filter, or main is red. |
 | A control whose test files are garbled, in its parent too | Fail | The CI selects tests by the diff, or its pass does not depend on them. An `error` here points to `ci.error_is_failure`. |
 
+If the first fails and the CI is shown every file, a fourth build has the same tree on such a parent. A pass there shows [a rule that would always pass](three-kinds-of-job.md#a-rule-about-which-files-changed).
+
 A CI may run one build at a time, so a silent build is given up only once nothing has run or changed for `start_seconds`, or two minutes. Those that passed are read once more at the end, for a second job of the same name.
 
 Garbling changes a test's inputs, so a tool that keeps results would run it anyway. No trial from outside shows a replay. For that, `check` reads the usual definition files on main, and fails if they run Go, Bazel, Gradle, Nx, Turborepo or Pants and

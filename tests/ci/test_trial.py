@@ -62,8 +62,8 @@ async def mirror(tmp_path, host):
         yield (await leaders.standby()).mirror
 
 
-async def findings(mirror, ci, timeout_seconds=0.01):
-    settings, main = Ci(checks=("test",), timeout_seconds=timeout_seconds), await mirror.refresh()
+async def findings(mirror, ci, timeout_seconds=0.01, **kind):
+    settings, main = Ci(checks=("test",), timeout_seconds=timeout_seconds, **kind), await mirror.refresh()
     found = {}
     for name, judge in (await trial.CiTrial(settings, mirror, main, ci).run()).items():
         try:
@@ -97,6 +97,25 @@ async def test_a_sound_ci_passes(host, mirror):
 async def test_a_mistake_is_named(host, mirror, habits, finding, words):
     found = (await findings(mirror, FakeCi(host, **habits)))[finding]
     assert found.startswith("wrong: ") and words in found
+
+
+@pytest.mark.parametrize(
+    ("base", "kind", "expected"),
+    [("{}^", {}, "wrong: "), ("main", {}, "ok: "), ("{}^", {"runs_all_tests": True}, "not tried")],
+    ids=["its parent", "its merge base", "a real parent"],
+)
+async def test_a_rule_that_every_file_would_satisfy_is_named(host, mirror, base, kind, expected):
+    host.set_main(host.commit(host.main, {"news/first.md": ""}))
+    ci = FakeCi(host)
+
+    async def read(commit):
+        changed = host.git("diff", "--name-only", base.format(commit), commit)
+        lacks_news = changed and "news/" not in changed
+        return [CheckResult(name="test", state="failed")] if lacks_news else await FakeCi.read(ci, commit)
+
+    ci.read = read
+    found = (await findings(mirror, ci, **kind)).get("rules", "not tried")
+    assert found.startswith(expected) and ("always passes" in found) == (expected == "wrong: ")
 
 
 async def test_a_second_job_that_starts_after_the_first_has_passed_is_named(host, mirror):

@@ -1,4 +1,4 @@
-"""Tries a team's CI with three builds, for `tollgate check`. See journal/trying-a-ci.md."""
+"""Tries a team's CI with three or four builds, for `tollgate check`. See journal/trying-a-ci.md."""
 
 import asyncio
 import contextlib
@@ -9,12 +9,14 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
-from tollgate.base.config import Ci
+from tollgate.base.config import Ci, is_undeclared
 from tollgate.base.errors import TollgateError, Unavailable
+from tollgate.base.wording import own_changes
 from tollgate.ci.branches import trial_branch
 from tollgate.ci.one_run import AFTER_A_PASS
 from tollgate.core.model import BuildKind
 from tollgate.forge.ci_reports import CheckResult, State
+from tollgate.git.every_file import EveryFile
 from tollgate.git.mirror.mirror import Main, Mirror
 from tollgate.git.origin.push import PushRefused, push
 
@@ -96,7 +98,19 @@ class CiTrial:
             findings["controls"] = lambda: self._judge_control(control)
         if self._has_passed(control):
             findings["failures"] = lambda: self._judge_garbled(garbled, len(tests))
+        if is_undeclared(self._ci) and (failed := change.first("failed")):
+            shown = self._build("chain", edited, self._showing_every_file(edited))
+            await self._reports.expect(shown.commit)
+            await self._play([shown])
+            findings["rules"] = lambda: self._judge_rule(failed, shown)
         return findings
+
+    def _showing_every_file(self, tree: str) -> str:
+        """The parent that the gate would give a build of that tree."""
+        writer = EveryFile(self._mirror.objects, {})
+        for _ in writer.write(self._main.tree, tree):
+            pass
+        return self._commit(writer.tree, self._main.commit)
 
     async def _play(self, builds: Sequence[_Build]) -> None:
         size, pushed = self._ci.branches_per_push, list[_Build]()
@@ -165,6 +179,17 @@ class CiTrial:
                 f"`{failed.name}` fails on the tree of {self._mirror.repo.branch}{_link(failed)}"
             )
         return "a build that changes no file runs, and passes"
+
+    async def _judge_rule(self, failed: CheckResult, shown: _Build) -> str:
+        """One tree was built twice, and only the diff differed."""
+        if failed.name in shown.passes:
+            raise TollgateError(
+                f"`{failed.name}` fails a change{_link(failed)}, but passes it once every file shows in the"
+                f" diff from HEAD^, as in the gate's builds. {own_changes(['[ci]'])}."
+                " If it only flaked, check again"
+            )
+        await self._require_verdict(shown, "The CI must build a commit that changes every file")
+        return f"`{failed.name}` fails a new file, and does not pass it when every file shows in the diff"
 
     async def _judge_garbled(self, build: _Build | None, count: int) -> str:
         if not build:

@@ -113,7 +113,7 @@ def init(
 def check(config_file: Path, gate_name: str | None, as_json: bool) -> None:
     """Check a configuration, its tokens and certificates, and what its git host allows. Main is not changed.
 
-    With [ci], it also runs up to three builds there. Exits 1 if anything fails.
+    With [ci], it also runs up to four builds there. Exits 1 if anything fails.
     """
     log_to_stderr(logging.ERROR)
     config = load_config(config_file)
