@@ -34,6 +34,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [overturned-verdicts](overturned-verdicts.md): Building a failed tree again, and what returns when its verdict was wrong
 - [verdict-first](verdict-first.md): Failing a suspect before its full proof, so that nobody waits for that
 - [lucky-passes](lucky-passes.md): How many passes make up for a failure, and what a retry inherits
+- [outages](outages.md): How a canary of main tells a short outage from broken changes, and holds new builds
 - [three-hangs](three-hangs.md): Three hangs in a pool of one build
 - [two-clocks](two-clocks.md): The order of two ends, across a failover
 - [hung-main](hung-main.md): How long a hung build of main may take

@@ -14,6 +14,7 @@ from tests.mutations import (
     ladders,
     leaders,
     merging,
+    outages,
     partners,
     people,
     pool,
@@ -48,6 +49,7 @@ MUTATIONS = {
         leaders,
         ladders,
         appeals,
+        outages,
     )
     for mutation, suites in listed.MUTATIONS.items()
 }

@@ -8,7 +8,7 @@ from tollgate.lab.workloads.workload import Defect, Fault
 OPEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
 
 
-@pytest.mark.parametrize("count", [0, pytest.param(8, marks=OPEN)])
+@pytest.mark.parametrize("count", [0, 8])
 def test_a_verdict_comes_between_short_outages(count):
     outages = [
         Fault(at=1.3 * RUN * (number + 1), kind="sour", target="machine", share=1, seconds=0.3 * RUN)

@@ -656,6 +656,8 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
         _prove_machines(state, build, build.seats)
     if is_whole_pass and (build.kind == "chain" or not build.is_of_ladder):
         _note_good_tree(state, state.candidates[build.candidate], build)
+    if build.reason == "tests":
+        apply_doubt.build_failed(state, build)
     if build.kind == "main" and build.candidate == state.root_id and not build.is_of_ladder:
         apply_doubt.main_tested(state, build)
 

@@ -47,6 +47,7 @@ from tollgate.core.thresholds import THRESHOLDS
 from tollgate.core.verdicts import ci_losses, controls, lost_shards, main_health
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.hangs import UNLEARNT, HangLimit, widest
+from tollgate.core.verdicts.outage_watch import OutageWatch
 from tollgate.core.verdicts.outside_losses import OutsideLosses
 from tollgate.core.verdicts.partner_search import PartnerSearch, is_about_a_probe
 
@@ -103,6 +104,7 @@ class Gate:
         self.requests = Requests(self._ledger)
         self.planner = Planner(config, self._ledger, self.pauses)
         self._outside_losses = OutsideLosses(self._ledger, self.planner.controls, self.pauses)
+        self._outage_watch = OutageWatch(self._ledger, self.planner)
         self._right_of_way = giving_way.RightOfWay(state, self.planner)
         say_sealed = config.has_upgrade_choices
         self._at(now).write(r.Elected(now, epoch, leader, thresholds=THRESHOLDS, jobs_say_sealed=say_sealed))
@@ -649,6 +651,7 @@ class Gate:
         trial_due = None if self._config.ci else self._outside_losses.step()
         if not self.pauses.may_build:
             return [trial_due]
+        outage_due = self._outage_watch.step(unobserved)
         planner.refusals.follow_verdicts(planner.capacity)
         main_due, watched = main_health.watch_main(state, planner, self.pauses), state.index
         with self._in_policy():
@@ -662,6 +665,7 @@ class Gate:
         return [
             wake_at,
             main_due,
+            outage_due,
             planner.resume_suspects(),
             planner.ladders.step(),
             self._right_of_way.enforce(),

@@ -52,6 +52,8 @@ class Ledger:
         self.unplaced: dict[int, float] = {}
         self.looks = Looks(state)
         self._delayed: list[tuple[float, int]] = []
+        # During an outage: the builds that will be dispatched once it is over.
+        self._held: dict[int, None] | None = None
         # The subject of each live control, and the subjects whose controls may no longer be needed.
         self._subjects = {
             build.id: build.subject for build in state.live() if build.subject and not build.is_of_ladder
@@ -164,6 +166,9 @@ class Ledger:
         for id in sorted(state.live_builds if scouts_too or look_at_all else upset & state.live_builds):
             build = state.builds[id]
             candidate = state.candidates[build.candidate]
+            if build.purpose == "canary" and build.state == "running" and candidate.landed and not scouts_too:
+                # On a busy day, main moves on before any canary could end.
+                continue
             if candidate.id == state.root_id and build.kind != "main":
                 self._doomed.setdefault(id, "it has landed")
             elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
@@ -210,7 +215,20 @@ class Ledger:
                 self._dispatch_now(build)
         return self._delayed[0][0] if self._delayed else None
 
+    def hold(self) -> None:
+        """From now on only canaries go to the workers. Other builds can be planned, and wait."""
+        self._held = self._held or {}
+
+    def release(self) -> None:
+        held, self._held = self._held or {}, None
+        waiting = (each for each in map(self.state.builds.get, held) if each and each.state == "waiting")
+        for build in sorted(waiting, key=lambda each: each.priority):
+            self._dispatch_now(build)
+
     def _dispatch_now(self, build: Build) -> None:
+        if self._held is not None and build.purpose != "canary":
+            self._held[build.id] = None
+            return
         candidate = self.state.candidates[build.candidate]
         assert candidate.tree is not None
         if build.state == "waiting" and not build.is_spare:

@@ -23,7 +23,16 @@ ChangeState = Literal["queued", "merged", "failed", "withdrawn"]
 BuildKind = Literal["chain", "scout", "main"]
 # Why a build was planned. A policy plans those for the queue and the search for a fix, and the core the rest.
 Purpose = Literal[
-    "queue", "control", "fix_search", "partner", "ladder", "sentry", "rebuild", "proof", "proof_control"
+    "queue",
+    "control",
+    "fix_search",
+    "partner",
+    "ladder",
+    "sentry",
+    "rebuild",
+    "canary",
+    "proof",
+    "proof_control",
 ]
 BuildState = Literal["waiting", "running", "passed", "failed", "cancelled", "lost"]
 Reason = Literal["tests", "conflict", "parent", "timeout", "unbuildable", "refused"]
@@ -368,6 +377,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     excused: bool = False
     # Only a row of failures speaks for that outage. A broken change makes one too, so it helps nobody land.
     excused_by_guess: bool = False
+    # It failed as main did at that very time. So it is excused, and forgives no other failure. See `outages`.
+    in_outage: bool = False
     # It failed, and its tree turned out good. `State.good_runs` has counted it.
     flaked: bool = False
     planned_at: float
@@ -479,6 +490,14 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
             if cause
             else self.failed_index
         )
+
+    def failed_like(self, other: "Build") -> bool:
+        """Whether both failed the same test first, or both named none and failed after about as long."""
+        one, another = self.failure, other.failure
+        if not (one and another and one.cause == another.cause):
+            return False
+        sooner, later = sorted((one.seconds, another.seconds))
+        return bool(one.cause) or later <= 2 * sooner + 1
 
     def sign_of(self, cause: str) -> tuple[float, int]:
         """After how many seconds that showed, and in which shard. Infinite if it has not."""

@@ -24,7 +24,7 @@ from tollgate.core.model import (
 from tollgate.core.records import FORMAT
 from tollgate.core.thresholds import Thresholds
 from tollgate.core.trend import Trend
-from tollgate.core.verdicts.doubt import Doubt
+from tollgate.core.verdicts.doubt import Doubt, Outage
 from tollgate.core.verdicts.hangs import Passes
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.loss_rate import LossRate
@@ -113,6 +113,8 @@ class State(Struct, kw_only=True, dict=True):
     # Whether main's tree has passed.
     main_passed: bool = False
     doubt: Doubt = field(default_factory=Doubt)
+    # The last early failure of a main that had passed.
+    outage: Outage | None = None
     # The start of the pass that last ended a red spell. Controls that started earlier show nothing.
     blame_from: int = 0
     # How many builds have ever been excused.

@@ -24,6 +24,15 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     outage_neighbours: int = 5000
     # Such rows excuse so many builds of one tree at most, or its proof might never end. With 0, any number.
     most_guessed_excuses: int = 0
+    # So many early failures, with one of main among them, are an outage at once. With 0, none are.
+    early_failures: int = 0
+    # In runs: how soon such a failure comes, and how long an outage may last before main is found red.
+    early_within: float = 0.15
+    longest_outage: float = 0.5
+    # In runs, beside `outage_further_factor`. Jobs that fail within seconds differ by more than any factor.
+    outage_margin: float = 0.01
+    # Main is also found red by the next one after so many, if the same change has been first all along.
+    most_outages: int = 6
 
     # Run times, and the rates of flakes and losses, are learnt from so many.
     recent_runs: int = 100
@@ -70,6 +79,7 @@ THRESHOLDS = Thresholds(
     outvoted_from=1,
     passes_per_failure=2,
     most_guessed_excuses=24,
+    early_failures=3,
     long_pass_seconds=7200.0,
     passes_to_overturn=11,
 )

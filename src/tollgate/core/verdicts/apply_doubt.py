@@ -7,10 +7,22 @@ from tollgate.core.verdicts import controls, outages
 from tollgate.core.verdicts.doubt import Doubt
 
 
+def build_failed(state: State, build: Build) -> None:
+    """Excuses it, and the builds that failed before it, if main shows that an outage has struck them."""
+    state.outage, struck = outages.after_failure(state, build)
+    for each in struck:
+        each.in_outage = True
+        _mark(state, each)
+    if struck and state.doubt.failing:
+        tests = (each for each in controls.of_main(state) if each.ended_index >= state.doubt.since)
+        if all(each.in_outage for each in tests if each.state == "failed"):
+            state.doubt = Doubt()
+
+
 def main_tested(state: State, build: Build) -> None:
     """A build of today's main has ended."""
     doubt = state.doubt
-    if build.purpose == "fix_search":
+    if build.purpose in ("fix_search", "canary"):
         return
     if build.state == "passed":
         _passed(state, build)

@@ -95,6 +95,10 @@ class ControlPlanner:
         why = f"tells whether change {change.id} is what mends main"
         self._start(self._state.root, change, FIRST, why, Base.of(passed), "fix_search")
 
+    def send_canary(self) -> None:
+        why = "tells whether the test system works, and decides nothing"
+        self._start(self._state.root, None, FIRST, why, diffs.main_as_base(self._state), "canary")
+
     def _start(
         self,
         tested: Candidate,

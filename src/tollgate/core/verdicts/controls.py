@@ -29,7 +29,8 @@ def of(state: State, suspect: Candidate, since: int | None = None) -> list[Build
 
 def of_main(state: State) -> list[Build]:
     """Every build of today's main alone, whoever's tests it runs."""
-    return [build for build in state.builds_of(state.root) if build.kind == "main" and not build.is_of_ladder]
+    tests = (each for each in state.builds_of(state.root) if each.kind == "main")
+    return [each for each in tests if not each.is_of_ladder and each.purpose != "canary"]
 
 
 def first_failing(state: State) -> Change | None:

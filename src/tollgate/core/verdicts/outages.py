@@ -1,13 +1,110 @@
-"""Recognises an outage that was over before main could be found red.
+"""Recognises an outage of the test system. See journal/outages.md.
 
-It looks like a break at first: a build fails, and so do all that start after it. But then one of those trees
-passes. Left standing, each of the other failures would make a suspect, and then be learnt as a flake.
+One that fails builds early is certain as soon as main fails with them, since main has passed before. Those
+builds then count as if they had never run. `outage_watch` sends that build of main, and holds the others.
+
+Any other may be over before main can be found red. It looks like a break at first: a build fails, and so do
+all that start after it. But then one of those trees passes. Left standing, each of the other failures would
+make a suspect, and then be learnt as a flake.
 """
 
 from collections.abc import Iterable
 
+from msgspec.structs import replace
+
 from tollgate.core.model import Build
 from tollgate.core.state import State
+from tollgate.core.verdicts.doubt import Outage
+
+
+def fails_early(state: State, build: Build) -> bool:
+    """A team's own CI says too little about when a job failed."""
+    limits, failure = state.thresholds, build.failure
+    if not (limits.early_failures and failure and build.reason == "tests"):
+        return False
+    if build.ci or build.is_spare or build.is_of_ladder:
+        return False
+    return failure.seconds < limits.early_within * state.trend.median_run_seconds
+
+
+def seconds_to_get_past(state: State, failed: Build) -> float:
+    """A build that has run for so long did not meet what failed this one."""
+    assert failed.failure
+    limits, run = state.thresholds, state.trend.median_run_seconds
+    return limits.outage_further_factor * failed.failure.seconds + limits.outage_margin * run
+
+
+def has_run_for(build: Build, seconds: float, now: float) -> bool:
+    began, ended = build.began_at, now if build.ended_at is None else build.ended_at
+    failed_sooner = build.failure and build.failure.seconds < seconds
+    return began is not None and began + seconds <= ended and not failed_sooner
+
+
+def lasts_until(state: State, outage: Outage) -> float:
+    """From then on it is treated like a broken main, so that a pause tells people about it."""
+    runs = state.thresholds.longest_outage if outage.earlier < state.thresholds.most_outages else 0
+    return outage.since + runs * state.trend.median_run_seconds
+
+
+def after_failure(state: State, failed: Build) -> tuple[Outage | None, list[Build]]:
+    """The outage as it stands now, and the builds that it is newly seen to have struck."""
+    outage, now = state.outage, failed.ended_at or 0
+    if state.doubt.is_red or not fails_early(state, failed):
+        return outage, []
+    of_main = state.builds.get(outage.build) if outage else None
+    if _is_of_a_good_main(state, failed):
+        if outage and of_main and failed.failed_like(of_main) and _nothing_got_past(state, of_main, failed):
+            outage = replace(outage, build=failed.id)
+        else:
+            earlier = (
+                outage.earlier + outage.is_certain if outage and outage.since >= state.progress_at else 0
+            )
+            outage = Outage(failed.id, now, earlier=earlier)
+        struck = _struck_with_main(state, failed, now)
+    elif outage and of_main and failed.started_index < of_main.ended_index and failed.failed_like(of_main):
+        struck = [failed] if outage.is_certain else _struck_with_main(state, of_main, now)
+    else:
+        return outage, []
+    is_certain = outage.is_certain or len(struck) >= state.thresholds.early_failures
+    if not is_certain or now >= lasts_until(state, outage):
+        return outage, []
+    return replace(outage, is_certain=True), [each for each in struck if not each.in_outage]
+
+
+def _is_of_a_good_main(state: State, build: Build) -> bool:
+    """A main that was pushed from outside may be broken, and so may tests that only a suspect selects."""
+    candidate = state.candidates[build.candidate]
+    has_passed = state.main_passed if candidate is state.root else candidate.landed
+    return build.kind == "main" and has_passed and not (state.selects_tests and build.subject)
+
+
+def _nothing_got_past(state: State, earlier: Build, later: Build) -> bool:
+    seconds = seconds_to_get_past(state, earlier)
+    ids = range(earlier.id + 1, min(later.id, earlier.id + state.thresholds.outage_neighbours))
+    between = filter(None, map(state.builds.get, ids))
+    return not any(
+        has_run_for(each, seconds, later.ended_at or 0) and not each.failed_like(earlier) for each in between
+    )
+
+
+def _struck_with_main(state: State, of_main: Build, now: float) -> list[Build]:
+    """Those that failed like it, and began before its end and after the last build that got further."""
+    seconds, newest = seconds_to_get_past(state, of_main), state.next_build - 1
+    ids = range(newest, max(0, newest - state.thresholds.outage_neighbours), -1)
+    builds = [
+        each for each in map(state.builds.get, ids) if each and 0 < each.started_index < of_main.ended_index
+    ]
+    # A failure from long before may have been a change's own, though nothing has run since.
+    since = (of_main.began_at or 0) - state.thresholds.early_within * state.trend.median_run_seconds
+    struck = []
+    for build in sorted(builds, key=lambda each: -each.started_index):
+        if fails_early(state, build) and build.failed_like(of_main):
+            if (build.ended_at or 0) < since:
+                break
+            struck.append(build)
+        elif build.started_index < of_main.started_index and has_run_for(build, seconds, now):
+            break
+    return struck
 
 
 def struck_with(state: State, flake: Build) -> list[Build]:

@@ -13,7 +13,13 @@ STUCK_PER_FAILURE = 2
 
 
 def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
-    return _alike((each for each in others if not each.excused), failures)
+    """An outage that looks just like these failures may have caused them too, though it was not seen to."""
+    counted = (
+        each
+        for each in others
+        if not each.excused or (each.in_outage and any(failed.failed_like(each) for failed in failures))
+    )
+    return _alike(counted, failures)
 
 
 def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
@@ -62,7 +68,7 @@ def tally(
     quietest = max((result.silence or 0 for each in passed for result in each.results), default=0)
     failed = [each for each in failed if not (each.failure and 0 < (each.failure.silence or 0) <= quietest)]
     # A service that comes and goes may also have caused the failures that no red spell covered.
-    excuses = sum(each.is_explained and bool(each.failure) for each in tries)
+    excuses = sum(each.is_explained and bool(each.failure) and not each.in_outage for each in tries)
     failed_controls = _alike((each for each in controls if not each.is_explained), failed)
     excuses += len(failed_controls)
     # What has failed a control too is no new failure.

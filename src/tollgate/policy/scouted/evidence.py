@@ -282,6 +282,10 @@ class Evidence:
                 del self.by_sign[failure.sign]
         return new
 
+    def discard(self, build: Build) -> None:
+        if build.id in self.rows:
+            self._drop(self.rows[build.id])
+
     def _drop(self, row: int) -> None:
         self._replace_failures(row, [])
         del self.rows[self._builds.pop(row).id]

@@ -43,7 +43,9 @@ GAP = 0.08
 
 def _is_read(build: Build) -> bool:
     """A ladder's many quick failures would outweigh the passes that have yet to end."""
-    return not build.is_spare and (build.kind == "chain" or not build.is_of_ladder)
+    return (
+        not build.is_spare and build.purpose != "canary" and (build.kind == "chain" or not build.is_of_ladder)
+    )
 
 
 class Scouted:
@@ -92,7 +94,8 @@ class Scouted:
         )
 
     def excused(self, builds: Sequence[Build]) -> None:
-        """Their failures are weighed again, with an outage as a likely cause."""
+        """Their failures are weighed again, with an outage as a likely cause, unless it is a certain one."""
+        self._unread |= {each.id: None for each in builds if each.in_outage}
         rows = (self.evidence.rows[each.id] for each in builds if each.id in self.evidence.rows)
         self.blame.news += (failure for row in rows for failure in self.evidence.failures.get(row, ()))
 
@@ -229,7 +232,9 @@ class Scouted:
             if build.id in self._inherited:
                 self._inherit(build)
             self._looks.has_news(build)
-            if build.started_at is not None:
+            if build.in_outage:
+                evidence.discard(build)
+            elif build.started_at is not None:
                 placed = build.why not in (WHY[FIRST], ALONE) and build.purpose != "fix_search"
                 self.blame.news += evidence.read(build, job, placed=placed)
             yield 8

@@ -1,0 +1,26 @@
+"""What keeps an outage's excuses from helping a change that they should not, or from hiding a red main."""
+
+from tests.mutations.mutation import Mutation
+
+TESTS = ["tests/policy/test_outages.py"]
+
+LISTED = {
+    "core/verdicts/tally.py": [
+        (
+            "an outage forgives no other failure",
+            " and not each.in_outage for each in tries",
+            " for each in tries",
+        ),
+        ("a struck control speaks for a like suspect", "(each.in_outage and any(", "(False and any("),
+    ],
+    "core/verdicts/outages.py": [
+        ("only a main that has passed shows an outage", '"main" and has_passed', '"main"'),
+        ("only main shows an outage", 'build.kind == "main" and has_passed', "True"),
+        ("outages in a row end in a pause", "outage.earlier < state.thresholds.most_outages", "True"),
+        ("a long outage ends in a pause", " or now >= lasts_until(state, outage)", ""),
+    ],
+}
+
+MUTATIONS = {
+    Mutation(file, name, old, new): TESTS for file, listed in LISTED.items() for name, old, new in listed
+}
