@@ -18,6 +18,7 @@ import sys
 import tempfile
 import time
 import zlib
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 import click
@@ -25,7 +26,7 @@ import msgspec
 from msgspec.structs import replace
 from playwright.async_api import async_playwright
 
-from tollgate.base.config import Config, Job, Repo
+from tollgate.base.config import Config, Job, Repo, Retention
 from tollgate.coordinator.history import indexer
 from tollgate.coordinator.storage.archive import build_rows, change_rows
 from tollgate.coordinator.storage.snapshots import load_state
@@ -182,12 +183,16 @@ async def time_answers(cluster: LocalCluster) -> None:
             show(f"The page `{address}`", seconds)
 
 
-async def run(folder: Path, store: str, changes: int) -> None:
+@contextlib.asynccontextmanager
+async def small_gate(folder: Path, store: str, retention: Retention) -> AsyncIterator[LocalCluster]:
+    """It has ten ended changes, and is paused."""
     approvals = tuple(Approve(at=0, id=f"c{n}", edits=((n, 0, 0),)) for n in range(REAL_CHANGES))
     workload = Workload(Header(workload="history", components=REAL_CHANGES), approvals)
     repository = Repository(folder / "authors.git", workload)
     repository.make_origin(folder / "origin.git")
-    config = Config(repo=Repo(url=str(folder / "origin.git")), jobs=(Job(command="true", shards=4),))
+    config = Config(
+        repo=Repo(url=str(folder / "origin.git")), jobs=(Job(command="true", shards=4),), retention=retention
+    )
     async with LocalCluster.create(
         folder / "gate", config, Shape(workers=8, coordinators=1, store=store)
     ) as cluster:
@@ -201,6 +206,12 @@ async def run(folder: Path, store: str, changes: int) -> None:
                     await client.call("DELETE", f"/v1/changes/{id}")
                 while (await client.get(f"/v1/changes/{id}"))["state"] == "queued":
                     await asyncio.sleep(0.1)
+        yield cluster
+
+
+async def run(folder: Path, store: str, changes: int) -> None:
+    # `store_bound.py` measures changes that have left the store.
+    async with small_gate(folder, store, Retention(changes=10 * changes + 1000)) as cluster:
         await measure(cluster, f"{REAL_CHANGES} ended changes", range(1, REAL_CHANGES + 1))
         await time_answers(cluster)
         await cluster.stop(coordinators := cluster.nodes("coordinator"))

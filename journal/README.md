@@ -77,6 +77,7 @@ To start, read [candidate-tree](candidate-tree.md), [scouts-in-context](scouts-i
 - [store-guard](store-guard.md): Keeping an old disk out of the quorum
 - [store-review](store-review.md): The store, checked against etcd's and SQLite's manuals
 - [history](history.md): Moving ended changes out of memory
+- [bounded-store](bounded-store.md): Moving old verdicts and keys from the store to the origin
 - [history-index](history-index.md): The index behind search, flakes and the report
 - [gate-identity](gate-identity.md): Telling one gate from another on one origin
 - [format-7](format-7.md): Stored format 7, and one package of migrations

@@ -189,6 +189,12 @@ def test_sim_speed():
     assert (figures["unfinished"], figures["violations"]) == (0, [])
 
 
+def test_store_bound():
+    sizes = ("--store=sqlite", "--changes=3000", "--kept=1000")
+    *_, last = run("benchmarks.store_bound", *sizes, SAMPLE=5).splitlines()
+    assert json.loads(last)["after a restore"]["asked"] == 5
+
+
 def test_store_busy():
     assert "records a second" in run("store_busy", "--store=sqlite", "--seconds=1")
 

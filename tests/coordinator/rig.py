@@ -29,12 +29,14 @@ from tollgate.coordinator.leadership.leader import Leader
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.merging.worker_executor import WorkerExecutor
 from tollgate.coordinator.restore.standing import Foreign
+from tollgate.coordinator.storage.moved_rows import MovedRows
 from tollgate.coordinator.storage.snapshots import load_state
 from tollgate.core.model import Seat, ShardResult
 from tollgate.core.records import AppealDropped
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.git.mirror.remote import OriginDown
+from tollgate.git.origin.archive_ref import ArchiveRef
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session
 from tollgate.runtime.tasks import race
@@ -158,7 +160,7 @@ class Checkpoints:
 
 class WatchedStore:
     def __init__(self, store: Store, checkpoints: Checkpoints) -> None:
-        self._store, self._checkpoints = store, checkpoints
+        self._store, self._checkpoints, self.rows = store, checkpoints, store.rows
 
     def __getattr__(self, name: str) -> Callable[..., Awaitable[Any]]:
         async def call(*arguments: Any) -> Any:
@@ -322,6 +324,7 @@ def _confirm_restore(takeover: Takeover) -> None:
 class Site:
     current: Coordinator
     store: Store
+    moved: MovedRows
 
     def __init__(self, folder: Path, stack: contextlib.AsyncExitStack) -> None:
         self.folder, self._stack = folder, stack
@@ -355,7 +358,9 @@ class Site:
         (name, mirror), self._standby = self._standby or await self._start_coordinator(), None
         checkpoints = Checkpoints()
         checkpoints.traps += traps
-        store = self.store = await open_store(self.config)
+        moved = self.moved = MovedRows(ArchiveRef((self.disk or self.folder / name) / "archive.git", mirror))
+        self._stack.push_async_callback(moved.close)
+        store = self.store = await open_store(self.config, moved.read)
         self._stack.push_async_callback(store.close)
         mirror.checkpoints, merger = checkpoints, Merger(mirror)
         self._stack.push_async_callback(merger.close)
@@ -371,6 +376,7 @@ class Site:
             merger,
             Metrics(),
             DiskWatch(self.folder),
+            moved,
         )
         state = await load_state(store)
         with mock.patch("tollgate.coordinator.leadership.leader.WorkerExecutor") as pool:

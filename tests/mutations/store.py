@@ -35,7 +35,7 @@ LISTED = {
         ("a failure is checked against the store", "self._identity not in (None, identity)", "False"),
         ("another store is refused", "self._identity not in (None, row)", "False"),
         ("another store's snapshot is refused", "self._require_same_store(identity)", "pass"),
-        ("an archive write needs the serial", "expect=[(SERIAL, self._serial)]", "expect=[]"),
+        ("an archive write needs the serial", "expect=[(SERIAL, self._serial), *given]", "expect=[*given]"),
         ("a refused archive write is repeated", "self._serial == serial", "True"),
         (
             "a delete settles earlier writes",

@@ -239,6 +239,16 @@ async def test_the_archive_takes_more_than_one_transaction_holds(store):
     assert await store.get(list(rows)) == [*[*rows.values()][:10], *[None] * 4390, *[*rows.values()][4400:]]
 
 
+async def test_rows_are_listed_and_dropped_unless_they_have_changed(store):
+    term, rows = await lead(store), {f"key/{number:05}": b"%d" % number for number in range(300)}
+    await store.put(term, rows | {"key": b"", "kez": b""})
+    assert {key: value async for page in store.rows("key/") for key, value in page.items()} == rows
+    await store.put(term, changed := {"key/00299": b"new"})
+    await store.drop(term, rows)
+    left = {key: value async for page in store.rows("key/") for key, value in page.items()}
+    assert changed.items() <= left.items() and "key/00000" not in left
+
+
 async def test_a_row_past_the_limit_is_refused_before_anything_is_written(store):
     with pytest.raises(ValueError, match="a row holds"):
         await store.put(await lead(store), {"a": b"1", "b": bytes(MAX_VALUE_BYTES)})

@@ -342,6 +342,8 @@ class Retention(Section, frozen=True, kw_only=True):
 
     records: Annotated[int, Meta(ge=10_000, le=MOST)] = 1_000_000
     builds: Annotated[int, Meta(ge=1000, le=MOST)] = 200_000
+    # The store holds between this many verdicts and twice as many. Older ones move to the origin.
+    changes: Annotated[int, Meta(ge=1000, le=MOST)] = 100_000
     log_days: Seconds = 14.0
     log_bytes_per_shard: Count = 8 * 2**20
     log_bytes_per_cell: Count = 20 * 2**30

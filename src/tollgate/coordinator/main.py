@@ -17,19 +17,22 @@ from tollgate.base.errors import NotFound
 from tollgate.base.gates import GATE_ROUTE
 from tollgate.base.wording import every_file_notice
 from tollgate.coordinator.http.server import Api
+from tollgate.coordinator.landing.takeover import REFUSED_KEY
 from tollgate.coordinator.leadership.context import CoordinatorContext
 from tollgate.coordinator.leadership.election import Election
 from tollgate.coordinator.leadership.metrics import Metrics
 from tollgate.coordinator.leadership.overload import LeaseHelper
+from tollgate.coordinator.storage.moved_rows import MovedRows
 from tollgate.forge.registry import git_credentials
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
+from tollgate.git.origin.archive_ref import ArchiveRef
 from tollgate.runtime.disk_watch import DiskWatch
 from tollgate.runtime.net import client_session, gate_in, serve, serve_locally
 from tollgate.runtime.tasks import race
 from tollgate.runtime.tokens import WEBHOOK_SECRET, Tokens
 from tollgate.store.connect import open_store
-from tollgate.store.interface import StoreReplaced
+from tollgate.store.interface import RESTORED_KEY, StoreReplaced
 
 log = structlog.get_logger()
 
@@ -58,13 +61,15 @@ async def run_coordinator(
         tokens.own(WEBHOOK_SECRET)
     async with contextlib.AsyncExitStack() as stack:
         session = await stack.enter_async_context(client_session(config.security.tls_ca))
-        store = await open_store(config)
-        stack.push_async_callback(store.close)
         mirror = Mirror(folder / "mirror", config.repo, git_credentials(config))
+        moved = MovedRows(ArchiveRef(folder / "archive.git", mirror))
+        stack.push_async_callback(moved.close)
+        store = await open_store(config, moved.read)
+        stack.push_async_callback(store.close)
         merger = Merger(mirror)
         disk = DiskWatch(folder)
         context = CoordinatorContext(
-            config, folder, tokens, session, store, mirror, merger, Metrics(), disk, gates_on_workers
+            config, folder, tokens, session, store, mirror, merger, Metrics(), disk, moved, gates_on_workers
         )
         election = Election(context, name)
         # Listen first: a second copy of this coordinator stops here, before it touches the mirror.
@@ -79,7 +84,10 @@ async def run_coordinator(
         stack.push_async_callback(merger.close)
         lease_helper = LeaseHelper(config, election.last_renewal)
         try:
-            await race(election.run(), disk.run(), lease_helper.run(), _collect_garbage(election))
+            keep_archive = moved.keep(store, (RESTORED_KEY, REFUSED_KEY), may_push=not config.repo.dry_run)
+            await race(
+                election.run(), disk.run(), lease_helper.run(), keep_archive, _collect_garbage(election)
+            )
         except StoreReplaced:
             log.warning("the store was restored, so this gate's process starts again")
 

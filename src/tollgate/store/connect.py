@@ -6,7 +6,7 @@ from tollgate.base.config import Config
 from tollgate.store.backend import Backend
 from tollgate.store.etcd import EtcdBackend, Members
 from tollgate.store.fenced import FencedStore
-from tollgate.store.interface import Store, StoreUnavailable
+from tollgate.store.interface import ReadMoved, Store, StoreUnavailable
 from tollgate.store.prefixed import rows_of
 from tollgate.store.sqlite import SqliteBackend
 
@@ -28,5 +28,5 @@ async def _open_whole(config: Config) -> Backend:
     return backend
 
 
-async def open_store(config: Config) -> Store:
-    return FencedStore(await open_backend(config), config.cluster.lease_seconds)
+async def open_store(config: Config, read_moved: ReadMoved | None = None) -> Store:
+    return FencedStore(await open_backend(config), config.cluster.lease_seconds, read_moved)

@@ -8,7 +8,7 @@ import asyncio
 import hashlib
 import itertools
 import time
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -27,7 +27,16 @@ from tollgate.store.backend import (
     pages,
     spans_to_delete,
 )
-from tollgate.store.interface import Deposed, StoreReplaced, StoreUnavailable, StoreUnreadable, Term
+from tollgate.store.interface import (
+    MOVABLE,
+    MOVED_KEY,
+    Deposed,
+    ReadMoved,
+    StoreReplaced,
+    StoreUnavailable,
+    StoreUnreadable,
+    Term,
+)
 from tollgate.store.layout import (
     HEAD,
     IDENTITY,
@@ -52,11 +61,12 @@ MOST_CHUNKS = BATCH_BYTES // PIECE_BYTES
 BROWSED_ROWS = 32
 # A page of small rows takes many scans, so from a distant store it is cut short.
 BROWSE_SECONDS = 2.0
+MOVED_ROWS_AT_ONCE = 2000
 
 
 class FencedStore:
-    def __init__(self, backend: Backend, lease_seconds: float) -> None:
-        self._backend = backend
+    def __init__(self, backend: Backend, lease_seconds: float, read_moved: ReadMoved | None = None) -> None:
+        self._backend, self._read_moved = backend, read_moved
         self._lease_seconds = lease_seconds
         self._identity: bytes | None = None
         self._lease_seen: tuple[bytes | None, float] = (None, 0.0)
@@ -148,10 +158,32 @@ class FencedStore:
             await self._write_in_order(term, put=batch)
 
     async def get(self, keys: Sequence[str]) -> list[bytes | None]:
-        return await _get_all(self._backend, [*map(layout.archive_key, keys)])
+        if not any(key.startswith(MOVABLE) for key in keys):
+            return await _get_all(self._backend, [*map(layout.archive_key, keys)])
+        # It is read last, so it covers every row that had left when that row was read.
+        *values, moved = await _get_all(self._backend, [*map(layout.archive_key, (*keys, MOVED_KEY))])
+        absent = [n for n, key in enumerate(keys) if values[n] is None and key.startswith(MOVABLE)]
+        if moved and absent:
+            if not self._read_moved:
+                raise StoreUnreadable("old rows have moved to the origin, which this command does not read")
+            found = await self._read_moved(moved, [keys[n] for n in absent])
+            for n, value in zip(absent, found, strict=True):
+                values[n] = value
+        return values
+
+    async def rows(self, prefix: str) -> AsyncIterator[dict[str, bytes]]:
+        start = layout.archive_key(prefix)
+        async for page in pages(self._backend.scan, start, start + b"\xff", MOVED_ROWS_AT_ONCE, start):
+            yield {prefix + key.removeprefix(start).decode(): value for key, value in page}
+
+    async def drop(self, term: Term, rows: Mapping[str, bytes]) -> None:
+        for batch in batches(((layout.archive_key(key), value) for key, value in rows.items()), PIECE_BYTES):
+            await self._write_in_order(term, delete=[(key, just_after(key)) for key, _ in batch], given=batch)
 
     async def has_rows(self, start: str, end: str) -> bool:
-        return bool(await self._backend.scan(layout.archive_key(start), layout.archive_key(end), 1, False))
+        if await self._backend.scan(layout.archive_key(start), layout.archive_key(end), 1, False):
+            return True
+        return start.startswith(MOVABLE) and await self.get([MOVED_KEY]) != [None]
 
     async def delete(self, term: Term, start: str, end: str) -> None:
         await self._delete(term, layout.archive_key(start), layout.archive_key(end))
@@ -298,18 +330,28 @@ class FencedStore:
         return value
 
     async def _write_in_order(
-        self, term: Term, put: Sequence[Row] = (), delete: Sequence[tuple[bytes, bytes]] = ()
+        self,
+        term: Term,
+        put: Sequence[Row] = (),
+        delete: Sequence[tuple[bytes, bytes]] = (),
+        given: Sequence[Row] = (),
     ) -> None:
-        """Once this returns, no copy of this write or of an earlier one can take effect."""
+        """Once this returns, no copy of this write or of an earlier one can take effect.
+
+        Unless the rows are as `given`, it changes nothing.
+        """
         serial = layout.nonce().encode()
         is_bulk = sum(len(value) for _, value in put) > PIECE_BYTES // 2
         write = Write(put=[*put, (SERIAL, serial)], delete=delete, is_bulk=is_bulk)
         async with self._in_order:
             for _ in range(ATTEMPTS):
-                done = await self._commit(term, replace(write, expect=[(SERIAL, self._serial)]))
+                before = self._serial
+                done = await self._commit(term, replace(write, expect=[(SERIAL, self._serial), *given]))
                 self._serial = serial if done else await self._get_as_leader(term, SERIAL)
                 if self._serial == serial:
                     return
+                if given and self._serial == before:
+                    write, given = Write(put=[(SERIAL, serial)]), ()
         raise StoreUnavailable(f"another process is writing to the store in epoch {term.epoch}")
 
     async def _delete(self, term: Term, start: bytes, end: bytes) -> None:

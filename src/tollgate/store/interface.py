@@ -1,6 +1,6 @@
 """What the coordinator needs from a store. It holds bytes, and knows nothing of changes or builds."""
 
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from typing import Protocol
 
 import msgspec
@@ -63,10 +63,17 @@ class Store(Protocol):
     async def put(self, term: Term, rows: Mapping[str, bytes]) -> None:
         """Writes archive rows, any number of them, not atomically."""
 
-    async def get(self, keys: Sequence[str]) -> list[bytes | None]: ...
+    async def get(self, keys: Sequence[str]) -> list[bytes | None]:
+        """It also finds the rows that have moved out, or raises."""
+
+    def rows(self, prefix: str) -> AsyncIterator[dict[str, bytes]]:
+        """The archive rows that have not moved out, in pages, each as of its own moment."""
+
+    async def drop(self, term: Term, rows: Mapping[str, bytes]) -> None:
+        """For rows that have moved out. Any that has another value by now stays, and so may others."""
 
     async def has_rows(self, start: str, end: str) -> bool:
-        """Whether any archive row has `start <= key < end`. Its cost grows with their number."""
+        """Whether any archive row may have `start <= key < end`. Its cost grows with their number."""
 
     async def delete(self, term: Term, start: str, end: str) -> None:
         """Deletes the archive rows with `start <= key < end`."""
@@ -99,6 +106,12 @@ class Store(Protocol):
 
 # An archive row that a restore writes. The next leader skips the ids that lost records used, and deletes it.
 RESTORED_KEY = "restored"
+
+# The archive rows that grow with history, and so may move out of the store. Nothing reads `owed/` any more.
+MOVABLE = ("change/", "decider/", "forge/", "key/", "owed/", "passes/", "webhooks/item/", "withdrawn/")
+# The row that says where they went, and what reads some of them, given its value.
+MOVED_KEY = "moved"
+ReadMoved = Callable[[bytes, Sequence[str]], Awaitable[list[bytes | None]]]
 
 
 class Overwritten(msgspec.Struct, frozen=True):

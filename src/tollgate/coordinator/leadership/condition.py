@@ -41,7 +41,7 @@ class Condition:
     _outbox: Outbox
     _lost_merges: LostMerges
     _standbys: Standbys
-    _forge_notices: Callable[[], Iterable[str | None]]
+    _other_notices: Callable[[], Iterable[str | None]]
     _forge_stall: Callable[[], str | None]
     host_check: HostCheck
     # Completes a sentence about the leader. It leaves /healthz alone, since the leader serves all else.
@@ -132,7 +132,7 @@ class Condition:
             *(naming(branch, each) for each in self._lost_merges.notices),
             self._assembler.trouble,
             *self._engine.faults.notices,
-            *self._forge_notices(),
+            *self._other_notices(),
         ]
         notices += [*self._standbys.notices, *self._pool.notices]
         if push := self._engine.state.outside_push:

@@ -8,6 +8,7 @@ import aiohttp
 
 from tollgate.base.config import Config
 from tollgate.coordinator.leadership.metrics import Metrics
+from tollgate.coordinator.storage.moved_rows import MovedRows
 from tollgate.git.merge.merger import Merger
 from tollgate.git.mirror.mirror import Mirror
 from tollgate.runtime.disk_watch import DiskWatch
@@ -26,5 +27,6 @@ class CoordinatorContext:
     merger: Merger
     metrics: Metrics
     disk: DiskWatch
+    moved: MovedRows
     # The names of the gates that share the workers now, stopped or not. They change with no restart.
     gates_on_workers: Callable[[], list[str]] = list

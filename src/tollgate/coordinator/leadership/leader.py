@@ -49,6 +49,7 @@ from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.storage.archive import Archive
 from tollgate.coordinator.storage.engine import Clock, Engine
 from tollgate.coordinator.storage.identity import Identity
+from tollgate.coordinator.storage.mover import Mover
 from tollgate.coordinator.storage.snapshots import Snapshots
 from tollgate.coordinator.webhooks.feed import Feed
 from tollgate.coordinator.webhooks.sender import Sender
@@ -144,6 +145,7 @@ class Leader:
         self._admission = Admission(engine, archive, mirror, self._assembler, pins, self._lander, signatures)
         self._webhooks = Sender(config, context.tokens, feed, identity.name_at)
         self._snapshots = Snapshots(store, term, engine, archive, config.retention, self._webhooks.trimmable)
+        self.mover = Mover(store, term, state, context.moved, config.retention.changes)
         self._indexer = Indexer(config, context.folder, store, state)
         self._standbys = Standbys(config, context.session, term.name)
         self._metrics, self._mirror = context.metrics, mirror
@@ -158,7 +160,7 @@ class Leader:
             self._outbox,
             self._takeover.lost_merges,
             self._standbys,
-            lambda: self.bridge.notices if self.bridge else (),
+            lambda: (self.mover.notice, *(self.bridge.notices if self.bridge else ())),
             lambda: self.bridge.stall if self.bridge else None,
             origin.host,
         )
@@ -266,6 +268,7 @@ class Leader:
             self._assembler.keep_merging(),
             self._dispatcher.run(),
             self._snapshots.run(),
+            self.mover.run(lambda: self.origin.takes_pushes and self._holds_branch()),
             self._indexer.run(),
             self._try_host(),
             self._report_content_outages(),

@@ -64,7 +64,7 @@ class Mirror:
         self.ancestry = Ancestry(self.git, self._require_graph)
         self.squashes = history.Squashes(self.ancestry, self.objects)
         self._fetched, self._from_origin = maintenance.fetched, maintenance.from_origin
-        self._remote = Remote(repo, maintenance, credentials)
+        self._remote = self.remote = Remote(repo, maintenance, credentials)
         self.pace, self.rehearse_push = self._remote.pace, self._remote.rehearse_push
         self._fetcher = Fetcher(self._remote, maintenance, self._check_after)
         self.next_unfetched, self.has_fetched = self._fetcher.next_unfetched, self._fetcher.has

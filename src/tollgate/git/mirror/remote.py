@@ -111,7 +111,7 @@ class Remote:
         report = await self._talk(self._maintenance.git_dir, command, {"push.negotiate": "false"})
         return report.decode(errors="replace")
 
-    async def push(self, *arguments: str) -> None:
+    async def push(self, *arguments: str, git_dir: Path | None = None) -> None:
         # A URL with no colon before its first slash is a path.
         local = self._repo.url.startswith("file://") or ":" not in self._repo.url.partition("/")[0]
         settings = PACKING | ({f"remote.{_NAME}.receivepack": _DETACHED_RECEIVER} if local else {})
@@ -120,7 +120,7 @@ class Remote:
         refs = sum(":refs/" in each for each in arguments)
         await self.pace.spend()
         try:
-            await self._talk(self._maintenance.git_dir, command, settings, SECONDS_A_REF * refs)
+            await self._talk(git_dir or self._maintenance.git_dir, command, settings, SECONDS_A_REF * refs)
         except GitFailed as error:
             self.push_trouble = None if error.output else str(error)
             raise
