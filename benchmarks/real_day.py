@@ -11,6 +11,7 @@ Those hold workers, so it does not count leaked ones.
 import math
 import multiprocessing
 from pathlib import Path
+from typing import NoReturn
 
 import click
 from msgspec.structs import replace
@@ -68,6 +69,13 @@ def simulated_waits(workload: Workload, queue: Queue, declared: bool) -> dict[st
     return {"sim_p50": report.wait_p50, "sim_p99": report.wait_p99}
 
 
+def print_day(result: Result, simulated: dict[str, float] | None = None) -> NoReturn:
+    figures = result.figures() | {"builds": len(result.history.builds)} | (simulated or {})
+    del figures["workers_leaked"]
+    print_json(figures)
+    raise SystemExit(1 if result.report.violations or result.report.unfinished else 0)
+
+
 @click.command(help=__doc__)
 @click.argument("name", metavar="WORKLOAD")
 @click.option("--seed", default=1, show_default=True)
@@ -123,11 +131,7 @@ def main(
         simulated = aside.starmap_async(simulated_waits, [(workload, queue, declared)] * simulate)
         with work_folder(out) as folder, watching() as watcher:
             result = run_to_end(play(folder, watcher))
-        figures = result.figures() | {"builds": len(result.history.builds)}
-        figures.update(*simulated.get())
-    del figures["workers_leaked"]
-    print_json(figures)
-    raise SystemExit(1 if result.report.violations or result.report.unfinished else 0)
+        print_day(result, *simulated.get())
 
 
 if __name__ == "__main__":

@@ -8,6 +8,7 @@
 
 Each host kills its own worker machines and its leader when the workload says so, by its wall clock. Power
 losses, partitions and slow links are yours to add. Run `serve` again on a host that has come back.
+It ends as `real_day` does. `benchmarks.time_spent` reads what it saves.
 """
 
 import asyncio
@@ -28,11 +29,10 @@ import tomlkit
 from yarl import URL
 
 from benchmarks import host_usage
-from benchmarks.real_day import MOST_NODES_PER_PROCESS, cut_to_size, in_whole_machines
+from benchmarks.real_day import MOST_NODES_PER_PROCESS, cut_to_size, in_whole_machines, print_day
 from tollgate.api.client import Client
 from tollgate.base.config import load_config
 from tollgate.cli.bench import run_to_end, watching
-from tollgate.cli.output import print_json
 from tollgate.lab.bench.clock import Clock
 from tollgate.lab.bench.fake_job import Script
 from tollgate.lab.bench.figures import Result
@@ -224,6 +224,7 @@ def play(folder, data, out) -> None:
             watcher.progress(f"{status['workers']['live']} workers have joined: {status['paused']}")
             await asyncio.sleep(1)
         run = Run(repository, day.target, out, watcher)
+        run.driver.waits_for_probes = False
         await run.play(Clock(day.plan.speed))
         return run.judge(str(origin), day.plan.speed, [])
 
@@ -236,8 +237,7 @@ def play(folder, data, out) -> None:
         server.terminate()
     for breach in result.findings.breaches[:20]:
         click.echo(str(breach), err=True)
-    print_json(result.figures() | {"builds": len(result.history.builds)})
-    raise SystemExit(0 if result.report.clean else 1)
+    print_day(result)
 
 
 if __name__ == "__main__":

@@ -74,17 +74,17 @@ def _host_rows(folder: Path, began: float, ended: float) -> Iterator[list[str]]:
         kinds = ("computing", "networking", "on_disk", "stolen", "idle")
         spent = [getattr(last, kind) - getattr(first, kind) for kind in kinds]
         seconds = last.at - first.at
-        own = {
-            name: (each.own_cpu - first.processes[name].own_cpu) / seconds
+        cores = {
+            name: ((each.cpu - before.cpu) / seconds, (each.own_cpu - before.own_cpu) / seconds)
             for name, each in last.processes.items()
-            if name in first.processes
+            if (before := first.processes.get(name))
         }
-        busiest = max(own, key=own.__getitem__)
+        busiest = max(cores, key=cores.__getitem__)
         yield [
             f"{host}, {sum(spent) / seconds:.0f} cores",
             *(f"{each / sum(spent):.0%}" for each in spent),
             f"{(last.sent_bytes - first.sent_bytes) / seconds / 2**20:.1f}",
-            f"{busiest}, {own[busiest]:.2f}",
+            "{}: {:.2f}, {:.2f}".format(busiest, *cores[busiest]),
         ]
 
 
@@ -127,7 +127,10 @@ def real(folder, speed, usage) -> None:
     _print(("Real seconds", *QUANTILES), ([name, *_spread(values)] for name, values in day.delays().items()))
     if usage:
         header = ("Host, until 90% had ended", "Computing", "Network", "Disk", "Stolen", "Idle")
-        _print((*header, "MiB/s sent", "Busiest process, cores"), _host_rows(usage, *day.span(0.9)))
+        _print(
+            (*header, "MiB/s sent", "Busiest role: cores, and without its children"),
+            _host_rows(usage, *day.span(0.9)),
+        )
 
 
 if __name__ == "__main__":

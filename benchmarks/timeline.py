@@ -84,9 +84,9 @@ class Timeline:
 
     def _landed(self, record: r.Landed) -> None:
         """The landings that share a push are all ended by its first record."""
-        if not (intent := self._intents.pop(record.landing, None)):
+        intended_at, landing = self._intents.pop(record.landing, (0, None))
+        if not landing or self._approved_at.keys().isdisjoint(landing.changes):
             return
-        intended_at, landing = intent
         self._pushes.append(record.at - intended_at)
         for part in landing.parts:
             for change in part.changes:

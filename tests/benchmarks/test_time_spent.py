@@ -43,4 +43,4 @@ def test_a_hosts_time_is_counted_only_until_nine_tenths_have_ended(day, tmp_path
     evidence.write_lines(tmp_path / evidence.EVENTS, map(msgspec.to_builtins, day[1]))
     evidence.write_lines(tmp_path / host_usage.FILE, [sample(1000, 0), sample(2000, 500), sample(1e6, 1e6)])
     result = CliRunner().invoke(time_spent.main, ["real", str(tmp_path), "--speed=1", f"--usage={tmp_path}"])
-    assert "| a, 2 cores | 25% | 0% | 0% | 0% | 75% | 0.0 | cell-1, 0.50 |" in result.output
+    assert "| a, 2 cores | 25% | 0% | 0% | 0% | 75% | 0.0 | cell-1: 0.50, 0.50 |" in result.output
