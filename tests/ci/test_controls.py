@@ -90,4 +90,4 @@ async def test_a_last_control_does_not_count_for_being_reported_late(site, ci):
     site.current.leader.engine.now._offset += 60
     await ci.report(held["main"], "passed")
     deciding = state.builds[held["chain"].build]
-    assert not Order(state, state.candidates[deciding.candidate]).last_control(deciding)
+    assert not Order.of(state, state.candidates[deciding.candidate]).last_control(deciding)

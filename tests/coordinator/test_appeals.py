@@ -258,7 +258,8 @@ async def test_what_was_forced_off_main_is_not_built_again(site):
 
     await until(lambda: any(not each.live for each in rebuilds()))
     later = rebuilds()
-    assert later and not any(each.seats for each in later) and failed.id in state.appeals
+    assert later and not any(each.seats for each in later) and failed.id not in state.appeals
+    assert "forced off" in (await site.change(failed.id)).no_return
 
 
 async def test_a_retry_of_its_parent_leaves_a_child_that_was_called_off(site):

@@ -7,23 +7,21 @@ FORGES, CI = "tests/forge/test_overturns.py", "tests/ci/test_overturns.py"
 
 LISTED = {
     ("core/appeals/apply_appeals.py", STORIES): [
-        ("it takes many passes", "len(appeal.passes) >= appeal.passes_needed(limits)", "True"),
-        ("few tries are given back", "appeal.spoilt_tries < limits.most_spoilt_tries", "True"),
-        (
-            "a pass that may be a replay does not count",
-            "if build.is_uncached and not has_failed:",
-            "if not has_failed:",
-        ),
-        ("a pass from before a failure does not count", "if build.id >= appeal.first_build:", "if True:"),
-        ("a round has few tries", "if appeal.failed_tries >= limits.tries_a_round:", "if False:"),
+        ("it takes many passes", "not appeal.passes_lacking(state.thresholds)", "True"),
+        ("a pass that may be a replay does not count", '"rebuild" and build.is_uncached:', '"rebuild":'),
+        ("a failure lowers the score", "appeal.failures += failures", "pass"),
         ("a rebuild that is stopped in trouble counts", " or build.failure or build.symptoms", ""),
-        ("so does one that outlasted a pass", "return bool(appeal.passes) and", "return False and"),
+        (
+            "so does one that outlasted a pass",
+            "while appeal.passes and appeal.stops",
+            "while False and appeal.stops",
+        ),
         (
             "even one that ended before that pass",
-            "max(appeal.longest_stop_seconds, seconds)",
-            "seconds * bool(appeal.passes)",
+            "[*appeal.stops, seconds]",
+            "[seconds * bool(appeal.passes)]",
         ),
-        ("a newer approval bars a return", "if is_same_work and change.id", "if False and change.id"),
+        ("a newer approval bars a return", "if _is_replaced(", "if False and _is_replaced("),
         ("so does a fix-up on top", "alike | held", "alike"),
     ],
     ("core/appeals/model.py", STORIES): [
@@ -40,6 +38,7 @@ LISTED = {
         ),
     ],
     ("core/appeals/rebuilds.py", STORIES): [
+        ("a slow rebuild is waited for", "appeal.passes_lacking(self._state.thresholds)", "99"),
         ("a rebuild gives way", "if held > max(0, free_workers):", "if False:"),
         ("also to a build that no free worker suits", " if now < crowded_at else 0", ""),
     ],
@@ -60,7 +59,7 @@ LISTED = {
         ("a stopped return's pin queues nothing", "return bool(failed and", "return bool(False and"),
     ],
     ("coordinator/merging/probes.py", LEADER): [
-        ("what was forced off is not rebuilt", 'if build.purpose == "rebuild" and', "if False and"),
+        ("what was forced off is not rebuilt", "if build.is_of_appeal and", "if False and"),
     ],
     ("coordinator/landing/failed_trees.py", LEADER): [
         ("a landing keeps the commits that it fails", "each.id in failing or ", ""),

@@ -43,7 +43,7 @@ LISTED = {
         ("a red main blames nobody", 'if state.health == "red" or ', "if "),
         (
             "unbuildable needs a try after its machines passed",
-            "losses.is_confirmed(state, build, machines)",
+            "losses.is_confirmed(state, build, bar.machines)",
             "True",
         ),
     ],
@@ -56,8 +56,8 @@ LISTED = {
         ("the last control ends after it", "control.ended_index < failed.ended_index", "False"),
         ("so does its job", " and has_outlasted", ""),
         ("by one leader's clock", "control.planned_in == failed.ended_in and ", ""),
-        ("a control runs the tests that failed", " if self.state.selects_all_of(control, each)", ""),
-        ("so does the last", " if self.state.selects_all_of(each, deciding)", ""),
+        ("a control runs the tests that failed", " if self.runs_all_of(control, each)", ""),
+        ("so does the last", " if self.runs_all_of(each, deciding)", ""),
     ],
     "core/verdicts/apply_doubt.py": [
         ("tests that main fails are a pause", ">= state.thresholds.red_after_failures", "< 0"),

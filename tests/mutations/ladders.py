@@ -22,7 +22,7 @@ LISTED = {
         ("a red spell ends a complete ladder", "= not ladder.setback and (", "= ladder.is_open and ("),
     ],
     ("core/rules.py", RULES): [
-        ("a large pool demands a ladder", "if not needs_ladder(state, head, capacity):", "if True:"),
+        ("a large pool demands a ladder", "if not needs_ladder(state, head, bar):", "if True:"),
     ],
     ("audit/ladders.py", AUDIT): [
         ("the verdict cites its ladder", "is_on_record and cited ==", "is_on_record or cited =="),

@@ -9,7 +9,7 @@ LISTED = {
     ("core/rules.py", STORIES): [
         (
             "a failure in a push has its exact prefix",
-            "_check_blame(state, build, onto, ended, machines)",
+            "_check_blame(state, build, onto, ended, bar.machines)",
             "pass",
         ),
         ("runs in turn wait for a carried flake", "not is_rate_known or ", ""),

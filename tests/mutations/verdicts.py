@@ -37,7 +37,7 @@ LISTED = {
         ("a moved file shows wherever it may be", '"--find-copies"', '"--find-renames"'),
         ("an undone file shows", "if candidate.void:", "if True:"),
         ("a carrier shows it too", "state.root.depth), self._max_carry)", "state.root.depth), 1)"),
-        ("so does a rebuild", 'if build.purpose == "rebuild":', "if False:"),
+        ("so does a rebuild", 'if build.purpose in ("rebuild", "proof"):', "if False:"),
         ("an undone new file takes every file", "every_file = True", "pass"),
     ],
     ("core/gate.py", "tests/stories/test_selective_jobs.py"): [
@@ -74,7 +74,7 @@ LISTED = {
     ],
     ("core/verdicts/proof.py", "tests/stories/test_hangs_in_turn.py"): [
         ("a good tree's hang calls for the long proof", " or HUNG in state.good_runs", ""),
-        ("so does a control's failure", "state.ladders or _doubts(order) or", "state.ladders or"),
+        ("so does a control's failure", "order.ladder or _doubts(order) or", "order.ladder or"),
     ],
     ("core/verdicts/tally.py", LUCK): [
         ("a new failure takes two passes", "1 if _is_known_flake(each, flaky) else", "1 if True else"),

@@ -15,8 +15,9 @@ def test_a_break_cuts_the_chain_and_takes_the_failures_of_a_proof():
     assert not play.live_on_top_of(3)
     play.to_the_end()
     assert play.failed == [3]
-    assert [build.state for build in play.chain_builds() if build.change == 3] == ["failed"] * 4
-    assert sum(build.purpose == "ladder" and build.binds for build in play.builds) >= 12
+    states = [build.state for build in play.chain_builds() if build.change == 3]
+    assert "passed" not in states and states.count("failed") >= 8
+    assert play.state.changes[3].upheld_by
 
 
 def test_a_later_pass_carries_a_flake():

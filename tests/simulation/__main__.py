@@ -8,6 +8,7 @@ from concurrent.futures import ProcessPoolExecutor
 import click
 
 from tests.simulation.appeals import Appeals
+from tests.simulation.early_verdicts import EarlyVerdicts
 from tests.simulation.large_pool import LargePool
 from tests.simulation.moved_shards import MovedShards
 from tests.simulation.refusing_host import RefusingHost
@@ -34,6 +35,7 @@ def attempt(seed: int, policy: str, kind: type[Simulation]) -> Counter[str]:
 @click.option("--moves", is_flag=True, help="Instead: with lost shards that run again alone.")
 @click.option("--refusals", is_flag=True, help="Instead: on a host that refuses some changes for good.")
 @click.option("--appeals", is_flag=True, help="Instead: with verdicts that are overturned.")
+@click.option("--early", is_flag=True, help="Instead: with verdicts that come before their proofs.")
 def main(
     seeds: int,
     first: int,
@@ -44,17 +46,19 @@ def main(
     moves: bool,
     refusals: bool,
     appeals: bool,
+    early: bool,
 ) -> None:
     """Prints each seed that fails, then counts of what happened. A single run shows its traceback."""
     kind = LargePool if large else Simulation
     kind = SlowOrigin if slow_origin else MovedShards if moves else kind
     kind = RefusingHost if refusals else Appeals if appeals else kind
+    kind = EarlyVerdicts if early else kind
     runs = [(seed, policy, kind) for seed in range(first, first + seeds) for policy in policies]
     if len(runs) == 1:
         seen = simulate(*runs[0])
     else:
         with ProcessPoolExecutor(jobs) as processes:
-            seen = sum(processes.map(attempt, *zip(*runs, strict=True), chunksize=20), Counter())
+            seen = sum(processes.map(attempt, *zip(*runs, strict=True), chunksize=5), Counter())
     for what, count in sorted(seen.items()):
         print(f"{count:>12,}  {what}")
     print(f"{len(runs):,} runs, {seen['FAILED']} failed")

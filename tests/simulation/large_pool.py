@@ -27,6 +27,7 @@ class LargePool(Simulation):
 
     def _draw_config(self, seed: int, policy: str) -> Config:
         config = super()._draw_config(seed, policy)
+        config = replace(config, queue=replace(config.queue, confirm_first=True))
         declared = replace(config.jobs[0], runs_all_tests=True, selects_tests=False)
         return replace(config, jobs=(declared,)) if seed % 3 == 1 else config
 

@@ -253,6 +253,9 @@ class Simulation:
             world.read_main()
             world.step()
             world.try_host()
+            if world.state.indexes.won_appeals:
+                world.step()
+                world.return_changes()
         if not self._calm and self._chance.random() < 0.02:
             self._origin.down, self._origin.refuses = False, set()
 
@@ -423,7 +426,8 @@ class Simulation:
             for event in (self._merge, self._place, self._finish_runs, self._serve_origin):
                 event()
                 world.step()
-            if not (world.state.queue or world.state.live_builds or world.leaked_workers):
+            is_open = world.state.queue or world.referee.pending.open
+            if not (is_open or world.state.live_builds or world.leaked_workers):
                 return
             self._check_stall()
             if len(world.log) > index or self._workers.jobs:

@@ -14,11 +14,12 @@ from tollgate.core.state import State
 
 def check_one_by_one(before: State, intent: r.LandingIntended, gate: Gate) -> None:
     """The rules must allow each part once it is first in the queue. This uses `before` up."""
-    state, at, machines, capacity = before, intent.at, gate.pauses.machines, gate.planner.capacity
+    state, at, bar = before, intent.at, gate.planner.bar
+    machines = bar.machines
     for part in intent.landing.parts:
         build = state.builds[part.build]
         if isinstance(part, Step):
-            assert rules.landing_parts(state, [build], len(part.changes), machines, capacity) == [part]
+            assert rules.landing_parts(state, [build], len(part.changes), bar) == [part]
             apply(state, r.LandingIntended(at, Landing("alone", state.main, (part,))))
             apply(state, r.Landed(at, "alone", (f"commit of {build.id}",)))
         else:
@@ -26,7 +27,7 @@ def check_one_by_one(before: State, intent: r.LandingIntended, gate: Gate) -> No
                 assert state.refused_front is state.candidates[build.candidate]
             else:
                 rules.check_rejection(state, build, machines)
-            assert rules.verdict_by(state, build, machines, capacity), f"{part} would not stand by itself"
+            assert rules.verdict_by(state, build, bar), f"{part} would not stand by itself"
             apply(state, r.Rejected(at=at, main=state.main, **asdict(part)))
 
 

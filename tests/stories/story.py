@@ -3,6 +3,7 @@
 A change is one capital letter. A build is named by all that it adds to main as it was when the story
 began, or last moved from outside: "AC" is main plus A plus C, even once A has landed. "" is main alone.
 "-B" is a control: it runs B's tests without B. "~B" builds B's failed tree again, for its appeal.
+Once B has a pending verdict, the new builds of its proof are "+B", and its new controls "+-B".
 """
 
 from collections.abc import Callable
@@ -261,8 +262,8 @@ class Story:
     def name(self, build: int) -> str:
         names = {id: self.world.change(id).commit for id in self.world.referee.builds[build].path}
         attempt = self.world.referee.builds[build]
-        if attempt.purpose == "rebuild":
-            return f"~{self.world.change(attempt.path.last).commit}"
+        if mark := {"rebuild": "~", "proof": "+", "proof_control": "+-"}.get(attempt.purpose):
+            return f"{mark}{self.world.change(attempt.path.last).commit}"
         if attempt.subject:
             return f"-{self.world.change(attempt.subject).commit}"
         return "" if attempt.kind == "main" else "".join(names.values())

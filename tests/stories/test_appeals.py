@@ -1,6 +1,5 @@
 """A failed tree is built again on spare workers, and a wrong verdict undoes itself."""
 
-import itertools
 import random
 from collections import Counter
 
@@ -13,6 +12,7 @@ from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import gate as gate_module
 from tollgate.core import records as r
 from tollgate.core.appeals import rebuilds as rebuilds_module
+from tollgate.core.appeals.model import PASSES_PER_FAILURE
 from tollgate.core.appeals.rebuilds import UNPLACED_SECONDS
 from tollgate.core.model import Symptom
 from tollgate.core.thresholds import THRESHOLDS
@@ -134,38 +134,62 @@ def test_a_tree_that_passes_only_as_a_build_of_main_is_not_cleared(gate):
     assert failed.confirmation == "confirmed"
 
 
-def test_a_failure_begins_the_count_anew_and_a_round_has_three_tries(gate):
+def score(gate, name="B"):
+    appeal = gate.world.state.appeals[gate.ids[name]]
+    return len(appeal.passes) - 2 * appeal.failures
+
+
+def test_each_failure_takes_two_more_passes(gate):
+    failed = fails_in_trouble(gate, pull=False)
+    gate.next_round()
+    gate.passes("~B")
+    gate.fails("~B", "~B")
+    for _ in range(PASSES + 4):
+        assert failed.confirmation == "confirmed"
+        gate.passes("~B")
+    assert failed.confirmation == "overturned" and not gate.rebuilds
+
+
+def test_no_overturn_comes_while_a_rebuild_may_yet_fail(gate):
+    failed = fails_in_trouble(gate, pull=False)
+    gate.next_round()
+    gate.passes("~B")
+    slow = gate.run("~B")
+    while others := [each for each in gate.rebuilds if each is not slow]:
+        gate.passes(others[0])
+    assert failed.confirmation == "confirmed" and score(gate) == PASSES - 1
+
+
+def test_a_round_ends_once_the_score_has_fallen_and_the_next_goes_on_from_there(gate):
     failed = fails_in_trouble(gate)
     gate.next_round()
     gate.passes("~B")
-    for _ in range(3):
-        gate.passes(*["~B"] * (PASSES - 1))
+    gate.fails(*["~B"] * 4)
+    assert not gate.rebuilds and len(gate.world.state.appeals[failed.id].rounds) == 3
+    gate.fail_over()
+    gate.next_round()
+    gate.passes(*["~B"] * (1 + PASSES))
+    assert gate.change("B").confirmation == "confirmed" and score(gate) == PASSES - 8
+
+
+def test_a_round_ends_though_its_score_neither_rises_nor_falls(gate):
+    failed = fails_in_trouble(gate)
+    gate.next_round()
+    gate.passes("~B")
+    for _ in range(THRESHOLDS.failures_a_round):
+        gate.passes("~B", "~B")
         gate.fails("~B")
     assert not gate.rebuilds and len(gate.world.state.appeals[failed.id].rounds) == 3
-    assert failed.confirmation == "confirmed"
-
-
-def test_a_pass_from_before_a_failure_does_not_count_though_the_leader_changes(gate):
-    failed = fails_in_trouble(gate)
-    gate.next_round()
-    gate.passes("~B")
-    first, *others = gate.rebuilds
-    gate.world.report_result(first, first.end(0, "failed", 1))
-    for run, shard in itertools.product(others, (0, 1)):
-        gate.world.report_result(run, run.end(shard, "passed", 1))
-    gate.settle()
-    gate.fail_over()
-    assert gate.world.state.appeals[failed.id].passes == []
 
 
 def test_a_rebuild_that_is_stopped_while_it_hangs_counts_as_a_failure(gate):
-    failed = fails_in_trouble(gate)
+    fails_in_trouble(gate)
     gate.next_round()
     gate.passes("~B", "~B")
     gate.workers.show(gate.workers.jobs[0], (Symptom(0, 900, None),))
     gate.settle()
     gate.pushes_to_main("X")
-    assert gate.world.state.appeals[failed.id].passes == []
+    assert score(gate) == 1 - 2
     gate.play()
 
 
@@ -181,22 +205,21 @@ def test_so_does_one_that_is_stopped_after_longer_than_a_pass(begin, stop_is_fir
     for seconds, end in reversed(ends) if stop_is_first else ends:
         gate.wait(seconds)
         end("~B")
-    assert (appeal.spoilt_tries, len(appeal.passes)) == ((1, 0) if counts else (0, 1))
+    assert (appeal.failures, len(appeal.passes)) == (counts, 1)
 
 
-def test_a_try_that_a_stop_has_spoilt_is_given_back_and_the_next_takes_one_more_pass(begin):
+def test_a_sound_tree_is_cleared_though_several_of_its_builds_are_stopped_late(begin):
     gate = begin(workers=2, machines=2)
-    failed = fails_in_trouble(gate)
+    failed = fails_in_trouble(gate, pull=False)
     gate.next_round()
     gate.passes("~B")
-    for seconds, end in [(10, gate.passes), (11, gate.loses)] * THRESHOLDS.tries_a_round:
+    for seconds, end in [(10, gate.passes), (11, gate.loses)] * 3:
         gate.wait(seconds)
         end("~B")
-    for _ in range(PASSES + THRESHOLDS.tries_a_round):
+    for _ in range(PASSES + 3):
         assert failed.confirmation == "confirmed"
         gate.passes("~B")
     assert failed.confirmation == "overturned"
-    gate.play()
 
 
 def test_a_change_that_hangs_half_its_runs_is_not_cleared_though_the_queue_stops_each_hang(begin):
@@ -226,20 +249,33 @@ def test_a_lost_rebuild_is_repeated_but_not_for_ever(gate):
     assert len(gate.world.state.appeals[failed.id].rounds) == 3 and not gate.paused
 
 
-def test_a_change_that_fails_half_its_runs_gets_through_under_once_in_a_hundred():
-    tries = (len(THRESHOLDS.rebuild_after_runs) + 1) * THRESHOLDS.tries_a_round
-    # The rest is kept for a proof that follows the verdict.
-    assert tries / 2**PASSES < 0.006
-    given_back = sum(1 / 2 ** (PASSES + each) for each in range(THRESHOLDS.most_spoilt_tries))
-    assert tries / 2**PASSES + given_back < 0.007
+def overturned_of(trials, share_failing):
     chance, endings = random.Random(1), Counter()
-    for _ in range(100):
+    for _ in range(trials):
         gate = Story(workers=12, shards=1)
         failed = fails_in_trouble(gate, pull=False)
         trouble_ends(gate)
-        gate.hears_appeals(lambda: chance.random() < 0.5)
+        gate.hears_appeals(lambda: chance.random() < share_failing)
         endings[failed.confirmation] += 1
-    assert endings["overturned"] <= 1
+    return endings["overturned"]
+
+
+def test_a_change_that_fails_half_its_runs_gets_through_under_once_in_a_hundred():
+    # The chance of each score, after any number of builds. No round ever ends here.
+    chances, through = {0: 1.0}, 0.0
+    for _ in range(300):
+        after = Counter()
+        for each, chance in chances.items():
+            after[each + 1] += chance / 2
+            after[each - PASSES_PER_FAILURE] += chance / 2
+        through += after.pop(PASSES, 0)
+        chances = after
+    assert 0.005 < through < 0.0051
+    assert overturned_of(100, 0.5) <= 1
+
+
+def test_a_sound_tree_is_cleared_though_one_build_in_five_flakes():
+    assert overturned_of(30, 0.2) >= 29
 
 
 def test_rebuilds_wait_while_main_fails_too(gate):
@@ -481,4 +517,4 @@ def test_the_children_of_a_broken_change_leave_the_state_with_it(gate):
     gate.hears_appeals()
     gate.world.archive_ended(100)
     gate.settle()
-    assert not gate.world.state.changes and not gate.world.state.indexes.appeals_by_name
+    assert not gate.world.state.changes and not gate.world.state.indexes.open_by_name

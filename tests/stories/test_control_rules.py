@@ -53,12 +53,12 @@ def control(gate, names, base=None):
 
 
 def verdict(gate, names):
-    return rules.verdict(gate.world.state, candidate(gate, names), machines=4)
+    return rules.verdict(gate.world.state, candidate(gate, names), rules.Bar(4))
 
 
 def is_in_order(gate, names):
     """Whether it meets the one rule, whatever the number of its failures."""
-    order = Order(gate.world.state, candidate(gate, names))
+    order = Order.of(gate.world.state, candidate(gate, names))
     return any(order.last_control(each.deciding) for each in order.repeats(order.failures))
 
 
@@ -260,7 +260,7 @@ def test_so_does_a_job_that_hangs_now_and_then(gate, struck):
         ends(gate, control(gate, "AB"))
         ends(gate, start(gate, "AB"), "timeout")
         ends(gate, control(gate, "AB"))
-        return rules.verdict(gate.world.state, candidate(gate, "AB"), machines=1)
+        return rules.verdict(gate.world.state, candidate(gate, "AB"), rules.Bar(1))
 
     assert next(count for count in range(1, 20) if hangs_again()) >= 6
 

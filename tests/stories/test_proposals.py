@@ -161,7 +161,7 @@ def test_nothing_else_is_decided_while_a_push_is_in_doubt(gate):
     assert not land(gate, first)
     assert not reject(gate, failure)
     with pytest.raises(RuleViolation, match="under way"):
-        rules.landing_parts(gate.world.state, [first], max_carry=1, machines=4, capacity=1)
+        rules.landing_parts(gate.world.state, [first], 1, rules.Bar(4, capacity=1))
     with pytest.raises(RuleViolation, match="under way"):
         rules.check_rejection(gate.world.state, failure, machines=4)
 

@@ -26,6 +26,8 @@ OF_THE_FORMAT = {
     "MOST_PASSES": 7,
     "MOST_PAST_PAUSES": 50,
     "MOST_PERIODS": 200,
+    "MOST_STOPS": 100,
+    "PASSES_PER_FAILURE": 2,
 }
 WITHOUT_EFFECT = {"inf"}
 
@@ -95,8 +97,9 @@ def test_a_term_of_an_earlier_format_keeps_the_numbers_of_its_day():
         "passes_to_overturn": 0,
         "rebuild_after_runs": (2, 8, 32),
         "last_rebuild_seconds": 86_400,
-        "tries_a_round": 3,
-        "most_spoilt_tries": 8,
+        "fall_a_round": 8,
+        "failures_a_round": 20,
+        "pending_seconds": 86_400,
         "losses_a_round": 10,
         "appeal_grace_seconds": 3 * 86_400,
         "most_appeals": 10_000,

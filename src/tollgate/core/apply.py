@@ -246,6 +246,7 @@ def _approve(state: State, record: r.Approved) -> None:
     state.queue.insert(state.position(change), change.id)
     state.trend.add_approval(at, _queue_length(state))
     state.keys[change.key] = change.id
+    state.indexes.add_names(change)
     state.next_change = max(state.next_change, change.id + 1)
     _cover(state, change)
     note_needs(state, change)
@@ -370,6 +371,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     del state.queue[state.position(change)]
     change.state, change.ended_at, change.next_change = ending, at, state.next_change
     state.indexes.add_ended(change)
+    state.indexes.remove_names(change)
     if ending == "withdrawn":
         left = state.passes_left_by(_on_sound_prefixes(state, change))
         change.owed = max(left, *change.owed_by_tree.values(), NOTHING_OWED, key=lambda each: each.passes)
@@ -378,7 +380,7 @@ def _end_change(state: State, id: int, ending: ChangeState, at: float) -> Change
     _uncover(state, change)
     _forget_needs(state, change)
     if ending != "failed":
-        change.because_of, change.evidence = (), ()
+        change.because_of, change.evidence, change.no_return = (), (), ""
     state.trend.add_ending(change, at, _queue_length(state))
     if ending != "merged":
         _void(state, change.candidates, f"change {id} {'failed' if ending == 'failed' else 'was withdrawn'}")
@@ -636,11 +638,11 @@ def _end_build(state: State, record: r.BuildEnded) -> None:
     build.ended_in = state.epoch
     state.live_builds.discard(build.id)
     state.indexes.upset_builds.discard(build.id)
-    if build.purpose == "rebuild":
+    if build.is_of_appeal or build.is_kept:
         # It says nothing of main, of a machine or of the rate of flakes, since its tree is held to be broken.
         build.aborted_on, build.by_error = record.aborted_on, record.by_error
         state.trend.add_build(build, record.at, state.thresholds)
-        apply_appeals.rebuild_ended(state, build)
+        apply_appeals.build_ended(state, build)
         return
     if record.aborted_on:
         earlier = losses.aborts(state, state.candidates[build.candidate], build.kind)

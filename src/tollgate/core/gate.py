@@ -13,6 +13,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from tollgate.base.config import Config
+from tollgate.base.wording import FORCED_OFF
 from tollgate.core import diffs, giving_way, rules, stalls, timed_pauses, urgency
 from tollgate.core import records as r
 from tollgate.core.appeals.rebuilds import Rebuilds
@@ -341,6 +342,11 @@ class Gate:
                 self._at(now).end(r.BuildEnded(now, build.id, "lost", note=why))
             elif build.state == "waiting" and candidate.void:
                 ledger.cancel(build, candidate.void)
+
+    def prefix_forced_off(self, now: float, change: int) -> None:
+        """Main no longer has the commit on which this change failed, so its tree must not be built again."""
+        self._at(now)
+        self._rebuilds.give_up(change, FORCED_OFF)
 
     def _disown(self, candidate_id: int) -> None:
         if self.state.landing is None and candidate_id != self.state.root_id:
@@ -744,6 +750,7 @@ class Gate:
             if change.state != "queued"
             and (change.id in with_builds or change.id not in state.appeals)
             and change.id not in state.needed_by
+            and change.confirmation != "pending"
             and not self.seeks_partner(change.id)
             and not any(build.live for build in state.builds_of(change))
         ]

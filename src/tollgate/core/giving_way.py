@@ -20,7 +20,7 @@ HALF_DONE = 0.5
 def _distance(state: State, build: Build) -> tuple[float, bool, int]:
     change = state.changes.get(build.subject or build.change or 0)
     position = state.position(change) if change and change.state == "queued" else 0
-    return math.inf if build.is_spare else position, build.kind != "chain", build.id
+    return math.inf if build.is_spare or build.is_kept else position, build.kind != "chain", build.id
 
 
 def most_speculative(state: State, workers: int, among: set[int] | None = None) -> list[Build]:

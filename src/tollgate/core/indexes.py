@@ -35,15 +35,25 @@ class Indexes:
         self.passed_on_top: dict[int, list[int]] = {}
         # The changes of which some build has failed a test or gone silent. No other has a failure to tally.
         self.troubled: set[int | None] = set()
-        # The changes of `State.appeals`: by each of their names, and those that are won.
-        self.appeals_by_name: dict[str, set[int]] = {}
+        # The changes that are queued or have an appeal, by each of their names.
+        self.open_by_name: dict[str, set[int]] = {}
+        # The changes whose appeals are won.
         self.won_appeals: set[int] = set()
         # Those whose appeal has opened, moved on or closed since the gate last looked.
         self.stirred_appeals: set[int] = set()
 
-    def add_appeal(self, change: Change, appeal: Appeal) -> None:
+    def add_names(self, change: Change) -> None:
         for name in names_of(change):
-            self.appeals_by_name.setdefault(name, set()).add(change.id)
+            self.open_by_name.setdefault(name, set()).add(change.id)
+
+    def remove_names(self, change: Change) -> None:
+        for name in names_of(change):
+            self.open_by_name[name].discard(change.id)
+            if not self.open_by_name[name]:
+                del self.open_by_name[name]
+
+    def add_appeal(self, change: Change, appeal: Appeal) -> None:
+        self.add_names(change)
         self.note_appeal(change.id, appeal)
 
     def note_appeal(self, change: int, appeal: Appeal) -> None:
@@ -52,10 +62,7 @@ class Indexes:
             self.won_appeals.add(change)
 
     def remove_appeal(self, change: Change) -> None:
-        for name in names_of(change):
-            self.appeals_by_name[name].discard(change.id)
-            if not self.appeals_by_name[name]:
-                del self.appeals_by_name[name]
+        self.remove_names(change)
         self.won_appeals.discard(change.id)
         self.stirred_appeals.add(change.id)
 

@@ -55,13 +55,13 @@ class Landings:
             return False
         return pauses.may_decide(urgent=bool(state.head and state.head.urgent))
 
-    def begin(self, builds: Sequence[Build], max_carry: int, capacity: int) -> bool:
+    def begin(self, builds: Sequence[Build], max_carry: int, bar: rules.Bar) -> bool:
         state, ledger, pauses = self._state, self._ledger, self._pauses
         if not self.may_begin:
             return False
         if not state.refused_front:
             builds = builds[: pauses.parts_per_push]
-        parts = self._not_held_back(rules.landing_parts(state, builds, max_carry, pauses.machines, capacity))
+        parts = self._not_held_back(rules.landing_parts(state, builds, max_carry, bar))
         first, *sequels = _in_sequels(parts)
         landing = Landing(f"{state.epoch}.{state.index + 1}", state.main, first.steps, tuple(sequels))
         if not landing.all_steps or self._refusals.holds_back(landing):
@@ -86,13 +86,13 @@ class Landings:
                 return
             yield part
 
-    def reject_head(self, build: Build, capacity: int) -> bool:
+    def reject_head(self, build: Build, bar: rules.Bar) -> bool:
         """With no landing ahead of it, there is no lease on main. So main is read instead."""
         state, pauses = self._state, self._pauses
         if state.landing is not None:
             return False
         rules.check_rejection(state, build, pauses.machines)
-        verdict = rules.verdict_by(state, build, pauses.machines, capacity)
+        verdict = rules.verdict_by(state, build, bar)
         if not verdict or pauses.find("push_refused") or not self.may_begin:
             return False
         if self._hand_merges.holds_back(verdict.rejection):

@@ -171,6 +171,8 @@ class Ledger:
                 continue
             if candidate.id == state.root_id and build.kind != "main":
                 self._doomed.setdefault(id, "it has landed")
+            elif build.is_kept and not scouts_too:
+                continue
             elif candidate.void and (build.kind != "scout" or scouts_too or self._is_stranded(build)):
                 self._doomed.setdefault(id, candidate.void)
         upset.clear()
@@ -233,17 +235,18 @@ class Ledger:
         assert candidate.tree is not None
         if build.state == "waiting" and not build.is_spare:
             self.unplaced.setdefault(build.id, self.now)
-        anywhere = _failed_anywhere(self.state.builds_of(candidate))
+        tries = self._tries_like(build)
+        anywhere = _failed_anywhere(tries)
         machines = (
             other.lost_machine
             or other.aborted_on
             or (other.failure and other.seat(other.failure.shard).machine)
-            for other in self.state.builds_of(candidate)
+            for other in tries
             if not (other.failure and other.failure.test in anywhere)
         )
         # Only the latest: once every machine is to be avoided, the same one may get each try.
         avoid = tuple(sorted(set([machine for machine in machines if machine][-AVOIDED_MACHINES:])))
-        failures = [each.failure for each in self.state.builds_of(candidate) if each.failure]
+        failures = [each.failure for each in tries if each.failure]
         prefer = tuple[str, ...]()
         if build.kind == "main":
             prefer = tuple(machine for machine in self._doubted_machines(build) if machine not in avoid)
@@ -266,6 +269,14 @@ class Ledger:
             )
         )
 
+    def _tries_like(self, build: Build) -> list[Build]:
+        """The builds of its tree. In a proof that follows its verdict, each has a candidate of its own."""
+        state = self.state
+        if build.purpose != "proof":
+            return state.builds_of(state.candidates[build.candidate])
+        own = state.builds_of(state.changes[build.change or 0])
+        return [each for each in own if each.kind == "chain" or each.purpose == "proof"]
+
     def _doubted_machines(self, control: Build) -> list[str]:
         """Those that may be to blame in place of a change."""
         state = self.state
@@ -273,7 +284,7 @@ class Ledger:
         if (
             suspect
             and control.purpose == "control"
-            and (machine := proof.untried_machine(Order(state, suspect)))
+            and (machine := proof.untried_machine(Order.of(state, suspect)))
         ):
             return [machine]
         return losses.machines_to_prove(state)

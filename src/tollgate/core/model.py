@@ -371,6 +371,8 @@ class Build(Struct, kw_only=True, omit_defaults=True, gc=False):
     purpose: Purpose = "queue"
     # A build of an appeal that runs as a build of main does, with caches of results off.
     is_uncached: bool = False
+    # It was running when its suspect failed, and goes on for the proof of that pending verdict.
+    is_kept: bool = False
     # A control runs the tests of this change.
     subject: int | None = None
     # A red main or an outage explains whatever fails in it. It blames nobody, and shows no flake.

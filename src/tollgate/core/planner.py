@@ -20,6 +20,7 @@ from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.control_planner import ControlPlanner
 from tollgate.core.verdicts.ladder_planner import LadderPlanner
 from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.short import ShortRule, Starts
 from tollgate.core.verdicts.tally import unstuck
 from tollgate.core.verdicts.trial import PROMPT_TRIES, Needs, Trial
 
@@ -31,6 +32,7 @@ HURRY_FROM = 16
 SPARES_FROM = 10
 # In a pool of fewer builds, three hangs in turn end sooner than six side by side.
 SIDE_BY_SIDE_FROM = 3
+DECIDES = "It is expected to fail, and this build decides it"
 
 
 class Planner:
@@ -43,6 +45,8 @@ class Planner:
         # A squashed commit holds one change, so no pass can carry another.
         self.max_carry = 1 if config.repo.merge_method == "squash" else config.queue.max_carry
         self._ledger, self._pauses = ledger, pauses
+        # A team's own CI counts as one machine, and may not stop a run that the gate has cancelled.
+        self._may_be_early = not (config.queue.confirm_first or config.ci)
         # The core's own. A policy has `suspect`.
         self.controls = ControlPlanner(ledger, pauses, config.shards)
         self.ladders = LadderPlanner(ledger, pauses, config.shards)
@@ -51,7 +55,7 @@ class Planner:
         self.refusals = Refusals(ledger, pauses)
         self._landings = Landings(config, ledger, pauses, self.hand_merges, self.refusals)
         # By candidate: when to call `suspect` again, and with which priority and copies.
-        self._put_off: dict[int, tuple[float, int, int | None]] = {}
+        self._put_off: dict[int, tuple[float, int, int | None, bool]] = {}
 
     def begin_pass(self, *, main_is_fresh: bool) -> None:
         self._pass_began = self._state.index
@@ -88,6 +92,10 @@ class Planner:
         return self._pauses.workers // self.shards
 
     @property
+    def bar(self) -> rules.Bar:
+        return rules.Bar(self._pauses.machines, self.capacity, self.now, self._may_be_early)
+
+    @property
     def free_workers(self) -> int:
         """The workers that no live build holds or waits for. It is negative if builds must wait."""
         return self._pauses.workers - self._ledger.workers_wanted
@@ -105,7 +113,7 @@ class Planner:
     @fatal_errors
     def is_proven(self, candidate: Candidate) -> bool:
         """Whether it has all that a verdict needs. If not, `suspect` will start one more build of it."""
-        return rules.verdict(self._state, candidate, self._pauses.machines, None, self.capacity) is not None
+        return rules.verdict(self._state, candidate, self.bar) is not None
 
     @property
     def affords_ladders(self) -> bool:
@@ -113,7 +121,7 @@ class Planner:
 
     def needs_ladder(self, candidate: Candidate) -> bool:
         """Whether its verdict rests on a ladder, which makes any further failures needless."""
-        return rules.needs_ladder(self._state, candidate, self.capacity)
+        return rules.needs_ladder(self._state, candidate, self.bar)
 
     def may_carry(self, change: Change, carried: Change) -> bool:
         """In a pause, the pass of an ordinary change can't land an urgent one."""
@@ -216,50 +224,72 @@ class Planner:
         for build in self._waiting(candidate):
             if build.priority > priority:
                 self.prioritize(build, priority)
-        needs = self._needs(candidate, failed, priority, is_likely=is_likely)
-        if needs.next_round_at:
+        early = self._start_for_short_rule(candidate, priority, is_likely=is_likely)
+        needs = self._needs(candidate, failed, priority, is_likely=is_likely, is_early=bool(early))
+        if needs.next_round_at or early:
             # The copies of one round would count once.
             copies = 1
         due = self._start_controls(candidate, needs, priority, copies) if needs.controls_first else None
         for _ in range(needs.builds):
-            self.start(candidate, "chain", priority, "It is expected to fail, and this build decides it")
+            self.start(candidate, "chain", priority, DECIDES)
         if not needs.controls_first:
             due = self._start_controls(candidate, needs, priority, copies)
-        if due := min(filter(None, [due, needs.next_round_at]), default=None):
-            self._put_off[candidate.id] = (due, priority, copies)
+        if due := min(filter(None, [due, needs.next_round_at, early and early.wake_at]), default=None):
+            self._put_off[candidate.id] = (due, priority, copies, is_likely)
         return due
 
-    def _needs(self, suspect: Candidate, failed: Sequence[Build], priority: int, *, is_likely: bool) -> Needs:
+    def _start_for_short_rule(self, suspect: Candidate, priority: int, *, is_likely: bool) -> Starts | None:
+        """None if the full proof is expected to come first."""
+        state = self._state
+        is_last = suspect.change == state.queue[-1]
+        if is_last or not (
+            state.trend.median_run_seconds and rules.may_use_short_rule(state, suspect, self.bar)
+        ):
+            return None
+        order = Order.of(state, suspect)
+        rule = ShortRule(order, self.now)
+        if not (is_likely or len(order.failures) >= PROMPT_TRIES) or rule.is_vetoed:
+            return None
+        starts = rule.starts()
+        for _ in range(starts.builds):
+            self.start(suspect, "chain", priority, DECIDES)
+        if starts.controls:
+            self.controls.start_round(suspect, priority, starts.controls)
+        return starts
+
+    def _needs(
+        self, suspect: Candidate, failed: Sequence[Build], priority: int, *, is_likely: bool, is_early: bool
+    ) -> Needs:
         """Opens a ladder if one is due, and says what else its verdict needs."""
         state, ladders = self._state, self.ladders
         if ladders.serves(suspect) and not self.needs_ladder(suspect):
             ladders.close(suspect.id, "dropped")
         if not self.needs_ladder(suspect):
-            in_a_hurry = self.controls.holds_up(suspect) > HURRY_FROM
-            trial = Trial(Order(state, suspect), failed, self.now)
+            in_a_hurry = not is_early and (
+                self.affords_ladders or self.controls.holds_up(suspect) > HURRY_FROM
+            )
+            trial = Trial(Order.of(state, suspect), failed, self.now)
             has_room = self.room > self.capacity // SPARES_FROM
             is_cramped = self.capacity < SIDE_BY_SIDE_FROM
             return trial.needs(
                 in_a_hurry=in_a_hurry, has_ladder=False, has_room=has_room, is_cramped=is_cramped
             )
         if not ladders.serves(suspect):
-            order = Order(state, suspect)
+            order = Order.of(state, suspect)
             # A second try at a hang would cost a whole limit.
             is_likely = is_likely or any(each.reason == "timeout" for each in order.failures)
             if len(order.failures) < (1 if is_likely else PROMPT_TRIES) or not ladders.may_open(suspect):
-                return self._before_ladder(order)
+                return self._before_ladder(suspect, order)
             ladders.open(suspect, order.failures, priority)
         ladder = state.ladders[suspect.id]
-        trial = Trial(Order(state, suspect, ladder.opened_index), failed, self.now)
+        trial = Trial(Order.of(state, suspect, ladder.opened_index), failed, self.now)
         return trial.needs(in_a_hurry=True, has_ladder=True)
 
-    def _before_ladder(self, order: Order) -> Needs:
+    def _before_ladder(self, suspect: Candidate, order: Order) -> Needs:
         is_worth_a_try = len(order.failures) < PROMPT_TRIES or any(b.state == "passed" for b in order.tries)
         builds = int(is_worth_a_try and not unstuck(order.tries, order.tries))
         # A control tells early whether main is red.
-        is_wanted = (
-            order.failures and order.suspect.parent == self._state.root_id and not order.passed_controls
-        )
+        is_wanted = order.failures and suspect.parent == self._state.root_id and not order.passed_controls
         return Needs(builds, sum(each.live for each in order.controls), int(bool(is_wanted)), self.now)
 
     def _start_controls(
@@ -279,7 +309,7 @@ class Planner:
     def resume_suspects(self) -> float | None:
         """Starts what `suspect` has put off, unless the policy has. Returns when more is due."""
         state = self._state
-        for id, (due, priority, copies) in list(self._put_off.items()):
+        for id, (due, priority, copies, is_likely) in list(self._put_off.items()):
             candidate = state.candidates.get(id)
             if not candidate or candidate.void or candidate is state.root:
                 del self._put_off[id]
@@ -288,12 +318,16 @@ class Planner:
                 if any(
                     each.live for each in (*state.chain_builds(candidate), *controls.of(state, candidate))
                 ):
-                    self.suspect(candidate, priority, copies)
-        return min((due for due, _, _ in self._put_off.values()), default=None)
+                    self.suspect(candidate, priority, copies, is_likely=is_likely)
+                    # A policy that still finds it likely says so again.
+                    if again := self._put_off.get(id):
+                        self._put_off[id] = (*again[:3], False)
+        return min((due for due, *_ in self._put_off.values()), default=None)
 
     @fatal_errors
     def cancel(self, build: Build, why: str) -> None:
-        if build.live:
+        """The proof of a pending verdict is the core's own, so a build that it has kept goes on."""
+        if build.live and not build.is_kept:
             self._ledger.cancel(build, why)
 
     @fatal_errors
@@ -316,7 +350,7 @@ class Planner:
         Each pass lands on top of the last. A failure behind one fails its change. The push may stop short.
         It may begin with a failure only if that has the reason `refused`, which `reject` does not take.
         """
-        return self._landings.begin(builds, self.max_carry, self.capacity)
+        return self._landings.begin(builds, self.max_carry, self.bar)
 
     @fatal_errors
     def reject(self, build: Build) -> bool:
@@ -324,7 +358,7 @@ class Planner:
 
         The deciding build may be another one: see `proof`.
         """
-        return self._landings.reject_head(build, self.capacity)
+        return self._landings.reject_head(build, self.bar)
 
     @fatal_errors
     def explain(self, change: Change, because_of: Sequence[int], evidence: Sequence[str]) -> None:

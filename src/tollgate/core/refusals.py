@@ -71,7 +71,7 @@ class Refusals:
         state, machines, awaited = self._state, self._pauses.machines, None
         for id in state.queue if state.refused_front else ():
             candidate = state.child(state.root, id)
-            if not (candidate and rules.verdict(state, candidate, machines, None, capacity)):
+            if not (candidate and rules.verdict(state, candidate, rules.Bar(machines, capacity))):
                 awaited = id
                 break
         if awaited != state.awaited_instead:

@@ -6,6 +6,8 @@ A policy can't get round them, so a wrong policy wastes time and breaks nothing.
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tollgate.core.model import (
     MAX_NAMED_TESTS,
     Build,
@@ -19,7 +21,7 @@ from tollgate.core.model import (
     Step,
 )
 from tollgate.core.state import State
-from tollgate.core.verdicts import controls, outages, proof
+from tollgate.core.verdicts import controls, outages, proof, short
 from tollgate.core.verdicts import lost_builds as losses
 from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.order import Order, passes_and_fails
@@ -99,9 +101,18 @@ def has_passed(build: Build) -> bool:
     return not build.unfinished and build.failure is None
 
 
-def landing_parts(
-    state: State, builds: Sequence[Build], max_carry: int, machines: int, capacity: int
-) -> list[Step | Rejection]:
+class Bar(NamedTuple):
+    """What a verdict is judged by, apart from the state."""
+
+    machines: int
+    # How many builds the pool can run at once.
+    capacity: int = 0
+    now: float = 0.0
+    # A verdict may come before its full proof.
+    may_be_early: bool = False
+
+
+def landing_parts(state: State, builds: Sequence[Build], max_carry: int, bar: Bar) -> list[Step | Rejection]:
     """What one push would end: a commit on main for each pass, and a change for each failure behind one.
 
     It stops at a failure that is not proven yet. Failures come first only behind a change that the host
@@ -113,11 +124,11 @@ def landing_parts(
     flakes = _flakes(state, onto)
     for build in builds:
         if build.state == "failed" and (parts or build.reason == "refused"):
-            _check_blame(state, build, onto, ended, machines)
+            _check_blame(state, build, onto, ended, bar.machines)
             # The host is asked about a refused change on main itself.
             if build.reason == "refused" and onto is not state.root:
                 break
-            found = verdict_by(state, build, machines, capacity)
+            found = verdict_by(state, build, bar)
             if not found or (onto is not state.root and _may_be_excused(state, found, flakes)):
                 break
             parts.append(found.rejection)
@@ -161,10 +172,10 @@ def _flakes(state: State, landing: Candidate) -> list[Build]:
 
 def _may_be_excused(state: State, found: "Verdict", flakes: Sequence[Build]) -> bool:
     """Such a verdict waits for the landing. Only the plain proof is weighed by the known rate of flakes."""
-    if not (found.proof and flakes):
+    if not ((found.proof or found.grounds) and flakes):
         return False
     struck = (each for flake in flakes for each in outages.struck_with(state, flake))
-    is_rate_known = found.proof.by_ladder or all(each.flaked for each in flakes)
+    is_rate_known = not found.proof or found.proof.by_ladder or all(each.flaked for each in flakes)
     return not is_rate_known or any(each.change == found.build.change for each in struck)
 
 
@@ -222,10 +233,16 @@ class Verdict(NamedTuple):
 
     build: Build
     proof: Proof | None = None
+    # If it rests on the short rule.
+    grounds: short.Grounds | None = None
 
     @property
     def rejection(self) -> Rejection:
         build, change = self.build, self.build.change or 0
+        if self.grounds:
+            failures, passes = (tuple(each.id for each in builds) for builds in self.grounds)
+            cited = Rejection(change, build.id, passes[0], whole_results=True, is_pending=True)
+            return replace(cited, failures=failures, controls=passes)
         if self.proof:
             first, control, _, last, by_ladder = self.proof
             second = build.id if by_ladder else None
@@ -245,43 +262,57 @@ def _was_the_last(ended: Ladder) -> bool:
     return ended.void_tries > 0 or ended.whole_tries >= MOST_LADDERS
 
 
-def needs_ladder(state: State, suspect: Candidate, capacity: int) -> bool:
+def needs_ladder(state: State, suspect: Candidate, bar: Bar) -> bool:
     """If not, it gets the plain proof."""
+    if bar.may_be_early:
+        return False
     # A whole pass may mean that one outage failed all of a ladder's rungs.
     if passes_and_fails(state, suspect):
         return False
     if (ladder := state.ladders.get(suspect.id)) and not ladder.setback:
         return True
-    return _affords_ladder(state, suspect, capacity) and not (ladder and _was_the_last(ladder))
+    return _affords_ladder(state, suspect, bar.capacity) and not (ladder and _was_the_last(ladder))
 
 
-def verdict_by(state: State, failed: Build, machines: int, capacity: int) -> Verdict | None:
+def verdict_by(state: State, failed: Build, bar: Bar) -> Verdict | None:
     """On the change of this failed build. The deciding build may be another one: see `proof`."""
     test = failed.failure.test if failed.failure else None
-    return verdict(state, state.candidates[failed.candidate], machines, test, capacity)
+    return verdict(state, state.candidates[failed.candidate], bar, test)
 
 
-def verdict(
-    state: State, head: Candidate, machines: int, test: str | None = None, capacity: int = 0
-) -> Verdict | None:
+def may_use_short_rule(state: State, suspect: Candidate, bar: Bar) -> bool:
+    return bar.may_be_early and bar.capacity >= LADDERS_FROM and short.may_fail_early(state, suspect)
+
+
+def verdict(state: State, head: Candidate, bar: Bar, test: str | None = None) -> Verdict | None:
     """What can fail its change once its parent is main. A build that failed `test` comes first.
 
-    This alone says when a change may fail. `capacity` is how many builds the pool can run at once.
+    This alone says when a change may fail.
     """
-    failed = failures(state, head, machines)
+    failed = failures(state, head, bar.machines)
     if failed and head.broken:
         return Verdict(failed[0])
     if state.health == "red" or state.passed(head):
         return None
     if aborted := [build for build in failed if build.reason == "unbuildable"]:
-        is_confirmed = all(losses.is_confirmed(state, build, machines) for build in aborted)
+        is_confirmed = all(losses.is_confirmed(state, build, bar.machines) for build in aborted)
         return Verdict(aborted[0]) if is_confirmed and state.health == "green" else None
     failed.sort(key=lambda each: (each.failure and each.failure.test) != test)
     ladder = state.ladders.get(head.id)
-    if not needs_ladder(state, head, capacity):
-        found = proof.find(Order(state, head), failed, by_ladder=False)
+    if not needs_ladder(state, head, bar):
+        found = proof.find(order := Order.of(state, head), failed, by_ladder=False)
+        if not found and may_use_short_rule(state, head, bar):
+            return _by_short_rule(order, head, failed, bar.now)
     elif ladder and ladder.cited:
-        found = proof.find(Order(state, head, ladder.opened_index), failed, by_ladder=True)
+        found = proof.find(Order.of(state, head, ladder.opened_index), failed, by_ladder=True)
     else:
         return None
     return Verdict(found.deciding, found) if found else None
+
+
+def _by_short_rule(order: Order, head: Candidate, failed: Sequence[Build], now: float) -> Verdict | None:
+    grounds = short.ShortRule(order, now).grounds()
+    if not (grounds and short.holds_up_a_pass(order.state, head)):
+        return None
+    fit = order.fit_to_cite([each for each in failed if each in grounds.failures])
+    return Verdict(fit[0], grounds=grounds) if fit else None

@@ -175,6 +175,8 @@ class State(Struct, kw_only=True, dict=True):
         for change in self.changes.values():
             if change.state != "queued":
                 indexes.add_ended(change)
+            else:
+                indexes.add_names(change)
         indexes.unbuilt.update(self.attempts.keys() - indexes.trees)
         for id, appeal in self.appeals.items():
             indexes.add_appeal(self.changes[id], appeal)

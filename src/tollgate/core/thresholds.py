@@ -57,13 +57,13 @@ class Thresholds(Struct, frozen=True, kw_only=True, gc=False):
     # The longest pass beyond this is never forgotten. It is the fixed limit of a job. With 0, none is kept.
     long_pass_seconds: float = 0.0
 
-    # So many passes in a row overturn a verdict. With 0, no failed tree is built again. See `appeals.model`.
+    # This score of passes overturns a verdict. With 0, no failed tree is built again. See `appeals.model`.
     passes_to_overturn: int = 0
     rebuild_after_runs: tuple[int, ...] = (2, 8, 32)
     last_rebuild_seconds: float = 86_400.0
-    tries_a_round: int = 3
-    # So many tries that a stopped build has spoilt are given back, over all rounds.
-    most_spoilt_tries: int = 8
+    # A round ends once it has lowered the score by so much, or after so many failed or lost builds.
+    fall_a_round: int = 8
+    failures_a_round: int = 20
     losses_a_round: int = 10
     # The last round waits so long for spare workers.
     appeal_grace_seconds: float = 3 * 86_400.0

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from tollgate.api.schemas import ChangeView, Story
-from tollgate.base.wording import JOBS_EDITED
+from tollgate.base.wording import NOT_REBUILT
 from tollgate.forge.interface import CommitStatus, Event
 from tollgate.forge.look import Look
 from tollgate.forge.messages import (
@@ -151,7 +151,7 @@ class Report:
             text = self._messages.cleared(change, is_superseded=is_superseded)
         elif change.called_off and not self._look.elsewhere:
             opening, text = appeal_marker(change, "called off"), self._messages.called_off(change)
-        elif change.no_return == JOBS_EDITED and not self._look.elsewhere:
+        elif change.no_return in NOT_REBUILT and not self._look.elsewhere:
             opening, text = appeal_marker(change, "ended"), self._messages.stays_out(change)
         else:
             return

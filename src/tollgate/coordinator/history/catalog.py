@@ -239,7 +239,7 @@ def _remove_changes(db: sqlite3.Connection, where: str) -> None:
 def _compared_as(row: BuildRow) -> str | None:
     """Builds that have this and their selection in common ran the same tests on the same code."""
     build, tree = row.build, (row.tree or "")[:DIGITS]
-    if build.purpose == "rebuild":
+    if build.is_of_appeal:
         # A failed tree that passes hours later has more likely met an outage than a flake.
         return None
     if build.subject:

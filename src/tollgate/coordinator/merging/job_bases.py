@@ -74,7 +74,7 @@ class JobBases:
     async def _carried(self, build: Build) -> tuple[Work, ...]:
         """The work of each change that a pass of this tree could land. A rebuild repeats its verdict's."""
         state, candidate = self._state, self._state.candidates[build.candidate]
-        if build.purpose == "rebuild":
+        if build.purpose in ("rebuild", "proof"):
             return (await self._work_of(state.changes[build.change or 0].commit, build),)
         if candidate.void:
             return ()

@@ -85,8 +85,9 @@ class Probes:
         mirror, merger = self._mirror, self._merger
         commits = () if probe.is_bare else (*probe.carried, self._state.changes[build.change or 0].commit)
         await mirror.require([probe.onto, *commits, *filter(None, [probe.also_selects])])
-        if build.purpose == "rebuild" and not await mirror.ancestry.holds(self._main().commit, probe.onto):
+        if build.is_of_appeal and not await mirror.ancestry.holds(self._main().commit, probe.onto):
             # What was forced off main may be a secret, which must reach no worker or branch again.
+            self._engine.submit(Gate.prefix_forced_off, build.change or 0)
             return None
         history = await mirror.squashes.history_of(probe.onto, self._main().history)
         merged = merger.start_from(history)

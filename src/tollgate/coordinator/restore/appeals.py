@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from tollgate.base.wording import JOBS_EDITED
+from tollgate.base.wording import NOT_REBUILT
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal
 from tollgate.core.model import Approval, Change, Ending
@@ -24,7 +24,7 @@ def revisions(state: State, endings: Sequence[Ending], now: float) -> Iterator[r
             yield r.Lapsed(now, told.id, told.lapsed)
         if told.confirmation == "overturned":
             yield r.Overturned(now, told.id, told.overturned_by, told.no_return, told.retried_as)
-        elif (told.reason == "parent" and told.no_return) or told.no_return == JOBS_EDITED:
+        elif (told.reason == "parent" and told.no_return) or told.no_return in NOT_REBUILT:
             yield r.AppealDropped(now, told.id, told.no_return)
 
 

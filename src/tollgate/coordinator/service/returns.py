@@ -10,7 +10,7 @@ import structlog
 
 from tollgate.api.schemas import ApprovalRequest
 from tollgate.base.errors import Conflict, TollgateError, Unavailable
-from tollgate.base.wording import JOBS_EDITED
+from tollgate.base.wording import NOT_REBUILT
 from tollgate.coordinator.approvals.admission import Admission
 from tollgate.coordinator.approvals.retry import still_approved
 from tollgate.coordinator.history.service import HistoryQueries
@@ -60,7 +60,7 @@ class Returns:
         self._tell_authors(
             each
             for each in state.changes.values()
-            if each.confirmation == "overturned" or each.retried_as or each.no_return == JOBS_EDITED
+            if each.confirmation == "overturned" or each.retried_as or each.no_return in NOT_REBUILT
         )
 
     def _tell_authors(self, changes: Iterable[Change]) -> None:

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tollgate.api.schemas import BuildView, ChangeView, HoldUpView, MainFailure, ShardView
 from tollgate.base.config import Config
-from tollgate.base.wording import JOBS_EDITED, NOT_CONFIRMED, failure_cause, naming, why_overturned
+from tollgate.base.wording import NOT_CONFIRMED, NOT_REBUILT, failure_cause, naming, why_overturned
 from tollgate.ci import wording
 from tollgate.coordinator.status.forecast import Forecast
 from tollgate.coordinator.status.hold_ups import suspicion
@@ -144,7 +144,7 @@ def _since_its_failure(change: Change) -> str:
         sequel = f". That verdict was overturned, since {why_overturned(change.lapsed)}"
     if change.retried_as:
         return f"{sequel}. The gate has queued it again as change {change.retried_as}"
-    if is_overturned or change.is_called_off or change.no_return == JOBS_EDITED:
+    if is_overturned or change.is_called_off or change.no_return in NOT_REBUILT:
         by = f" by {change.withdrawn_by}" if change.withdrawn_by else ""
         return f"{sequel}. The gate will not queue it again: {change.no_return}{by}"
     return ""

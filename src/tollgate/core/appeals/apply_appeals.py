@@ -2,9 +2,13 @@
 
 from tollgate.core import records as r
 from tollgate.core.appeals.model import RUN_REASONS, Appeal, is_returnable, names_of
-from tollgate.core.model import Build, Change
+from tollgate.core.model import Build, Candidate, Change
 from tollgate.core.state import State
+from tollgate.core.verdicts import controls
 from tollgate.core.verdicts.passes_owed import NOTHING_OWED
+
+# A pass that is quicker than so many stopped builds leaves a score that never recovers.
+MOST_STOPS = 100
 
 
 def open_for(state: State, change: Change, verdict: Build | None, tree: str | None, at: float) -> None:
@@ -20,32 +24,65 @@ def open_for(state: State, change: Change, verdict: Build | None, tree: str | No
         waits = sorted([*(runs * run for runs in limits.rebuild_after_runs), limits.last_rebuild_seconds])
         rounds = [round((change.ended_at or at) + wait, 3) for wait in waits]
         # A restore brings back old verdicts too.
-        if at < rounds[-1] + limits.appeal_grace_seconds:
+        if at < rounds[-1] + limits.appeal_grace_seconds or change.confirmation == "pending":
             appeal = Appeal(
                 tree=tree, base=verdict.base, job=verdict.job, shards=verdict.shards, rounds=rounds
             )
+            appeal.is_won = bool(change.lapsed)
             if verdict.id in state.builds:
                 appeal.patience = state.candidates[verdict.candidate].patience
+                if change.confirmation == "pending":
+                    _keep_builds(state, state.candidates[verdict.candidate], appeal)
             _open(state, change, appeal)
+
+
+def _keep_builds(state: State, suspect: Candidate, appeal: Appeal) -> None:
+    """The proof goes on with those that it has. One may have passed while the verdict was being pushed."""
+    appeal.suspect = suspect.id
+    own = state.chain_builds(suspect)
+    for build in (*own, *controls.of(state, suspect)):
+        build.is_kept = build.state == "running"
+    appeal.opening = next((each.id for each in own if _opens_a_round(state, appeal, each)), None)
+
+
+def _opens_a_round(state: State, appeal: Appeal, build: Build) -> bool:
+    is_alike = not state.selects_tests or build.base == appeal.base
+    return is_alike and build.job_kind == "chain" and _has_passed(state, appeal, build)
+
+
+def _has_passed(state: State, appeal: Appeal, build: Build) -> bool:
+    return build.state == "passed" and state.candidates[build.candidate].tree == appeal.tree
 
 
 def _wait_for_parents(state: State, change: Change) -> None:
     parents = [*filter(None, map(state.changes.get, change.needs))]
     all_may_return = all(parent.retried_as or state.may_return(parent) for parent in parents)
+    change.confirmation = "pending" if any(map(_has_failed_early, parents)) else "confirmed"
     if is_returnable(change) and 0 < len(parents) == len(change.needs) and all_may_return:
         appeal = Appeal(parents={parent.id: parent.retried_as for parent in parents})
         for parent in parents:
             if not parent.retried_as:
                 state.appeals[parent.id].children.append(change.id)
         appeal.is_won = all(appeal.parents.values())
+        change.failed_early = change.confirmation == "pending"
         _open(state, change, appeal)
+    else:
+        change.confirmation = "confirmed"
+
+
+def _has_failed_early(change: Change) -> bool:
+    """Whether its verdict came before the full proof, and has not been confirmed."""
+    return change.confirmation == "pending" or bool(
+        change.failed_early and change.retried_as and not change.upheld_by
+    )
 
 
 def _open(state: State, change: Change, appeal: Appeal) -> None:
     state.appeals[change.id] = appeal
     state.indexes.add_appeal(change, appeal)
     if len(state.appeals) > state.thresholds.most_appeals:
-        close(state, next(iter(state.appeals)))
+        confirmed = (id for id in state.appeals if state.changes[id].confirmation != "pending")
+        close(state, next(confirmed, 0))
 
 
 def close(state: State, id: int) -> None:
@@ -56,6 +93,9 @@ def close(state: State, id: int) -> None:
             continue
         change = state.changes[id]
         state.indexes.remove_appeal(change)
+        if change.confirmation == "pending" and not appeal.tree:
+            # Its parent did fail, so its own verdict was right.
+            change.confirmation = "confirmed"
         for child in appeal.children:
             if not change.retried_as:
                 closing.append(child)
@@ -65,91 +105,104 @@ def close(state: State, id: int) -> None:
                 state.indexes.note_appeal(child, waiting)
 
 
-def rebuild_ended(state: State, build: Build) -> None:
-    id = build.change or 0
+def build_ended(state: State, build: Build) -> None:
+    """Of a build of an appeal, or one that was kept for it."""
+    id = build.subject or build.change or 0
     if not (appeal := state.appeals.get(id)) or appeal.is_won:
         return
-    # Otherwise its try is over.
-    if build.id >= appeal.first_build:
-        _count(state, appeal, build)
+    is_pending = state.changes[id].confirmation == "pending"
+    if build.purpose == "rebuild" and build.is_uncached:
+        _score(state, appeal, build)
+        if appeal.opening and appeal.has_lost_round(state.thresholds):
+            _end_round(appeal, build, is_pending=is_pending)
+    elif appeal.opening or not (is_pending or build.purpose == "rebuild"):
+        pass
+    elif _opens_a_round(state, appeal, build):
+        appeal.opening = build.id
+    elif not is_pending and _is_the_last_opening(state, appeal, build):
+        _end_round(appeal, build, is_pending=False)
     state.indexes.note_appeal(id, appeal)
     if not appeal.rounds:
         close(state, id)
 
 
-def _count(state: State, appeal: Appeal, build: Build) -> None:
-    limits = state.thresholds
-    has_passed = build.state == "passed" and state.candidates[build.candidate].tree == appeal.tree
-    has_failed = not has_passed and _went_badly(build)
-    if build.is_uncached and not has_failed:
-        _time(appeal, build, has_passed=has_passed)
-        has_failed = _may_hide_a_hang(appeal)
-        if has_failed and appeal.spoilt_tries < limits.most_spoilt_tries:
-            appeal.spoilt_tries += 1
-            _begin_try(state, appeal)
-            return
-    if has_failed and appeal.opening:
-        appeal.failed_tries += 1
-        _begin_try(state, appeal)
-        if appeal.failed_tries >= limits.tries_a_round:
-            _end_round(state, appeal, build)
-    elif has_failed:
+def _is_the_last_opening(state: State, appeal: Appeal, build: Build) -> bool:
+    """Whether the round ends with this opening build, which has not passed."""
+    if _went_badly(build):
         # While main fails too, the round only waits.
-        if not (build.excused or state.doubt.failing):
-            _end_round(state, appeal, build)
-    elif build.is_uncached and has_passed:
-        appeal.is_won = len(appeal.passes) >= appeal.passes_needed(limits)
-    elif has_passed:
-        appeal.opening = build.id
-    else:
-        appeal.losses += build.state == "lost"
-        if appeal.losses >= limits.losses_a_round:
-            _end_round(state, appeal, build)
+        return not (build.excused or state.doubt.failing)
+    appeal.losses += build.state == "lost"
+    return appeal.has_lost_round(state.thresholds)
 
 
-def _went_badly(build: Build) -> bool:
-    """One that was stopped counts too, or only a tree's lucky runs would ever end."""
-    if build.state in ("passed", "failed") or build.failure or build.symptoms:
-        return True
-    return bool(build.aborted_on or build.by_error) and (not build.ci or build.ci.was_tried)
-
-
-def _time(appeal: Appeal, build: Build, *, has_passed: bool) -> None:
-    seconds = round(_seconds(build), 3)
-    if has_passed:
+def _score(state: State, appeal: Appeal, build: Build) -> None:
+    """Each counts, even after its round has ended. To leave any out could favour a tree's lucky runs."""
+    seconds, failures = round(_seconds(build), 3), 0
+    if _has_passed(state, appeal, build):
         appeal.shortest_pass_seconds = (
             min(appeal.shortest_pass_seconds, seconds) if appeal.passes else seconds
         )
         appeal.passes.append(build.id)
+        appeal.round_passes += bool(appeal.opening)
+    elif _went_badly(build):
+        failures = 1
     else:
-        appeal.longest_stop_seconds = max(appeal.longest_stop_seconds, seconds)
+        appeal.losses += bool(appeal.opening) and build.state == "lost"
+        appeal.stops = sorted([*appeal.stops, seconds])[-MOST_STOPS:]
+    # A stopped build may have hung. Any margin would be a span in which a build can pass, and can't fail.
+    while appeal.passes and appeal.stops and appeal.stops[-1] > appeal.shortest_pass_seconds:
+        appeal.stops.pop()
+        failures += 1
+    appeal.failures += failures
+    appeal.round_failures += failures * bool(appeal.opening)
+    appeal.is_won = not appeal.passes_lacking(state.thresholds)
 
 
-def _may_hide_a_hang(appeal: Appeal) -> bool:
-    """Any margin here would be a span of time in which a build can pass, and can't fail."""
-    return bool(appeal.passes) and appeal.longest_stop_seconds > appeal.shortest_pass_seconds
+def _went_badly(build: Build) -> bool:
+    """Of one that did not pass on the verdict's tree. One that was stopped counts if it showed trouble."""
+    if build.state in ("passed", "failed") or build.failure or build.symptoms:
+        return True
+    return bool(build.aborted_on or build.by_error) and (not build.ci or build.ci.was_tried)
 
 
 def _seconds(build: Build) -> float:
     return (build.ended_at or 0) - (build.first_started_at or build.ended_at or 0)
 
 
-def _end_round(state: State, appeal: Appeal, last: Build) -> None:
-    """It stands for every round that was due when its last build was planned."""
-    appeal.rounds = [due for due in appeal.rounds[1:] if due > last.planned_at]
-    appeal.opening, appeal.failed_tries, appeal.losses = None, 0, 0
-    _begin_try(state, appeal)
-
-
-def _begin_try(state: State, appeal: Appeal) -> None:
-    appeal.passes, appeal.first_build = [], state.next_build
-    appeal.shortest_pass_seconds = appeal.longest_stop_seconds = 0.0
+def _end_round(appeal: Appeal, last: Build, *, is_pending: bool) -> None:
+    """It stands for every round that was due when its last build was planned. A proof's is an extra one."""
+    if not is_pending:
+        appeal.rounds = [due for due in appeal.rounds[1:] if due > last.planned_at]
+    appeal.opening, appeal.round_passes, appeal.round_failures, appeal.losses = None, 0, 0, 0
 
 
 def upheld(state: State, record: r.Upheld) -> None:
-    change = state.changes[record.change]
-    change.confirmation = "confirmed"
+    change, appeal = state.changes[record.change], state.appeals[record.change]
     change.upheld_by = record.first_failure, record.control, record.build, record.last_control
+    # The proof stands for the rounds that fell due meanwhile.
+    appeal.rounds = [due for due in appeal.rounds if due > record.at] or appeal.rounds[-1:]
+    appeal.suspect = None
+    state.indexes.note_appeal(change.id, appeal)
+    confirmed = [change]
+    while confirmed:
+        (parent := confirmed.pop()).confirmation = "confirmed"
+        for child in (id for id in state.appeals[parent.id].children if id in state.appeals):
+            parents = filter(None, map(state.changes.get, state.appeals[child].parents))
+            if state.changes[child].confirmation == "pending" and not any(map(_has_failed_early, parents)):
+                state.changes[child].failed_early = False
+                confirmed.append(state.changes[child])
+    _close_unwanted(state, appeal)
+
+
+def _close_unwanted(state: State, confirmed: Appeal) -> None:
+    """A child with no pull request could have returned only while its parent's verdict was pending."""
+    children = list(confirmed.children)
+    while children:
+        if appeal := state.appeals.get(id := children.pop()):
+            if is_returnable(state.changes[id]) or state.changes[id].no_return:
+                children += appeal.children
+            else:
+                close(state, id)
 
 
 def lapsed(state: State, record: r.Lapsed) -> None:
@@ -204,15 +257,26 @@ def approved(state: State, change: Change) -> None:
         if appeal.tree:
             _overturn(state, failed, tuple(appeal.passes))
         close(state, failed.id)
-    if not (by_name := state.indexes.appeals_by_name):
+    # A return is no new request.
+    if change.retry_of or not state.thresholds.passes_to_overturn:
         return
+    by_name = state.indexes.open_by_name
     alike = {id for name in names_of(change) for id in by_name.get(name, ())}
-    # One that only waits for the failed change does not ask for its commit.
+    # One that only waits for the earlier change does not ask for its commit.
     held = {id for commit in change.covers for id in by_name.get(f"commit {commit}", ())} - {*change.needs}
     for earlier in map(state.changes.__getitem__, sorted(alike | held, reverse=True)):
-        # Branches of two forks may have one name.
-        is_other_pull = earlier.pull and change.pull and earlier.pull != change.pull
-        is_same_work = earlier.id in held or earlier.commit == change.commit or not is_other_pull
-        if is_same_work and change.id >= earlier.next_change and not earlier.no_return:
+        if _is_replaced(earlier, change, is_held=earlier.id in held) and not earlier.no_return:
             earlier.no_return = f"its work has been approved again since, as change {change.id}"
             _bar_children(state, earlier)
+
+
+def _is_replaced(earlier: Change, newer: Change, *, is_held: bool) -> bool:
+    if earlier.state == "queued":
+        # The changes of a stack may share a branch.
+        if newer.id <= earlier.id or earlier.id in newer.needs or is_held:
+            return False
+    elif newer.id < earlier.next_change:
+        return False
+    # Branches of two forks may have one name.
+    is_other_pull = earlier.pull and newer.pull and earlier.pull != newer.pull
+    return is_held or earlier.commit == newer.commit or not is_other_pull

@@ -1,16 +1,16 @@
 """What the gate keeps of a failed change for as long as its verdict may be overturned, or it may return.
 
-    verdict ── 2 runs ── 8 runs ── 32 runs ── a day
-                 │
-                 └─ a round:  the opening build ─ passes ─> a try: 11 passes in a row ─> overturned
-                                    └ fails: the round is over          └ a failure: the next try, of 3
+    verdict ── the proof, if it is pending ── 2 runs ── 8 runs ── 32 runs ── a day
+                                                │
+                                                └─ a round: the opening build ─ passes ─> more builds
+                                                              └ fails: the round is over
 
-The opening build runs just as the verdict's did. The others run as builds of main do, with caches of results
-off, so that no pass is a replay of another. A tree that fails half its runs gets through one try in 2,048,
-so through 4 rounds of 3 tries under 0.6 times in 100 even if its opening builds always pass.
-A try is spoilt if one of its builds is stopped after it has run for longer than another took to pass. A few
-of those are given back, each for one more pass, which raises that figure to under 0.7.
-See journal/overturned-verdicts.md.
+The opening build runs just as the verdict's did, and any such pass during a proof opens a round too. The
+others run as builds of main do, with caches of results off, so that no pass is a replay of another. They make
+one score over all rounds: a pass adds 1, and a failure takes 2 away. At 11 the verdict is overturned.
+
+For a tree that fails half its runs, the golden ratio to the power of that score is a fair bet. So the score
+reaches 11 under once in 199, however many builds and rounds there are. See journal/overturned-verdicts.md.
 """
 
 from msgspec import Struct, field
@@ -22,6 +22,7 @@ from tollgate.core.thresholds import Thresholds
 RUN_REASONS = ("tests", "timeout", "unbuildable")
 # One key for each commit, so the gate can't queue a commit again twice.
 RETURN_KEY_PREFIX = "overturned-"
+PASSES_PER_FAILURE = 2
 
 
 class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
@@ -31,30 +32,40 @@ class Appeal(Struct, kw_only=True, omit_defaults=True, gc=False):
     job: str = ""
     shards: int = 0
     patience: int = 1
+    # While the verdict is pending: the candidate with the proof's first builds, unless a restore lost it.
+    suspect: int | None = None
     # When each round that is left may begin. The first may be under way.
     rounds: list[float] = field(default_factory=list)
-    # In that round: the opening build once it has passed, the tries that have failed, and the lost builds.
+    # The round under way: its opening build once that has passed, and how its builds have ended.
     opening: int | None = None
-    failed_tries: int = 0
+    round_passes: int = 0
+    round_failures: int = 0
     losses: int = 0
-    # In all rounds: the tries that were given back, because a stopped build may have hidden a hang.
-    spoilt_tries: int = 0
-    # The try under way has the builds from this id on, of which these have passed.
-    first_build: int = 0
+    # Over all rounds, of the builds with caches off.
     passes: list[int] = field(default_factory=list)
-    # In that try: the quickest pass, and the longest that a build ran before it was stopped.
+    failures: int = 0
+    # The quickest of those passes. A build that ran for longer before it was stopped counts as a failure.
     shortest_pass_seconds: float = 0.0
-    longest_stop_seconds: float = 0.0
+    # How long each of the other stopped builds had run, shortest first.
+    stops: list[float] = field(default_factory=list)
     # The changes that it failed for, each with the change that the gate has queued in its place.
     parents: dict[int, int | None] = field(default_factory=dict)
     # The changes that wait for it in that way.
     children: list[int] = field(default_factory=list)
-    # Its tree has passed often enough, or all its parents have returned.
+    # Its tree has passed often enough, its proof has lapsed, or all its parents have returned.
     is_won: bool = False
 
-    def passes_needed(self, limits: Thresholds) -> int:
-        """Each try that is given back halves the chance of a lucky one, so together they add little to it."""
-        return limits.passes_to_overturn + self.spoilt_tries
+    def passes_lacking(self, limits: Thresholds) -> int:
+        return limits.passes_to_overturn + PASSES_PER_FAILURE * self.failures - len(self.passes)
+
+    def has_lost_round(self, limits: Thresholds) -> bool:
+        """This only saves workers. The score stays, and the next round goes on from it."""
+        has_fallen = PASSES_PER_FAILURE * self.round_failures - self.round_passes >= limits.fall_a_round
+        return (
+            has_fallen
+            or self.round_failures >= limits.failures_a_round
+            or self.losses >= limits.losses_a_round
+        )
 
 
 def is_returnable(change: Change) -> bool:

@@ -1,6 +1,7 @@
 """Plans the builds of each appeal. They run only on workers that nothing else wants, and land nothing.
 
-No policy hears of them. A new leader carries on from `State.appeals`.
+While a verdict is pending, those are the builds that `proofs` wants. No policy hears of them.
+A new leader carries on from `State.appeals`.
 """
 
 import heapq
@@ -10,14 +11,16 @@ from tollgate.base.config import Config
 from tollgate.base.wording import JOBS_EDITED
 from tollgate.core import records as r
 from tollgate.core.appeals.model import Appeal, is_returnable
+from tollgate.core.appeals.proofs import OUT_OF_TIME, PendingProof
 from tollgate.core.appeals.returns import without_return
 from tollgate.core.effects import Assemble
 from tollgate.core.ledger import Ledger
-from tollgate.core.model import Build, Probe
+from tollgate.core.model import Build, Probe, Purpose
+from tollgate.core.planner import SIDE_BY_SIDE_FROM
 from tollgate.core.stalls import usual_run_seconds
 from tollgate.core.verdicts.partner_search import LAST, RESERVE
 
-# A try has this many builds under way for each that has passed, the opening one included. So a broken tree
+# A round has this many builds under way for each that has passed, the opening one included. So a broken tree
 # wastes few, and a test that fails only at some times is met at three.
 BUILDS_PER_PASS = 3
 # Another build that has no workers after so long may want the very ones that rebuilds hold, though others
@@ -31,6 +34,13 @@ REST_SHARE = 0.25
 MOST_STARTS = 50
 # An edit of the jobs ends every appeal, so many a second.
 MOST_DROPS = 50
+# Once the oldest pending verdict has waited so many runs, it gets one build at a time even in a full pool.
+OVERDUE_RUNS = 8
+WHY: dict[Purpose, str] = {
+    "rebuild": "It builds the failed tree again, in case the verdict was wrong",
+    "proof": "It builds the failed tree again, to confirm the verdict",
+    "proof_control": "It runs the failed change's tests without it, to confirm the verdict",
+}
 
 
 class Rebuilds:
@@ -38,11 +48,13 @@ class Rebuilds:
         self._ledger, self._state, self._shards = ledger, ledger.state, config.shards
         self._reserve = CI_RESERVE if config.ci else RESERVE
         self._rest_until = 0.0
-        # By change, oldest first.
+        # By change, oldest first. Those that were kept from before a pending verdict are among them.
         self._live: dict[int, list[Build]] = {}
         for build in self._state.live():
-            if build.purpose == "rebuild":
-                self._live.setdefault(build.change or 0, []).append(build)
+            if build.is_of_appeal or build.is_kept:
+                self._live.setdefault(build.subject or build.change or 0, []).append(build)
+        # By change whose verdict is pending, oldest first: when its proof may next want a build.
+        self._pending: dict[int, float] = {}
         # A heap of each appeal's next round with its change, and one of when its time is up.
         self._rounds: list[tuple[float, int]] = []
         self._deadlines: list[tuple[float, int]] = []
@@ -60,30 +72,61 @@ class Rebuilds:
     def step(self, workers: int, free_workers: int, *, may_start: bool) -> float | None:
         """Call it after everything else has been planned. Returns when to call it again."""
         self._follow_news()
-        now, state = self._ledger.now, self._state
+        now = self._ledger.now
         while self._deadlines and self._deadlines[0][0] <= now:
-            if (appeal := state.appeals.get(id := heapq.heappop(self._deadlines)[1])) and not appeal.is_won:
-                self._ledger.write(r.AppealDropped(now, id))
-                self._follow_news()
+            self.give_up(heapq.heappop(self._deadlines)[1], "")
+        while self._pending and self._lapses_at <= now:
+            self.give_up(next(iter(self._pending)), OUT_OF_TIME)
         if self._outdated and self._drop_at <= now:
             self._drop_outdated()
         while self._rounds and self._rounds[0][0] <= now:
             self._opening[heapq.heappop(self._rounds)[1]] = None
         crowded_at = next(iter(self._ledger.unplaced.values()), math.inf) + UNPLACED_SECONDS
         self._give_way(free_workers if now < crowded_at else 0)
+        is_cramped = workers // self._shards < SIDE_BY_SIDE_FROM
+        if may_start and (id := self._overdue) and id not in self._live:
+            self._start_for_verdict(id, 1, is_cramped=is_cramped)
         if may_start and self._rest_until <= now < crowded_at:
             # A pool with room for one build has no reserve.
             reserve = min(int(self._reserve * workers), max(0, workers - self._shards))
-            self._start_some(free_workers - reserve)
+            self._start_some(free_workers - reserve, is_cramped=is_cramped)
         return self._next_moment(crowded_at if self._live else math.inf)
+
+    def give_up(self, id: int, why: str) -> None:
+        """No build can overturn or confirm that verdict any more. A pending one is not left to stand."""
+        state, now = self._state, self._ledger.now
+        if (appeal := state.appeals.get(id)) and not appeal.is_won:
+            is_pending = state.changes[id].confirmation == "pending"
+            self._ledger.write(
+                r.Lapsed(now, id, why or OUT_OF_TIME) if is_pending else r.AppealDropped(now, id, why)
+            )
+            self._follow_news()
+
+    @property
+    def _oldest_verdict_at(self) -> float:
+        return self._state.changes[next(iter(self._pending))].ended_at or 0 if self._pending else math.inf
+
+    @property
+    def _lapses_at(self) -> float:
+        return self._oldest_verdict_at + self._state.thresholds.pending_seconds
+
+    @property
+    def _overdue_at(self) -> float:
+        return (
+            self._oldest_verdict_at + OVERDUE_RUNS * usual_run_seconds(self._state)
+            if self._pending
+            else math.inf
+        )
+
+    @property
+    def _overdue(self) -> int | None:
+        return next(iter(self._pending)) if self._overdue_at <= self._ledger.now else None
 
     def _drop_outdated(self) -> None:
         for id in self._outdated[-MOST_DROPS:]:
-            if (appeal := self._state.appeals.get(id)) and not appeal.is_won:
-                self._ledger.write(r.AppealDropped(self._ledger.now, id, JOBS_EDITED))
+            self.give_up(id, JOBS_EDITED)
         del self._outdated[-MOST_DROPS:]
         self._drop_at = self._ledger.now + 1
-        self._follow_news()
 
     def _next_moment(self, crowded_at: float) -> float | None:
         heaps = (self._rounds, self._deadlines)
@@ -92,7 +135,17 @@ class Rebuilds:
                 heapq.heappop(heap)
         rested_at = self._rest_until if self._rest_until > self._ledger.now else math.inf
         drop_at = self._drop_at if self._outdated else math.inf
-        moment = min([crowded_at, rested_at, drop_at, *(heap[0][0] for heap in heaps if heap)])
+        proofs = (at for at in (self._overdue_at, *self._pending.values()) if at > self._ledger.now)
+        moment = min(
+            [
+                crowded_at,
+                rested_at,
+                drop_at,
+                self._lapses_at,
+                *proofs,
+                *(heap[0][0] for heap in heaps if heap),
+            ]
+        )
         return moment if moment < math.inf else None
 
     def _follow_news(self) -> None:
@@ -102,21 +155,26 @@ class Rebuilds:
                 for id in sorted(stirred):
                     stirred.discard(id)
                     self._follow(id)
-            self._held = sum(build.shards for builds in self._live.values() for build in builds)
+            self._held = sum(build.shards for build in self._spare_builds())
+
+    def _spare_builds(self) -> list[Build]:
+        return [build for builds in self._live.values() for build in builds if build.is_spare]
 
     def _follow(self, id: int) -> None:
         state, ledger, appeal = self._state, self._ledger, self._state.appeals.get(id)
+        is_pending = (
+            bool(appeal and appeal.tree and not appeal.is_won) and state.changes[id].confirmation == "pending"
+        )
+        if appeal and appeal.rounds and id not in self._scheduled:
+            self._adopt(id, appeal)
         for build in self._live.pop(id, ()):
-            if build.live and appeal and build.id >= appeal.first_build:
+            if build.live and appeal and _is_wanted(build, appeal, is_pending=is_pending):
                 self._live.setdefault(id, []).append(build)
             elif build.live:
-                ledger.cancel(build, "its result could no longer overturn the verdict")
+                ledger.cancel(build, "its result could no longer confirm or overturn the verdict")
         self._trying.pop(id, None)
-        if appeal and appeal.rounds and id not in self._scheduled:
-            self._scheduled[id] = 0
-            heapq.heappush(self._deadlines, (appeal.rounds[-1] + state.thresholds.appeal_grace_seconds, id))
-            if appeal.job != state.job:
-                self._outdated.append(id)
+        if not is_pending:
+            self._pending.pop(id, None)
         if not appeal:
             self._opening.pop(id, None)
             self._scheduled.pop(id, None)
@@ -124,10 +182,25 @@ class Rebuilds:
             # For one that may return, the forge is asked first.
             if not is_returnable(state.changes[id]):
                 ledger.write(without_return(state, id, ledger.now))
+        elif is_pending:
+            self._pending[id] = -math.inf
+            if ending := PendingProof(state, state.changes[id], appeal).ending(ledger.now):
+                ledger.write(ending)
         elif appeal.opening:
             self._trying[id] = None
         elif appeal.rounds and id not in self._live:
             self._schedule(id, appeal)
+
+    def _adopt(self, id: int, appeal: Appeal) -> None:
+        state = self._state
+        self._scheduled[id] = 0
+        heapq.heappush(self._deadlines, (appeal.rounds[-1] + state.thresholds.appeal_grace_seconds, id))
+        if appeal.job != state.job:
+            self._outdated.append(id)
+        if id not in self._live and (suspect := state.candidates.get(appeal.suspect or 0)):
+            ahead = state.builds_of(state.candidates[suspect.parent or 0])
+            own = (*state.chain_builds(suspect), *(each for each in ahead if each.subject == id))
+            self._live[id] = [each for each in own if each.is_kept]
 
     def _schedule(self, id: int, appeal: Appeal) -> None:
         if appeal.rounds[0] <= self._ledger.now:
@@ -139,38 +212,66 @@ class Rebuilds:
     def _give_way(self, free_workers: int) -> None:
         held = self._held
         if held > max(0, free_workers):
-            builds = sorted((each for builds in self._live.values() for each in builds), key=lambda b: b.id)
+            overdue = self._live.get(self._overdue or 0, [])[:1]
+            # The builds of pending verdicts are the last to go.
+            builds = sorted(self._spare_builds(), key=lambda b: (b.change not in self._pending, b.id))
+            builds = [each for each in builds if each not in overdue]
             while builds and held > free_workers:
                 held -= (build := builds.pop()).shards
                 self._ledger.cancel(build, "the queue needs its workers")
-            self._rest_until = self._ledger.now + REST_SHARE * usual_run_seconds(self._state)
+                self._rest_until = self._ledger.now + REST_SHARE * usual_run_seconds(self._state)
             self._follow_news()
 
-    def _start_some(self, free_workers: int) -> None:
+    def _start_some(self, free_workers: int, *, is_cramped: bool) -> None:
         room = min(MOST_STARTS, (free_workers - self._held) // self._shards)
+        for id, due in self._pending.items():
+            if room > 0 and due <= self._ledger.now:
+                room -= self._start_for_verdict(id, room, is_cramped=is_cramped)
         for waiting in (self._trying, self._opening):
             while waiting and room > 0:
                 if self._lacks_a_build(id := next(iter(waiting))):
-                    self._start(id, self._state.appeals[id])
+                    self._start(id, "rebuild")
                     room -= 1
                 else:
                     del waiting[id]
 
+    def _start_for_verdict(self, id: int, room: int, *, is_cramped: bool) -> int:
+        """Of one that is pending. Returns how many builds it has started."""
+        state, appeal = self._state, self._state.appeals[id]
+        purposes: list[Purpose]
+        if appeal.opening:
+            purposes, wake_at = ["rebuild"] * self._lacking_in_round(id, appeal), None
+        else:
+            proof = PendingProof(state, state.changes[id], appeal)
+            purposes, wake_at = proof.wanted(self._ledger.now, is_cramped=is_cramped)
+        for purpose in purposes[:room]:
+            self._start(id, purpose)
+        self._pending[id] = -math.inf if len(purposes) > room else wake_at or math.inf
+        return len(purposes[:room])
+
     def _lacks_a_build(self, id: int) -> bool:
-        appeal, live = self._state.appeals.get(id), len(self._live.get(id, ()))
+        appeal = self._state.appeals.get(id)
         if not appeal or appeal.is_won or appeal.job != self._state.job:
             return False
         if not appeal.opening:
-            return not live and appeal.rounds[0] <= self._ledger.now
-        passes = len(appeal.passes)
-        return live < min(
-            BUILDS_PER_PASS * (1 + passes), appeal.passes_needed(self._state.thresholds) - passes
+            return id not in self._live and appeal.rounds[0] <= self._ledger.now
+        return self._lacking_in_round(id, appeal) > 0
+
+    def _lacking_in_round(self, id: int, appeal: Appeal) -> int:
+        """No more run than the score lacks. So it is complete only once all have ended, the slow ones too."""
+        live = sum(each.purpose == "rebuild" for each in self._live.get(id, ()))
+        return (
+            min(BUILDS_PER_PASS * (1 + appeal.round_passes), appeal.passes_lacking(self._state.thresholds))
+            - live
         )
 
-    def _start(self, id: int, appeal: Appeal) -> None:
+    def _start(self, id: int, purpose: Purpose) -> None:
         state, ledger = self._state, self._ledger
-        candidate, build = state.next_candidate, state.next_build
-        probe = Probe(0, state.changes[id].failed_on)
+        change, appeal = state.changes[id], state.appeals[id]
+        candidate, build, is_control = state.next_candidate, state.next_build, purpose == "proof_control"
+        probe = Probe(
+            0, change.failed_on, also_selects=change.commit if is_control else None, is_bare=is_control
+        )
         ledger.write(r.Extended(ledger.now, candidate, state.root_id, id, probe=probe))
         ledger.write(
             r.Planned(
@@ -182,12 +283,18 @@ class Rebuilds:
                 job=appeal.job,
                 shards=appeal.shards,
                 fail_fast=True,
-                priority=LAST + 1,
-                why="It builds the failed tree again, in case the verdict was wrong",
-                purpose="rebuild",
-                is_uncached=appeal.opening is not None,
+                priority=0 if id == self._overdue else LAST + 1,
+                why=WHY[purpose],
+                purpose=purpose,
+                is_uncached=is_control or appeal.opening is not None,
             )
         )
         ledger.effects.append(Assemble(candidate))
         self._live.setdefault(id, []).append(state.builds[build])
         self._held += appeal.shards
+
+
+def _is_wanted(build: Build, appeal: Appeal, *, is_pending: bool) -> bool:
+    if appeal.is_won:
+        return False
+    return build.is_uncached == bool(appeal.opening) if build.purpose == "rebuild" else is_pending

@@ -94,6 +94,8 @@ def limits_outgrown(state: State, candidate: Candidate) -> int:
 
 def is_needed(state: State, control: Build) -> bool:
     """Of a live control that has a subject."""
+    if control.is_kept:
+        return True
     ahead, change = state.candidates[control.candidate], state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
         return False
@@ -111,7 +113,7 @@ def may_decide(state: State, control: Build) -> bool:
     """Whether a verdict may yet rest on this ended build of main, so that it must stay in the state."""
     change = state.changes.get(control.subject or 0)
     if change is None or change.state != "queued":
-        return False
+        return bool(change and change.confirmation == "pending")
     # A red main is tested again without end.
     is_open = (
         control.state == "failed" and not control.excused and not state.candidates[control.candidate].void

@@ -39,7 +39,7 @@ ALIKE = 3
 class Evidence:
     def __init__(self, state: State, suspect: Candidate) -> None:
         self._state, self.ladder = state, state.ladders[suspect.id]
-        self.order = Order(state, suspect, self.ladder.opened_index)
+        self.order = Order.of(state, suspect, self.ladder.opened_index)
         # The length of a pass, or 0 if none is known.
         passed = (each.seconds for each in self.order.passed_controls)
         self.run = min(passed, default=state.trend.median_run_seconds)

@@ -92,7 +92,7 @@ def _why_test_main(state: State, planner: Planner, head: Candidate | None, machi
     if MAIN in state.doubt.failing:
         return "main failed its last test"
     if head and not state.passed(head) and rules.is_unbuildable(failures := planner.failures(head)):
-        if not rules.verdict(state, head, machines):
+        if not rules.verdict(state, head, rules.Bar(machines)):
             return f"tells whether change {failures[0].change} can't be built, or main can't"
     # In a short pool the head's own build comes first: if it passes, main is settled too.
     elif state.queue and not state.main_passed and planner.capacity > 2:

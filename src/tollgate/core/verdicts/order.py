@@ -17,6 +17,7 @@ from typing import NamedTuple
 from tollgate.core.model import Build, Candidate
 from tollgate.core.state import State
 from tollgate.core.verdicts import controls
+from tollgate.core.verdicts.ladder_model import Ladder
 from tollgate.core.verdicts.tally import failed_alike
 
 TRIES_FOR_ITS_TEST = 4
@@ -29,24 +30,45 @@ class Repeat(NamedTuple):
 
 
 class Order:
-    """A suspect's builds that the rule can count. With `since`, only controls begun after that record."""
+    """The builds of a suspect's tree, and its controls, that the rule can count."""
 
-    def __init__(self, state: State, suspect: Candidate, since: int = 0) -> None:
-        self.state, self.suspect = state, suspect
-        self.tries = list(state.chain_builds(suspect))
-        self.failures = [each for each in self.tries if is_failure(state, each)]
-        self.controls = controls.of(state, suspect, max(since, state.blame_from))
-        self.passed_controls = [each for each in self.controls if each.state == "passed"]
+    def __init__(
+        self,
+        state: State,
+        tries: list[Build],
+        controls: list[Build],
+        own: list[Build],
+        *,
+        has_one_diff: bool = False,
+        ladder: Ladder | None = None,
+    ) -> None:
+        """`own` are all the builds of that tree, hints included."""
+        self.state, self.tries, self.controls, self.own = state, tries, controls, own
+        self.failures = [each for each in tries if is_failure(state, each)]
+        self.passed_controls = [each for each in controls if each.state == "passed"]
+        self._has_one_diff, self.ladder = has_one_diff, ladder
+
+    @staticmethod
+    def of(state: State, suspect: Candidate, since: int = 0) -> "Order":
+        """With `since`, only the controls begun after that record."""
+        own = [each for each in state.builds_of(suspect) if each.kind != "main"]
+        without = controls.of(state, suspect, max(since, state.blame_from))
+        return Order(
+            state, [*state.chain_builds(suspect)], without, own, ladder=state.ladders.get(suspect.id)
+        )
+
+    def runs_all_of(self, build: Build, other: Build) -> bool:
+        return self._has_one_diff or self.state.selects_all_of(build, other)
 
     @property
     def passes(self) -> list[Build]:
         """The suspect's own that ran all the tests of its last failure."""
         passed = (each for each in self.tries if each.state == "passed" and self.failures)
-        return [each for each in passed if self.state.selects_all_of(each, self.failures[-1])]
+        return [each for each in passed if self.runs_all_of(each, self.failures[-1])]
 
     def failure_before(self, control: Build) -> Build | None:
         earlier = (each for each in self.failures if begins_after(control, each))
-        return next((each for each in earlier if self.state.selects_all_of(control, each)), None)
+        return next((each for each in earlier if self.runs_all_of(control, each)), None)
 
     def passed_after(self, failed: Build) -> list[Build]:
         """The controls that began after its end, and passed."""
@@ -59,18 +81,18 @@ class Order:
         if between:
             first, control = min(between, key=lambda pair: pair[1].ended_index)
             later = [each for each in failed if each.id in counted and begins_after(each, control)]
-            yield from (Repeat(first, control, each) for each in self._fit_to_cite(later))
+            yield from (Repeat(first, control, each) for each in self.fit_to_cite(later))
 
-    def _fit_to_cite(self, failed: list[Build]) -> list[Build]:
+    def fit_to_cite(self, failed: list[Build]) -> list[Build]:
         """One that a flake stopped before its usual test would mislead, so a few more are tried."""
-        own = [each for each in self.state.builds_of(self.suspect) if each.kind != "main" and each.failure]
+        own = [each for each in self.own if each.failure]
         named = Counter(test for each in own for test in each.named_at if test not in self.state.flaky_tests)
         repeated = [each for each in failed if any(named[test] > 1 for test in each.named_at)]
         return failed_alike(failed, own) or repeated or failed * (len(failed) >= TRIES_FOR_ITS_TEST)
 
     def last_control(self, deciding: Build) -> Build | None:
         later = (each for each in self.passed_controls if _ended_after(each, deciding))
-        return next((each for each in later if self.state.selects_all_of(each, deciding)), None)
+        return next((each for each in later if self.runs_all_of(each, deciding)), None)
 
 
 def _ended_after(control: Build, failed: Build) -> bool:
@@ -88,7 +110,7 @@ def _ended_after(control: Build, failed: Build) -> bool:
 
 def passes_and_fails(state: State, suspect: Candidate) -> bool:
     has_passed = any(each.state == "passed" for each in state.chain_builds(suspect))
-    return has_passed and bool(Order(state, suspect).passes)
+    return has_passed and bool(Order.of(state, suspect).passes)
 
 
 def is_failure(state: State, build: Build) -> bool:

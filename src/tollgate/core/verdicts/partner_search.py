@@ -201,7 +201,7 @@ def is_about_a_probe(state: State, record: r.Record) -> bool:
             | r.BuildEnded()
         ):
             return record.build in state.builds and state.builds[record.build].is_spare
-    return isinstance(record, r.Searched | r.Overturned | r.CalledOff | r.AppealDropped)
+    return isinstance(record, r.Searched | r.Upheld | r.Lapsed | r.Overturned | r.CalledOff | r.AppealDropped)
 
 
 def _probes(state: State, change: Change) -> list[Build]:

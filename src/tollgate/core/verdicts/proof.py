@@ -67,7 +67,7 @@ def hangs_in_turn(order: Order) -> bool:
     state, failures = order.state, order.failures
     if any(each.reason != "timeout" for each in failures) or HUNG in state.good_runs:
         return False
-    if order.suspect.id in state.ladders or _doubts(order) or untried_machine(order):
+    if order.ladder or _doubts(order) or untried_machine(order):
         return False
     tries = [*failures, *(each for each in order.tries if each.state == "running")]
     return all(
@@ -89,7 +89,7 @@ def times_begun(builds: Sequence[Build]) -> int:
 def _least(order: Order) -> int:
     """How many of each side the past calls for."""
     state = order.state
-    if order.suspect.id in state.ladders or (order.passed_controls and untried_machine(order)):
+    if order.ladder or (order.passed_controls and untried_machine(order)):
         return UNSTEADY
     causes = [each.failure.cause for each in order.failures if each.failure]
     share = _share_of_flakes(state, max(causes, key=causes.count))
@@ -109,7 +109,7 @@ def _share_of_flakes(state: State, cause: str) -> float:
 def _doubts(order: Order) -> int:
     """The suspect's passes, its void ladders, and the controls that failed as it did."""
     doubts = len(order.passes)
-    if ladder := order.state.ladders.get(order.suspect.id):
+    if ladder := order.ladder:
         doubts += ladder.void_tries
     return doubts + len(failed_alike(order.controls, order.failures)) * bool(order.passed_controls)
 

@@ -22,6 +22,14 @@ def failed_alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Bui
     return _alike(counted, failures)
 
 
+def shows_alike(controls: Sequence[Build], failures: Sequence[Build]) -> bool:
+    """Whether one that is still running shows a sign that most of these did, and that no pass has shown."""
+    signs = Counter(sign for each in failures for sign in _signs(each) | {*each.named_at})
+    common = {sign for sign, count in signs.items() if 2 * count > len(failures)}
+    common.difference_update(*(_signs(each) for each in controls if each.state == "passed"))
+    return any(each.live and not common.isdisjoint(_signs(each)) for each in controls)
+
+
 def _alike(others: Iterable[Build], failures: Sequence[Build]) -> list[Build]:
     """Those of `others` that failed, but for any whose names show that it had another cause."""
     named = Counter(test for each in failures for test in each.named_at)

@@ -47,7 +47,7 @@ class Trial:
     def __init__(self, order: Order, failed: Sequence[Build], now: float) -> None:
         self._order, self._state, self._failed = order, order.state, failed
         self._now = now
-        self._live = unstuck(order.tries, order.state.builds_of(order.suspect))
+        self._live = unstuck(order.tries, order.own)
         self._controls = order.controls
 
     def needs(

@@ -6,22 +6,18 @@ from dataclasses import dataclass, field
 
 from tollgate.lab.sim.attempts import Attempt, Json, promise
 
-PASSES = 11
-# Four rounds of three tries. A failure ends a try, so no later one can follow so many.
-MOST_TRIES = 12
+# The passes with caches off must exceed twice the failures by so many.
+SCORE = 11
 
 
 @dataclass
 class _Verdict:
     build: Attempt
     tree: str | None
-    # The rebuilds that have passed with caches off since the last failure of one.
-    passes: list[int] = field(default_factory=list)
     has_passed_as_it_failed: bool = False
-    failed_tries: int = 0
-    # The rebuilds from before the last failure.
-    stale: set[int] = field(default_factory=set)
-    rebuilds: list[int] = field(default_factory=list)
+    score: int = 0
+    # The rebuilds with caches off that have not ended.
+    live: set[int] = field(default_factory=set)
 
 
 class AppealReferee:
@@ -36,38 +32,49 @@ class AppealReferee:
         # By failed change: how many had been approved by then. By work: the same, for each of its approvals.
         self._failed_after: dict[int, int] = {}
         self._approved_after: dict[tuple[str, object], int] = defaultdict(int)
-        self._uncached: set[int] = set()
+        # By pull request, the ids of its approvals.
+        self._of_pull: dict[int, list[int]] = defaultdict(list)
+        self.lapsed: set[int] = set()
+        # The changes whose verdicts came before the full proof, and have not been confirmed.
+        self._early: set[int] = set()
 
-    def failed(self, change: int, build: Attempt, tree: str | None) -> None:
+    def failed(self, change: int, build: Attempt, tree: str | None, tries: list[Attempt] | None) -> None:
+        """A pending verdict comes with the builds of its tree so far."""
         self._verdicts[change], self._failed_after[change] = _Verdict(build, tree), len(self._approvals)
+        if tries is not None:
+            self._early.add(change)
+            self._verdicts[change].has_passed_as_it_failed = any(each.state == "passed" for each in tries)
 
-    def planned(self, build: Attempt, record: Json) -> None:
+    def upheld(self, change: int) -> None:
+        self._early.remove(change)
+
+    def planned(self, build: Attempt) -> None:
         verdict = self._verdicts.get(build.path.last)
         promise(3, verdict and verdict.tree, f"build {build.id} repeats no verdict")
         assert verdict
         was, now = ((each.job, each.shards, each.base) for each in (verdict.build, build))
         promise(3, was == now and build.is_whole, f"build {build.id} is unlike the verdict's")
-        verdict.rebuilds.append(build.id)
-        if record["is_uncached"]:
-            self._uncached.add(build.id)
+        if build.is_uncached and build.purpose == "rebuild":
+            verdict.live.add(build.id)
 
     def ended(self, build: Attempt, tree: str | None) -> None:
-        verdict = self._verdicts[build.path.last]
-        if build.id in verdict.stale:
+        if not (verdict := self._verdicts.get(build.path.last)):
             return
-        if build.state == "passed" and tree == verdict.tree:
-            verdict.passes += [build.id] * (build.id in self._uncached)
-            verdict.has_passed_as_it_failed |= build.id not in self._uncached
+        verdict.live.discard(build.id)
+        has_passed = build.state == "passed" and tree == verdict.tree
+        if not build.is_uncached:
+            verdict.has_passed_as_it_failed |= has_passed
+        elif has_passed:
+            verdict.score += 1
         elif build.state in ("passed", "failed") or build.is_troubled:
-            verdict.failed_tries += build.id in self._uncached
-            verdict.passes, verdict.stale = [], {*verdict.rebuilds}
+            verdict.score -= 2
 
     def overturn(self, change: int) -> None:
         verdict = self._verdicts.get(change)
         promise(2, verdict and change not in self.overturned, f"change {change} has no verdict to overturn")
         assert verdict
-        is_enough = len(verdict.passes) >= PASSES and verdict.has_passed_as_it_failed
-        promise(4, is_enough and verdict.failed_tries < MOST_TRIES, f"luck may have cleared change {change}")
+        is_enough = verdict.score >= SCORE and verdict.has_passed_as_it_failed and not verdict.live
+        promise(4, is_enough or change in self.lapsed, f"luck may have cleared change {change}")
         self.overturned.add(change)
 
     def call_off(self, change: int) -> None:
@@ -81,18 +88,28 @@ class AppealReferee:
             self._check_return(failed, approval)
             self.returned_as[failed] = approval["id"]
             self._returned_commits.add(approval["commit"])
+            return
         for work in _work_of(approval):
             self._approved_after[work] = len(self._approvals)
+        if pull := approval.get("pull"):
+            self._of_pull[pull].append(approval["id"])
+
+    def _rests_on_early_verdict(self, change: int) -> bool:
+        fallen = self._parents[change] & self._verdicts.keys()
+        return change in self._early or any(map(self._rests_on_early_verdict, fallen))
 
     def _check_return(self, failed: int, approval: Json) -> None:
         what, before = f"change {failed} returns", self._approvals[failed]
         promise(2, failed in self._verdicts, f"{what}, and has not failed")
         is_same = (approval["commit"], approval.get("pull")) == (before["commit"], before.get("pull"))
-        promise(2, is_same and approval.get("pull"), f"{what} as other work, or with no pull request")
+        is_wanted = approval.get("pull") or self._rests_on_early_verdict(failed)
+        promise(2, is_same and is_wanted, f"{what} as other work, or with no pull request")
         promise(2, failed not in self.called_off, f"{what} after its withdrawal")
         promise(2, approval["commit"] not in self._returned_commits, f"{what}, and its commit has before")
         latest = max(self._approved_after[work] for work in _work_of(before))
-        promise(2, latest <= self._failed_after[failed], f"{what} after a newer approval")
+        newer = (id for id in self._of_pull[before.get("pull", 0)] if id > failed)
+        is_replaced = any(failed not in self._approvals[id].get("needs", ()) for id in newer)
+        promise(2, latest <= self._failed_after[failed] and not is_replaced, f"{what} after a newer approval")
         if self._verdicts[failed].build.reason != "parent":
             self.overturn(failed)
             return

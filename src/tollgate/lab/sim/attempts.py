@@ -118,7 +118,7 @@ class Prospects:
                 doubted += path.longer
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class Attempt:
     id: int
     kind: str
@@ -135,6 +135,7 @@ class Attempt:
     started: int = 0
     ended: int = 0
     planned_at: float = 0.0
+    started_at: float = 0.0
     ended_at: float = 0.0
     # The epochs of those two records, and the highest whose leader found one of its jobs running.
     planned_in: int = 0
@@ -152,6 +153,11 @@ class Attempt:
     state: str = "live"
     reason: str | None = None
     workers: list[str] = field(default_factory=list)
+    machines: list[str] = field(default_factory=list)
+    # The machines on which a shard of it did not pass.
+    failed_on: set[str] = field(default_factory=set)
+    # It runs with caches of results off, after its verdict.
+    is_uncached: bool = False
     # How many workers were live at its start.
     pool: int = 0
     # For each shard that was moved: the worker that had it first.

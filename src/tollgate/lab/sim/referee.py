@@ -16,6 +16,7 @@ from tollgate.lab.sim.front_referee import FrontReferee
 from tollgate.lab.sim.ladder_referee import LadderReferee
 from tollgate.lab.sim.luck_referee import LuckReferee
 from tollgate.lab.sim.origin import Content, Origin
+from tollgate.lab.sim.pending_referee import DAY, Pending, PendingReferee
 from tollgate.lab.sim.workers import Run, Workers
 
 # What the plain proof takes at least.
@@ -31,6 +32,7 @@ class Terms:
     max_carry: int
     min_workers: int
     dry_run: bool
+    confirm_first: bool
     workers: int = 0
     machines: int = 0
 
@@ -48,6 +50,14 @@ class _Prefix:
 
 def _later_parts(landing: Json) -> list[Json]:
     return [part for each in landing.get("sequels", ()) for part in (*each["rejections"], *each["steps"])]
+
+
+def _hangs_in_turn(tries: list[Attempt], passes: list[Attempt]) -> int:
+    """How many of its timeouts follow one another with a whole control's pass between each two."""
+    hangs, turns, after = [each for each in tries if each.reason == "timeout"], 0, 0
+    while ends := [each.ended for each in (passes if turns % 2 else hangs) if each.started > after]:
+        turns, after = turns + 1, min(ends)
+    return (turns + 1) // 2
 
 
 class Referee:
@@ -72,6 +82,9 @@ class Referee:
         self._extends: dict[int, int] = {}
         self._builds_of: dict[Path, list[Attempt]] = defaultdict(list)
         self._ladders, self._luck = LadderReferee(self._builds_of), LuckReferee(self._builds_of)
+        self.pending = PendingReferee(self.builds, self._builds_of)
+        # By failed change: main at its verdict.
+        self._failed_on: dict[int, str] = {}
         # By candidate: those that put a failed change on an earlier main.
         self._probes: dict[int, Json] = {}
         self._main = ""
@@ -84,6 +97,7 @@ class Referee:
         self._selects_tests = self._shows_every_file = False
         self._movable_shards: list[int] = []
         self._records = self._epoch = 0
+        self._now = 0.0
         self._prospects = Prospects()
         self._intent: Json | None = None
         self._pushed: dict[str, tuple[str, ...]] = {}
@@ -104,7 +118,7 @@ class Referee:
     def stored(self, data: bytes) -> None:
         record = json.decode(data)
         self.seen[record["type"]] += 1
-        self._records += 1
+        self._records, self._now = self._records + 1, record["at"]
         if record["type"] == "elected":
             self._epoch = record["epoch"]
         if self._confirmed and record["type"] not in ("elected", "explained", "landed"):
@@ -142,6 +156,7 @@ class Referee:
 
     def drained(self) -> None:
         promise(2, not self.queue and not self._intent, f"changes {self.queue} have no ending")
+        promise(2, not self.pending.open, f"the verdicts on {[*self.pending.open]} are still pending")
         live = [build.id for build in self.builds.values() if build.state == "live"]
         if live or self._workers.busy:
             raise AssertionError(f"builds {live} are live, and {len(self._workers.busy)} workers are held")
@@ -168,10 +183,33 @@ class Referee:
         if self._main_has_failed:
             self._luck.doubt([id])
         self.appeals.approved(approval)
+        self.pending.open.pop(approval.get("retry_of"), None)
         self.seen["returned"] += "retry_of" in approval
 
     def _on_overturned(self, record: Json) -> None:
         self.appeals.overturn(record["change"])
+        self.pending.open.pop(record["change"], None)
+
+    def _on_upheld(self, record: Json) -> None:
+        pending = self.pending.open.pop(id := record["change"], None)
+        promise(2, pending and id not in self.appeals.lapsed, f"change {id} has no pending verdict")
+        assert pending
+        deciding = self.builds[record["build"]]
+        promise(3, not deciding.is_uncached, f"build {deciding.id} did not run as the verdict's did")
+        self._check_order(pending, deciding, record)
+        self._check_counts(pending)
+        self.appeals.upheld(id)
+
+    def _on_lapsed(self, record: Json) -> None:
+        pending = self.pending.open.get(id := record["change"])
+        promise(2, pending, f"change {id} has no pending verdict")
+        assert pending
+        is_impossible = pending.deciding.job != self.terms.job or self._failed_on[id] not in self._origin.line
+        # Only the gate knows how silent a job may be.
+        has_hung = any(each.reason == "timeout" for each in pending.tries)
+        is_late = record["at"] - pending.at >= DAY - 1
+        promise(2, is_impossible or has_hung or is_late, f"the proof against change {id} could have gone on")
+        self.appeals.lapsed.add(id)
 
     def _on_called_off(self, record: Json) -> None:
         self.appeals.call_off(record["change"])
@@ -311,8 +349,10 @@ class Referee:
         self._builds_of[path].append(build)
         promise(4, probe or not self._is_void(build), f"build {id} was void from the start")
         self._ladders.planned(build)
-        if build.purpose == "rebuild":
-            self.appeals.planned(build, record)
+        if probe and build.purpose != "partner":
+            build.is_uncached = record["is_uncached"]
+            self.appeals.planned(build)
+            self.pending.planned(build, probe, self._failed_on[path.last])
 
     def _tree_run_by(self, build: Attempt) -> str | None:
         return next((run.tree for run in self._runs(build)), None)
@@ -327,7 +367,8 @@ class Referee:
         promise(
             4, len(set(build.workers)) == len(build.shards), f"build {build.id} lacks a worker for a shard"
         )
-        build.pool = self.terms.workers
+        build.pool, build.started_at = self.terms.workers, record["at"]
+        build.machines = [seat["machine"] for seat in record["seats"]]
         # A lost shard may be offered to a stand-in before the start is stored.
         seated, offers = dict(zip(build.shards, build.workers, strict=True)), self._workers.history[build.id]
         elsewhere = {
@@ -346,6 +387,7 @@ class Referee:
         promise(4, shard not in build.lost_workers, f"{what} twice")
         promise(4, worker != build.workers[place], f"{what} to the worker that lost it")
         build.lost_workers[shard], build.workers[place] = build.workers[place], worker
+        build.machines[place], build.started_at = record["seat"]["machine"], record["at"]
 
     def _runs(self, build: Attempt) -> list[Run]:
         runs = self._workers.history.get(build.id, [])
@@ -397,6 +439,7 @@ class Referee:
             promise(4, ran.issuperset(confirmed), f"build {build.id} confirms a test that did not pass")
         if result["outcome"] != "passed":
             build.is_troubled = True
+            build.failed_on.add(build.machines[build.shards.index(result["shard"])])
             build.named.update(filter(None, [result.get("test")]))
         if build.kind == "chain" and result["outcome"] != "passed" and self._selects_tests:
             self._failures[build.candidate].append(build)
@@ -415,7 +458,9 @@ class Referee:
         if build.state == "passed":
             passed = build.outcomes == {(shard, "passed") for shard in build.shards}
             promise(4, passed, f"build {build.id} counts as passed, and not all its shards did")
-        if build.purpose == "rebuild":
+        if build.purpose in ("rebuild", "proof") or (
+            build.kind == "chain" and build.path.last in self.endings
+        ):
             self.appeals.ended(build, self._tree_run_by(build))
 
     # Verdicts.
@@ -544,7 +589,14 @@ class Referee:
         self.seen["proved by a ladder"] += bool(record["second_failure"])
         self._end(record["change"], "failed")
         build = self.builds[record["build"]]
-        self.appeals.failed(record["change"], build, self._tree_run_by(build))
+        self._failed_on[record["change"]] = record["main"]
+        if record["is_pending"]:
+            self.seen["failed early"] += 1
+            self.pending.open[record["change"]] = self.pending.evidence(build, record["at"])
+        pending = self.pending.open.get(record["change"])
+        self.appeals.failed(
+            record["change"], build, self._tree_run_by(build), pending.tries if pending else None
+        )
 
     def _check_verdict(self, record: Json, ahead: _Prefix) -> None:
         id, build = record["change"], self.builds[record["build"]]
@@ -555,58 +607,56 @@ class Referee:
         promise(3, build.kind == "chain" and build.state == "failed", f"build {build.id} blames nobody")
         promise(4, not self._is_void(build) and build.job == self.terms.job, f"build {build.id} is void")
         self._check_reason(id, build, ahead)
-        if build.has_failed:
-            self._check_proof(id, build, record)
+        if record["is_pending"]:
+            may_return = "retry_of" not in self._approvals[id] and not self.terms.confirm_first
+            promise(3, build.has_failed and may_return, f"change {id} must have its full proof first")
+        if record["failures"]:
+            promise(3, record["is_pending"], f"the short rule is the last word on change {id}")
+            self.pending.check_short_rule(build, record, self._now)
+        elif build.has_failed:
+            self._check_proof(build, record)
 
-    def _check_proof(self, change: int, build: Attempt, record: Json) -> None:
+    def _check_proof(self, build: Attempt, record: Json) -> None:
+        evidence, change = self.pending.evidence(build), build.path.last
+        self._check_order(evidence, build, record)
+        if record["second_failure"]:
+            self._ladders.check_verdict(self.builds[record["control"]], build)
+            passes = (
+                each for each in self._builds_like(build) if (each.kind, each.state) == ("chain", "passed")
+            )
+            is_steady = not any(each.base == build.base for each in passes)
+            promise(3, is_steady, f"a ladder fails change {change}, though its tree has passed")
+        elif not record["is_pending"]:
+            self._check_counts(evidence)
+
+    def _check_order(self, evidence: Pending, build: Attempt, record: Json) -> None:
+        change = evidence.deciding.path.last
         cited = [self.builds.get(record[each]) for each in ("first_failure", "control", "last_control")]
         promise(3, all(cited), f"an outage may have failed change {change}: it has no control")
         first, control, last = filter(None, cited)
-        is_own = first.path is build.path and first.kind == "chain" and first.has_failed
-        promise(3, is_own, f"build {first.id} is no whole failure of the tree of build {build.id}")
+        for failed, passed in ((first, control), (build, last)):
+            is_own = failed in evidence.tries and failed.has_failed
+            promise(3, is_own, f"build {failed.id} is no whole failure of the tree of change {change}")
+            is_control = passed in evidence.controls and self._holds_diff_of(passed, failed)
+            promise(3, is_control, f"build {passed.id} is no control for {change}")
+            promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
         in_turn = first.ended < control.started and control.ended < build.started
         promise(3, in_turn, f"one outage may have failed both build {first.id} and build {build.id}")
         by_one_clock = last.planned_in == build.ended_in and last.planned_at + last.seconds >= build.ended_at
         has_outlasted = last.started > build.ended or last.greeted_by > build.ended_in or by_one_clock
         is_last = last.ended > build.ended and has_outlasted
         promise(3, is_last, f"an outage may be going on since build {last.id}")
-        self._check_pass_without(change, control, first)
-        self._check_pass_without(change, last, build)
-        if record["second_failure"]:
-            self._ladders.check_verdict(control, build)
-            passes = (
-                each for each in self._builds_like(build) if (each.kind, each.state) == ("chain", "passed")
-            )
-            is_steady = not any(each.base == build.base for each in passes)
-            promise(3, is_steady, f"a ladder fails change {change}, though its tree has passed")
-            return
-        failures = [
-            each.reason for each in self._builds_of[build.path] if each.kind == "chain" and each.has_failed
-        ]
-        ahead = (each for each in self._builds_of[control.path] if each.subject == change and each.is_whole)
+
+    def _check_counts(self, evidence: Pending) -> None:
+        failures = [each.reason for each in evidence.tries if each.has_failed]
+        passes = [each for each in evidence.controls if each.state == "passed"]
         to_fail, to_pass = (TIMEOUTS if 2 * failures.count("timeout") > TIMEOUTS else FAILURES), PASSES
-        if self._hangs_in_turn(change, build, control) >= TIMEOUTS_IN_TURN:
+        if _hangs_in_turn(evidence.tries, passes) >= TIMEOUTS_IN_TURN:
             to_fail = TIMEOUTS_IN_TURN
-        if build.candidate in self._ladders.tries:
+        if evidence.deciding.candidate in self._ladders.tries:
             to_fail = to_pass = AFTER_A_LADDER
-        is_enough = len(failures) >= to_fail and sum(each.state == "passed" for each in ahead) >= to_pass
-        promise(3, is_enough, f"chance may have failed change {change}")
-
-    def _hangs_in_turn(self, change: int, deciding: Attempt, control: Attempt) -> int:
-        """How many of its timeouts follow one another with a whole control's pass between each two."""
-        own = (each for each in self._builds_of[deciding.path] if each.kind == "chain")
-        hangs = [each for each in own if each.reason == "timeout"]
-        ahead = (each for each in self._builds_of[control.path] if each.subject == change and each.is_whole)
-        passes, turns, after = [each for each in ahead if each.state == "passed"], 0, 0
-        while ends := [each.ended for each in (passes if turns % 2 else hangs) if each.started > after]:
-            turns, after = turns + 1, min(ends)
-        return (turns + 1) // 2
-
-    def _check_pass_without(self, change: int, passed: Attempt, failed: Attempt) -> None:
-        same_tests = passed.subject == change and self._holds_diff_of(passed, failed)
-        is_control = passed.kind == "main" and passed.is_whole and passed.path is failed.path.before
-        promise(3, same_tests and is_control, f"build {passed.id} is no control for {change}")
-        promise(3, passed.state == "passed", f"the tests of {change} fail without it too")
+        is_enough = len(failures) >= to_fail and len(passes) >= to_pass
+        promise(3, is_enough, f"chance may have failed change {evidence.deciding.path.last}")
 
     def _check_reason(self, change: int, build: Attempt, ahead: _Prefix) -> None:
         origin = self._origin

@@ -48,7 +48,7 @@ WORKERS_PER_MACHINE, FEWEST_MACHINES = 10, 30
 # The policy's arrays are small, so more threads would only spin.
 _THREADS = ThreadpoolController()
 
-_NOTED = {r.BuildEnded, r.LandingIntended, r.Landed, r.Rejected, r.Withdrawn, r.Overturned}
+_NOTED = {r.Approved, r.BuildEnded, r.LandingIntended, r.Landed, r.Rejected, r.Withdrawn, r.Overturned}
 
 Action = Callable[[], object]
 
@@ -135,7 +135,9 @@ class Simulation:
         # The gate's id for each of the workload's names, and the reverse.
         self.ids: dict[str, int] = {}
         self.names: dict[int, str] = {}
+        # Each change's first ending counts, and these are those of the changes that returned in its place.
         self.endings: dict[str, Ending] = {}
+        self.second_endings: dict[str, Ending] = {}
         # The run stops at the first breach of a promise.
         self.violations: list[str] = []
         self.builds_lost = self.failovers = self.merges = 0
@@ -254,7 +256,7 @@ class Simulation:
             self._archived_at = state.index
             world.archive_ended(CHANGES_PER_ARCHIVE)
             world.trim_log()
-        if world.serve_pool():
+        if world.serve_pool() | world.return_changes():
             self._wake_at = self.now
 
     def _assemble(self, id: int) -> None:
@@ -325,14 +327,23 @@ class Simulation:
                 self._end(
                     record.change, Ending(state="failed", at=self.now, reason=reason, deciding_tree=markers)
                 )
-            case r.Overturned():
-                name = self.names[record.change]
-                self.endings[name] = replace(self.endings[name], is_overturned=True)
+            case r.Overturned(passes=[_, *_]):
+                self._note_overturn(record.change)
+            case r.Approved() if failed := record.approval.retry_of:
+                self.names[record.approval.id] = name = self.names[failed]
+                self.ids[name] = record.approval.id
+                if record.overturns:
+                    self._note_overturn(failed)
             case r.Withdrawn():
                 self._end(record.change, Ending(state="withdrawn", at=self.now))
 
+    def _note_overturn(self, id: int) -> None:
+        name = self.names[id]
+        self.endings[name] = replace(self.endings[name], is_overturned=True)
+
     def _end(self, id: int, ending: Ending) -> None:
-        self.endings[self.names[id]] = ending
+        name = self.names[id]
+        (self.second_endings if name in self.endings else self.endings)[name] = ending
         self._progress_at = max(self._progress_at, self.now)
 
     # The workload's events.

@@ -214,6 +214,7 @@ class World:
             1 if config.repo.merge_method == "squash" else config.queue.max_carry,
             max(config.queue.min_workers or 0, config.shards),
             config.repo.dry_run,
+            config.queue.confirm_first,
         )
         name = f"c{self._epoch}"
         # A policy that is on trial gets no help.
@@ -403,6 +404,10 @@ class World:
             change = self.change(candidate.change)
             tree, commit = parent.tree, change.commit
             if probe := candidate.probe:
+                is_of_appeal = any(each.is_of_appeal for each in self.state.builds_of(candidate))
+                if is_of_appeal and probe.onto not in origin.line:
+                    self.gate.prefix_forced_off(self.now, change.id)
+                    break
                 carried = [name for each in probe.carried for name in origin.ancestry(each)]
                 tree = origin.trees.add_to(origin.commits[probe.onto], carried)
                 if probe.is_bare:

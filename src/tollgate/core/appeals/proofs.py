@@ -1,0 +1,97 @@
+"""Finishes the full proof of a pending verdict, on the same two trees and with the builds that it has.
+
+The rule and its builds are those of a proof that comes first: see `verdicts.order` and `verdicts.trial`.
+`rebuilds` starts the builds, and takes over as soon as the tree has passed.
+"""
+
+from typing import NamedTuple
+
+from tollgate.base.wording import JOBS_EDITED
+from tollgate.core import records as r
+from tollgate.core.appeals.model import Appeal
+from tollgate.core.model import Build, Change, Purpose
+from tollgate.core.stalls import usual_run_seconds
+from tollgate.core.state import State
+from tollgate.core.verdicts import controls, proof
+from tollgate.core.verdicts.control_planner import REST_PER_ROUND
+from tollgate.core.verdicts.order import Order
+from tollgate.core.verdicts.trial import Trial
+
+OUT_OF_TIME = "its proof could not be completed within a day"
+CANT_BE_BUILT = "merging it again no longer gives the tree that failed"
+ONLY_SLOW = "a build that passed has since been as silent as the one that was stopped"
+
+
+class Wanted(NamedTuple):
+    # The purpose of each build to start now.
+    builds: list[Purpose]
+    # When to ask again, even if no build has ended.
+    wake_at: float | None
+
+
+class PendingProof:
+    def __init__(self, state: State, change: Change, appeal: Appeal) -> None:
+        self._state, self._change, self._appeal = state, change, appeal
+        self._later = [each for each in state.builds_of(change) if each.is_of_appeal]
+        tries = [each for each in self._later if each.purpose != "proof_control"]
+        without = [each for each in self._later if each.purpose == "proof_control"]
+        if suspect := state.candidates.get(appeal.suspect or 0):
+            tries[:0] = filter(self._has_the_same_diff, state.chain_builds(suspect))
+            without[:0] = filter(self._has_the_same_diff, controls.of(state, suspect))
+        self._order = Order(state, tries, without, tries, has_one_diff=True)
+        # The verdict cites a build that ran as the queue's do.
+        self._failed = [each for each in self._order.failures if not each.is_uncached]
+
+    def _has_the_same_diff(self, build: Build) -> bool:
+        return not self._state.selects_tests or build.base == self._appeal.base
+
+    def ending(self, now: float) -> r.Upheld | r.Lapsed | None:
+        """None while it goes on."""
+        id = self._change.id
+        if why := self._obstacle():
+            return r.Lapsed(now, id, why)
+        if not self._appeal.opening and (found := proof.find(self._order, self._failed, by_ladder=False)):
+            return r.Upheld(
+                now, id, found.first.id, found.control.id, found.deciding.id, found.last_control.id
+            )
+        return None
+
+    def _obstacle(self) -> str:
+        state = self._state
+        if self._appeal.job != state.job:
+            return JOBS_EDITED
+        # An edit of the merge method, or of git, may give another tree.
+        of_tree = (
+            state.candidates[each.candidate] for each in self._later if each.purpose != "proof_control"
+        )
+        if any(c.broken or c.tree not in (None, self._appeal.tree) for c in of_tree):
+            return CANT_BE_BUILT
+        hung = [each for each in self._order.tries if each.reason == "timeout"]
+        return ONLY_SLOW if hung and controls.was_only_slow(state, hung[-1]) else ""
+
+    def wanted(self, now: float, *, is_cramped: bool) -> Wanted:
+        if (rested_at := self._rested_at(now)) > now:
+            return Wanted([], rested_at)
+        trial = Trial(self._order, self._failed, now)
+        needs = trial.needs(in_a_hurry=False, has_ladder=False, is_cramped=is_cramped)
+        lacking, wakes = max(0, needs.controls - needs.serving), [needs.next_round_at]
+        if lacking and needs.controls_at > now:
+            lacking, wakes = 0, [*wakes, needs.controls_at]
+        builds: list[Purpose] = ["proof"] * needs.builds
+        without: list[Purpose] = ["proof_control"] * lacking
+        wake_at = min(filter(None, wakes), default=None)
+        return Wanted(without + builds if needs.controls_first else builds + without, wake_at)
+
+    def _rested_at(self, now: float) -> float:
+        """Failing controls and lost builds only delay the proof, and each makes the next wait longer."""
+        in_vain = [
+            each
+            for each in self._later
+            if each.state == "lost" or (each.purpose, each.state) == ("proof_control", "failed")
+        ]
+        if len(in_vain) < 2:
+            return now
+        rest = min(REST_PER_ROUND * len(in_vain), 1) * usual_run_seconds(self._state)
+        ended_at = max(each.ended_at or 0 for each in in_vain)
+        # A clock that went back must not put it off.
+        return ended_at + rest if ended_at <= now else now
