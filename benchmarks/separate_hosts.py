@@ -26,10 +26,12 @@ import click
 import msgspec
 import psutil
 import tomlkit
+from msgspec.structs import replace
 from yarl import URL
 
 from benchmarks import host_usage
 from benchmarks.real_day import MOST_NODES_PER_PROCESS, cut_to_size, in_whole_machines, print_day
+from benchmarks.shell_job import shell_job
 from tollgate.api.client import Client
 from tollgate.base.config import load_config
 from tollgate.cli.bench import run_to_end, watching
@@ -39,7 +41,7 @@ from tollgate.lab.bench.figures import Result
 from tollgate.lab.bench.repository import Repository
 from tollgate.lab.bench.run import Run, Target, Watcher, fake_job
 from tollgate.lab.workloads.catalog import load_workload
-from tollgate.lab.workloads.workload import Fault, read_workload, save_workload
+from tollgate.lab.workloads.workload import Fault, Workload, read_workload, save_workload
 from tollgate.local import processes
 from tollgate.runtime.tokens import Tokens
 
@@ -52,6 +54,9 @@ PATH = click.Path(path_type=Path, resolve_path=True)
 class Plan(msgspec.Struct):
     speed: float
     is_lean: bool
+    has_real_jobs: bool
+    # The URL at which the driver says when the day began, and how fake jobs end.
+    script: str
     # The host of each worker machine.
     machines: dict[str, str]
 
@@ -70,7 +75,7 @@ class Day:
             token=Tokens(folder / "tokens").own("admin"),
             tls_ca=self.config.security.tls_ca,
             origin=self.config.repo.url,
-            script=self.config.jobs[0].command,
+            script=self.plan.script,
         )
 
     async def status(self) -> dict:
@@ -92,9 +97,9 @@ class Day:
             f"--tokens-dir={self.folder / 'tokens'}",
             f"--tls-ca={self.target.tls_ca}",
             f"--count={self.workers_per_machine}",
-            f"--nodes-per-process={MOST_NODES_PER_PROCESS}",
-            "--no-isolation",
         ]
+        if not self.plan.has_real_jobs:
+            worker += [f"--nodes-per-process={MOST_NODES_PER_PROCESS}", "--no-isolation"]
         machines = [name for name, where in self.plan.machines.items() if where == host]
         return servers | {name: [*worker, f"--machine={name}"] for name in machines}
 
@@ -174,9 +179,18 @@ def main() -> None:
 @click.option("--cells", required=True, help=f"Hosts, each for {CELLS_PER_HOST} cells.")
 @click.option("--workers", required=True, help="Hosts for the worker machines.")
 @click.option("--machines", default=80, show_default=True, help="Each has its own copy of the trees.")
-def plan(folder, name, seed, minutes, speed, lean, driver, gates, cells, workers, machines) -> None:
+@click.option("--files", type=int, help="Add directories that nobody edits, up to this many files.")
+@click.option("--pool", type=int, help="So many workers in all, in place of the workload's.")
+@click.option("--real-jobs", is_flag=True, help="Check each tree out, and run a sealed shell job in it.")
+def plan(
+    folder, name, seed, minutes, speed, lean, driver, gates, cells, workers, machines, files, pool, real_jobs
+) -> None:
     """Write the folder that describes the day and its gate."""
-    workload = in_whole_machines(cut_to_size(load_workload(name, seed), minutes, None, None), machines)
+    workload = in_whole_machines(cut_to_size(load_workload(name, seed), minutes, files, None), machines)
+    if pool:
+        workload = Workload(replace(workload.header, workers=pool), workload.events)
+    script = f"http://{driver}:7440/script"
+    job = shell_job(workload, speed) if real_jobs else fake_job(workload.header, script, speed)
     if others := {fault.target for fault in workload.outages} - {"machine", "leader"}:
         raise click.UsageError(f"only machines and the leader can be struck here, not {', '.join(others)}")
     ports = ",".join(f"{host}:{7410 + at}" for at in range(CELLS_PER_HOST) for host in cells.split(","))
@@ -185,14 +199,14 @@ def plan(folder, name, seed, minutes, speed, lean, driver, gates, cells, workers
     init = [*TOLLGATE, "init", "--tls", *(f"--{option}={value}" for option, value in options.items())]
     subprocess.run(init, check=True, stdout=subprocess.DEVNULL)
     config = tomlkit.parse((folder / "tollgate.toml").read_text())
-    job = msgspec.to_builtins(fake_job(workload.header, f"http://{driver}:7440/script", speed))
-    config["jobs"][0].update({key: value for key, value in job.items() if value is not None})
+    keys = msgspec.to_builtins(job).items()
+    config["jobs"][0].update({key: value for key, value in keys if value is not None})
     config["security"]["allow_plain"] = True
     (folder / "tollgate.toml").write_text(tomlkit.dumps(config))
     save_workload(workload, folder / "workload.jsonl.gz")
     hosts = workers.split(",")
     placed = {f"machine-{number + 1}": hosts[number % len(hosts)] for number in range(machines)}
-    (folder / "plan.json").write_bytes(msgspec.json.encode(Plan(speed, lean, placed)))
+    (folder / "plan.json").write_bytes(msgspec.json.encode(Plan(speed, lean, real_jobs, script, placed)))
 
 
 @main.command()

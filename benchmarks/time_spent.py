@@ -4,7 +4,7 @@ python -m benchmarks.time_spent simulated field --seeds 1-4
 python -m benchmarks.time_spent real EVIDENCE --speed 30 [--usage FOLDER]
 
 EVIDENCE is the `--out` of `tollgate bench` or of `benchmarks.separate_hosts play`. FOLDER holds the `--out`
-of each host's `serve`.
+of each host's `serve`, and any workers' logs.
 """
 
 import math
@@ -124,7 +124,10 @@ def real(folder, speed, usage) -> None:
         day.note(msgspec.convert(event, r.Record, str_keys=True))
     print_waits([day])
     print_work([day])
-    _print(("Real seconds", *QUANTILES), ([name, *_spread(values)] for name, values in day.delays().items()))
+    delays = day.delays()
+    if ran := evidence.read_ran([folder, *filter(None, [usage])]):
+        delays["Its start to each job's start"] = list(day.preparations(ran))
+    _print(("Real seconds", *QUANTILES), ([name, *_spread(values)] for name, values in delays.items()))
     if usage:
         header = ("Host, until 90% had ended", "Computing", "Network", "Disk", "Stolen", "Idle")
         _print(

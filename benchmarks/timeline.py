@@ -2,10 +2,11 @@
 
 from bisect import bisect_left
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
 from itertools import accumulate, pairwise
 
+from tollgate.audit.evidence import Ran
 from tollgate.core import records as r
 from tollgate.core.model import Landing, Step
 
@@ -143,6 +144,12 @@ class Timeline:
             "Its merge to its start": starting,
             "A push": self._pushes,
         }
+
+    def preparations(self, ran: Iterable[Ran]) -> Iterator[float]:
+        """For each shard, the real seconds in which its worker fetched and checked out its tree."""
+        for line in ran:
+            if line.event == "start" and (build := self._builds.get(line.build)) and build.started_at:
+                yield line.at - build.started_at
 
     def span(self, share: float) -> tuple[float, float]:
         """From the first approval until this share of the changes had ended."""

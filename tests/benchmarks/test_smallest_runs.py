@@ -128,17 +128,18 @@ def test_real_day(three_changes):
     assert figures["merged"] == 3 and figures["sim_p50"] > 0
 
 
-def test_separate_hosts(three_changes, tmp_path):
+@pytest.mark.parametrize("jobs", ["--pool=4", "--real-jobs"])
+def test_separate_hosts(three_changes, tmp_path, jobs):
     # The hosts' ports are fixed, so they get a network of their own, and end with it.
-    script = """ip link set lo up; python=$0 workload=$1 out=$2
+    script = """ip link set lo up; python=$0 workload=$1 out=$2 jobs=$3
         hosts() { "$python" -m benchmarks.separate_hosts "$@"; }
         hosts plan "$out/day" "$workload" --speed 60 --machines 2 --driver 127.0.0.1 \\
-            --gates 127.0.0.2,127.0.0.3,127.0.0.4 --cells 127.0.0.2 --workers 127.0.0.3
+            --gates 127.0.0.2,127.0.0.3,127.0.0.4 --cells 127.0.0.2 --workers 127.0.0.3 "$jobs"
         for n in 2 3 4; do hosts serve "$out/day" 127.0.0.$n --data "$out/$n" --out "$out/$n" & done
         hosts play "$out/day" --data "$out/1" --out "$out/evidence"
     """
     apart = ["unshare", "-Urn", "--pid", "--kill-child", "--mount-proc", "bash", "-ec", script]
-    output = subprocess.check_output([*apart, sys.executable, three_changes, tmp_path], cwd=ROOT)
+    output = subprocess.check_output([*apart, sys.executable, three_changes, tmp_path, jobs], cwd=ROOT)
     assert json.loads(output)["merged"] == 3
     tables = run("benchmarks.time_spent", "real", tmp_path / "evidence", "--speed=60")
     assert "The whole wait" in tables and "A push" in tables
